@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.swarmjigsaw</groupId>
+    <artifactId>jigsaw-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>jigsaw-core</artifactId>
+  <description>Events, places, rules and verdicts, with no I/O</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.locationtech.jts</groupId>
+      <artifactId>jts-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

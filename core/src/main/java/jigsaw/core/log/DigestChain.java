@@ -1,0 +1,91 @@
+package jigsaw.core.log;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * The digest that markers sign. It starts as 32 zero bytes. Each segment, a run of consecutive
+ * events in one window, replaces it with SHA-256 of the old digest and the segment's events in
+ * {@link EventCodec} form. A window without events leaves it as it is.
+ */
+public final class DigestChain {
+  public static final int BYTES = 32;
+  private static final int FLUSH_BYTES = 192;
+
+  private final long windowMs;
+  private final MessageDigest sha256;
+  private final ByteWriter unhashed = new ByteWriter(FLUSH_BYTES + 64);
+  private byte[] closed;
+  private Event previous = EventCodec.ORIGIN;
+  private boolean open;
+  private long segmentStartMs;
+
+  /** A chain for an empty log. */
+  public DigestChain(long windowMs) {
+    this(windowMs, new byte[BYTES]);
+  }
+
+  /** Carries on from the digest at the end of a segment. */
+  public DigestChain(long windowMs, byte[] digest) {
+    this.windowMs = windowMs;
+    this.closed = digest;
+    try {
+      sha256 = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+
+  /** Whether the event would extend the open segment rather than start one. */
+  public boolean continues(Event event) {
+    return open && event.timeMs() >= segmentStartMs && event.timeMs() - segmentStartMs < windowMs;
+  }
+
+  public void add(Event event) {
+    if (!continues(event)) {
+      unhashed.raw(close());
+      previous = EventCodec.ORIGIN;
+      segmentStartMs = event.timeMs() - event.timeMs() % windowMs;
+      open = true;
+    }
+    EventCodec.write(event, previous, unhashed);
+    previous = event;
+    if (unhashed.size() >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  /** Ends the open segment, as a marker does, and returns the digest of all events added. */
+  public byte[] close() {
+    if (open) {
+      flush();
+      closed = sha256.digest();
+      open = false;
+    }
+    return closed;
+  }
+
+  /** What {@link #close} would return, leaving the segment open. */
+  public byte[] peek() {
+    if (!open) {
+      return closed;
+    }
+    flush();
+    try {
+      return ((MessageDigest) sha256.clone()).digest();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError("the JDK's SHA-256 can be cloned", e);
+    }
+  }
+
+  /** The digest before the open segment. */
+  public byte[] lastClosed() {
+    return closed;
+  }
+
+  private void flush() {
+    sha256.update(unhashed.array(), 0, unhashed.size());
+    unhashed.clear();
+  }
+}

@@ -1,0 +1,76 @@
+package jigsaw.core.log;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of an agent's log. Two events have the same content exactly when they are equal.
+ *
+ * @param seq its number in the log, from 1; 0 until it is numbered
+ * @param latE7 degrees times 10^7; 0 together with {@code lonE7} means no fix
+ * @param value the amount of an emit, the {@code until} of a blind or an off, and otherwise 0
+ * @param label the kind of a collect, the type's name for OTHER, and otherwise empty
+ * @param site the site that a collect names, or empty
+ * @param extra the event's other fields as one JSON object, or empty
+ */
+public record Event(
+    long seq,
+    long timeMs,
+    EventType type,
+    int latE7,
+    int lonE7,
+    long value,
+    String label,
+    String site,
+    String extra) {
+  /** The most characters in label, site and extra together. */
+  public static final int MAX_TEXT_CHARS = 4096;
+
+  /** The end of the year 9999. */
+  public static final long MAX_TIME_MS = 253_402_300_799_999L;
+
+  public static Event position(long timeMs, int latE7, int lonE7) {
+    return new Event(0, timeMs, EventType.POSITION, latE7, lonE7, 0, "", "", "");
+  }
+
+  public static Event collect(long timeMs, int latE7, int lonE7, String kind, String site) {
+    return new Event(0, timeMs, EventType.COLLECT, latE7, lonE7, 0, kind, site, "");
+  }
+
+  public static Event emit(long timeMs, int latE7, int lonE7, long amount) {
+    return new Event(0, timeMs, EventType.EMIT, latE7, lonE7, amount, "", "", "");
+  }
+
+  public static Event blind(long timeMs, int latE7, int lonE7, long untilMs) {
+    return new Event(0, timeMs, EventType.BLIND, latE7, lonE7, untilMs, "", "", "");
+  }
+
+  public static Event off(long timeMs, int latE7, int lonE7, long untilMs) {
+    return new Event(0, timeMs, EventType.OFF, latE7, lonE7, untilMs, "", "", "");
+  }
+
+  public boolean hasFix() {
+    return (latE7 | lonE7) != 0;
+  }
+
+  public Event stamped(long newSeq, long newTimeMs) {
+    return new Event(newSeq, newTimeMs, type, latE7, lonE7, value, label, site, extra);
+  }
+
+  /** Why this event cannot be recorded, or null if it can. */
+  public @Nullable String defect() {
+    if (timeMs < 0 || timeMs > MAX_TIME_MS) {
+      return "its time is outside the years 1970 to 9999";
+    }
+    if (Math.abs((long) latE7) > 900_000_000 || Math.abs((long) lonE7) > 1_800_000_000) {
+      return "its position is outside latitude -90 to 90 or longitude -180 to 180";
+    }
+    if (label.length() + site.length() + extra.length() > MAX_TEXT_CHARS) {
+      return "its text fields exceed " + MAX_TEXT_CHARS + " characters";
+    }
+    if (value < 0) {
+      return "its amount or until is negative";
+    }
+    boolean hasUntil = type == EventType.BLIND || type == EventType.OFF;
+    return hasUntil && value > MAX_TIME_MS ? "its until is after the year 9999" : null;
+  }
+}

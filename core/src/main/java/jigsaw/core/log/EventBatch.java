@@ -1,0 +1,62 @@
+package jigsaw.core.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/** One or more events of one agent, with consecutive numbers. */
+public record EventBatch(int agent, List<Event> events) {
+  private static final long MAX_SEQ = 1L << 56;
+
+  public Event first() {
+    return events.getFirst();
+  }
+
+  public Event last() {
+    return events.getLast();
+  }
+
+  public long firstSeq() {
+    return first().seq();
+  }
+
+  public long lastSeq() {
+    return last().seq();
+  }
+
+  /** The events with these numbers, both included, which must lie within the batch. */
+  public EventBatch slice(long fromSeq, long throughSeq) {
+    long base = firstSeq();
+    return fromSeq == base && throughSeq == lastSeq()
+        ? this
+        : new EventBatch(
+            agent, events.subList((int) (fromSeq - base), (int) (throughSeq - base + 1)));
+  }
+
+  /** Writes the events but not the agent, which the surrounding format gives. */
+  public void write(ByteWriter out) {
+    out.varint(firstSeq()).varint(events.size());
+    Event previous = EventCodec.ORIGIN;
+    for (Event event : events) {
+      EventCodec.write(event, previous, out);
+      previous = event;
+    }
+  }
+
+  public static EventBatch read(int agent, ByteReader in) {
+    long firstSeq = in.varint();
+    int count = in.count();
+    if (firstSeq < 1 || firstSeq > MAX_SEQ || count == 0) {
+      throw new MalformedException("a batch of " + count + " events starts at number " + firstSeq);
+    }
+    List<Event> events = new ArrayList<>(count);
+    Event previous = EventCodec.ORIGIN;
+    for (int i = 0; i < count; i++) {
+      previous = EventCodec.read(firstSeq + i, previous, in);
+      events.add(previous);
+    }
+    return new EventBatch(agent, events);
+  }
+}

@@ -1,0 +1,57 @@
+package jigsaw.core.log;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/** The one encoding of an event, relative to the event before it. It omits the number. */
+public final class EventCodec {
+  /** What the first event of a batch or of a digest's segment is relative to. */
+  public static final Event ORIGIN = Event.position(0, 0, 0);
+
+  private static final EventType[] TYPES = EventType.values();
+  private static final int TYPE_MASK = 7;
+  private static final int HAS_VALUE = 8;
+  private static final int HAS_TEXT = 16;
+
+  private EventCodec() {}
+
+  public static void write(Event event, Event previous, ByteWriter out) {
+    boolean hasText =
+        !(event.label().isEmpty() && event.site().isEmpty() && event.extra().isEmpty());
+    out.u8(event.type().ordinal() | (event.value() != 0 ? HAS_VALUE : 0) | (hasText ? HAS_TEXT : 0))
+        .signed(event.timeMs() - previous.timeMs())
+        .signed((long) event.latE7() - previous.latE7())
+        .signed((long) event.lonE7() - previous.lonE7());
+    if (event.value() != 0) {
+      out.varint(event.value());
+    }
+    if (hasText) {
+      out.text(event.label()).text(event.site()).text(event.extra());
+    }
+  }
+
+  public static Event read(long seq, Event previous, ByteReader in) {
+    int head = in.u8();
+    if ((head & TYPE_MASK) >= TYPES.length || head >= 2 * HAS_TEXT) {
+      throw new MalformedException("event " + seq + " has the unknown header " + head);
+    }
+    boolean hasText = (head & HAS_TEXT) != 0;
+    Event event =
+        new Event(
+            seq,
+            previous.timeMs() + in.signed(),
+            TYPES[head & TYPE_MASK],
+            (int) (previous.latE7() + in.signed()),
+            (int) (previous.lonE7() + in.signed()),
+            (head & HAS_VALUE) != 0 ? in.varint() : 0,
+            hasText ? in.text() : "",
+            hasText ? in.text() : "",
+            hasText ? in.text() : "");
+    String defect = event.defect();
+    if (defect != null) {
+      throw new MalformedException("event " + seq + ": " + defect);
+    }
+    return event;
+  }
+}

@@ -1,0 +1,32 @@
+package jigsaw.core.spec;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of the roster.
+ *
+ * @param start where it is when the mission starts, or null if it could be anywhere
+ * @param maxEmit the most it may emit in one window, or {@link #UNLIMITED}
+ * @param area an index into the mission's areas, or {@link #NO_AREA}
+ * @param key its Ed25519 public key in base64, or empty if it has none yet
+ */
+public record AgentSpec(
+    String name,
+    String squad,
+    String region,
+    @Nullable Fix start,
+    double maxSpeedMps,
+    List<String> kinds,
+    double sensorRangeM,
+    long maxEmit,
+    int area,
+    String key) {
+  public static final long UNLIMITED = Long.MAX_VALUE;
+  public static final int NO_AREA = -1;
+
+  public AgentSpec withKey(String newKey) {
+    return new AgentSpec(
+        name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, newKey);
+  }
+}

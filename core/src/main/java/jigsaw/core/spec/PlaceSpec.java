@@ -1,0 +1,12 @@
+package jigsaw.core.spec;
+
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * A site, zone, cell or area as the mission states it.
+ *
+ * @param shape a valid point, polygon or multipolygon; x is longitude and y latitude, in whole
+ *     units of 10^-7 degrees, and a shape across the antimeridian is cut there
+ * @param limit a zone's {@code under} or a cell's {@code at_most}, and otherwise 0
+ */
+public record PlaceSpec(String name, Geometry shape, long limit) {}

@@ -1,0 +1,13 @@
+package jigsaw.core.verdict;
+
+/** Which of its own limits an agent broke. The order is part of the stored formats. */
+public enum Limit {
+  SPEED,
+  AREA,
+  SENSOR_RANGE,
+  KIND,
+  MAX_EMIT,
+  CLOCK,
+  TWO_ACCOUNTS,
+  OFF
+}

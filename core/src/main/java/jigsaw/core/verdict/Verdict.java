@@ -1,0 +1,162 @@
+package jigsaw.core.verdict;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdict of one rule and place over the whole windows in {@code [fromMs, toMs)}. A later
+ * record replaces earlier ones for the windows that it covers. A record whose evidence is not
+ * INCOMPLETE is settled: only a contradiction follows it.
+ *
+ * @param rule an index into the mission's rules, or {@link #LIMITS}, whose place is an agent
+ * @param contradicted a Clear that later evidence, from an agent beyond its limits, proved wrong
+ * @param broke for {@link #LIMITS}, the limit that was broken
+ * @param contradicts for {@link #LIMITS}, the Clears that the agent's events proved wrong
+ */
+public record Verdict(
+    int rule,
+    int place,
+    long fromMs,
+    long toMs,
+    Answer answer,
+    Evidence evidence,
+    List<EventRange> events,
+    List<Missing> missing,
+    boolean atRisk,
+    boolean contradicted,
+    @Nullable Limit broke,
+    List<Subject> contradicts) {
+  public static final int LIMITS = -1;
+
+  /** What a verdict is about. */
+  public record Subject(int rule, int place, long fromMs, long toMs) {
+    void write(ByteWriter out) {
+      out.signed(rule).varint(place).varint(fromMs / 1000).varint((toMs - fromMs) / 1000);
+    }
+
+    static Subject read(ByteReader in) {
+      int rule = (int) in.signed();
+      int place = in.index();
+      long fromMs = in.varint() * 1000;
+      return new Subject(rule, place, fromMs, fromMs + in.varint() * 1000);
+    }
+  }
+
+  public static Verdict clear(Subject about, boolean contradicted) {
+    return of(about, Answer.CLEAR, Evidence.COMPLETE, List.of(), List.of(), false, contradicted);
+  }
+
+  public static Verdict unknown(
+      Subject about, Evidence evidence, List<Missing> missing, boolean atRisk) {
+    return of(about, Answer.UNKNOWN, evidence, List.of(), missing, atRisk, false);
+  }
+
+  public static Verdict violation(
+      Subject about, Evidence evidence, List<EventRange> events, List<Missing> missing) {
+    return of(about, Answer.VIOLATION, evidence, events, missing, false, false);
+  }
+
+  public static Verdict limits(
+      int agent,
+      long fromMs,
+      long toMs,
+      Limit broke,
+      List<EventRange> events,
+      List<Subject> contradicts) {
+    return new Verdict(
+        LIMITS,
+        agent,
+        fromMs,
+        toMs,
+        Answer.VIOLATION,
+        Evidence.COMPLETE,
+        events,
+        List.of(),
+        false,
+        false,
+        broke,
+        contradicts);
+  }
+
+  public Subject subject() {
+    return new Subject(rule, place, fromMs, toMs);
+  }
+
+  public boolean settled() {
+    return evidence != Evidence.INCOMPLETE;
+  }
+
+  /** The same record over other windows, proved by the given events. */
+  public Verdict over(long newFromMs, long newToMs, List<EventRange> newEvents) {
+    return new Verdict(
+        rule,
+        place,
+        newFromMs,
+        newToMs,
+        answer,
+        evidence,
+        newEvents,
+        missing,
+        atRisk,
+        contradicted,
+        broke,
+        contradicts);
+  }
+
+  public void write(ByteWriter out) {
+    subject().write(out);
+    out.choice(answer)
+        .choice(evidence)
+        .list(events, EventRange::write)
+        .list(missing, Missing::write)
+        .bool(atRisk)
+        .bool(contradicted)
+        .bool(broke != null);
+    if (broke != null) {
+      out.choice(broke);
+    }
+    out.list(contradicts, Subject::write);
+  }
+
+  public static Verdict read(ByteReader in) {
+    Subject about = Subject.read(in);
+    return new Verdict(
+        about.rule,
+        about.place,
+        about.fromMs,
+        about.toMs,
+        in.choice(Answer.values()),
+        in.choice(Evidence.values()),
+        in.list(EventRange::read),
+        in.list(Missing::read),
+        in.bool(),
+        in.bool(),
+        in.bool() ? in.choice(Limit.values()) : null,
+        in.list(Subject::read));
+  }
+
+  private static Verdict of(
+      Subject about,
+      Answer answer,
+      Evidence evidence,
+      List<EventRange> events,
+      List<Missing> missing,
+      boolean atRisk,
+      boolean contradicted) {
+    return new Verdict(
+        about.rule,
+        about.place,
+        about.fromMs,
+        about.toMs,
+        answer,
+        evidence,
+        events,
+        missing,
+        atRisk,
+        contradicted,
+        null,
+        List.of());
+  }
+}

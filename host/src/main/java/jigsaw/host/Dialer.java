@@ -1,0 +1,14 @@
+package jigsaw.host;
+
+import java.util.function.Consumer;
+
+/** How an agent reaches nodes. */
+public interface Dialer {
+  /**
+   * Starts to connect. On the loop, either {@code opened} gets the link and the handler then hears
+   * it, or the handler's {@code onClose} is called.
+   *
+   * @return gives up the attempt or closes the link, after which nothing more is called
+   */
+  Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler);
+}

@@ -1,0 +1,18 @@
+package jigsaw.host;
+
+import java.util.random.RandomGenerator;
+
+/** A machine, real or simulated. Logic gets all its threads, files and randomness here. */
+public interface Host {
+  /** A loop that may also carry sockets, so its tasks must not wait for a sync. */
+  Loop newLoop(String name);
+
+  /** A loop for tasks that block or run long: syncs, compaction, signature checks. */
+  Loop newWorker(String name);
+
+  /** The named folder under this machine's data folder, created if absent. */
+  Disk disk(String folder);
+
+  /** A fresh generator for one loop's use. Not for keys. */
+  RandomGenerator newRandom();
+}

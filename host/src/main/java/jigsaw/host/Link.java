@@ -1,0 +1,29 @@
+package jigsaw.host;
+
+/**
+ * A TLS connection between an agent and a node. Frames arrive whole and in order until it closes,
+ * but it may fall silent without closing. Use it only on the loop that it was opened for.
+ */
+public interface Link {
+  int MAX_FRAME_BYTES = 256 << 10;
+
+  /** Never blocks. Frames sent in one task leave together. */
+  void send(byte[] frame);
+
+  /** Bytes sent that the socket has not yet taken. */
+  long queuedBytes();
+
+  /** Bytes unique to this TLS session and equal at both ends, for an agent to sign. */
+  byte[] binding();
+
+  /** Closes the link. The handler hears nothing more. */
+  void close();
+
+  /** Hears one link, on its loop. A frame that it finds malformed closes the link. */
+  interface Handler {
+    void onFrame(byte[] frame);
+
+    /** The link broke, the other end closed it, or it could not be opened. */
+    void onClose();
+  }
+}

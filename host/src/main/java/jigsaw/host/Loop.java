@@ -1,0 +1,27 @@
+package jigsaw.host;
+
+import java.util.concurrent.Executor;
+
+/**
+ * One thread and its clocks. State belongs to exactly one loop. A task that throws stops the
+ * process, so callers catch what bad input can cause.
+ */
+public interface Loop extends Executor {
+  /** Runs the task on this loop, after those already queued. Any thread may call this. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs the task on this loop after the delay. Any thread may call this. */
+  Timer schedule(long delayMicros, Runnable task);
+
+  /** Epoch milliseconds. May drift and step either way. */
+  long wallMs();
+
+  /** Never decreases; only differences mean anything. */
+  long monotonicNanos();
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

@@ -1,0 +1,81 @@
+package jigsaw.wire;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * Where everything runs. A node is its index in {@code nodes}; an index is never reused.
+ *
+ * @param stripes how many independent threads and journals each node splits its squads into
+ * @param squadReplicas for each squad, its three nodes
+ * @param shardMembers for each shard, its three nodes
+ * @param shardOfPlace for each rule and place, its shard
+ */
+public record Placement(
+    long version,
+    List<Node> nodes,
+    int stripes,
+    List<List<Integer>> squadReplicas,
+    List<List<Integer>> shardMembers,
+    List<Integer> controlMembers,
+    List<List<Integer>> shardOfPlace) {
+  private static final int FORMAT = 1;
+
+  /** A machine, and where agents, other nodes and operators reach it. */
+  public record Node(
+      String name, String site, String host, int agentPort, int peerPort, int httpPort) {
+    void write(ByteWriter out) {
+      out.text(name).text(site).text(host).varint(agentPort).varint(peerPort).varint(httpPort);
+    }
+
+    static Node read(ByteReader in) {
+      return new Node(in.text(), in.text(), in.text(), in.index(), in.index(), in.index());
+    }
+  }
+
+  public int stripeOf(int squad) {
+    return squad % stripes;
+  }
+
+  public int shardCount() {
+    return shardMembers.size();
+  }
+
+  /** The shard that decides a place; for the limits rule, the place is an agent. */
+  public int shardOf(int rule, int place) {
+    return rule == Verdict.LIMITS ? place % shardCount() : shardOfPlace.get(rule).get(place);
+  }
+
+  public void write(ByteWriter out) {
+    out.u8(FORMAT)
+        .varint(version)
+        .list(nodes, Node::write)
+        .varint(stripes)
+        .list(squadReplicas, Placement::writeIndexes)
+        .list(shardMembers, Placement::writeIndexes);
+    writeIndexes(controlMembers, out);
+    out.list(shardOfPlace, Placement::writeIndexes);
+  }
+
+  public static Placement read(ByteReader in) {
+    in.version(FORMAT, "the placement");
+    return new Placement(
+        in.varint(),
+        in.list(Node::read),
+        in.index(),
+        in.list(Placement::readIndexes),
+        in.list(Placement::readIndexes),
+        readIndexes(in),
+        in.list(Placement::readIndexes));
+  }
+
+  private static void writeIndexes(List<Integer> indexes, ByteWriter out) {
+    out.list(indexes, (index, to) -> to.varint(index));
+  }
+
+  private static List<Integer> readIndexes(ByteReader in) {
+    return in.list(ByteReader::index);
+  }
+}

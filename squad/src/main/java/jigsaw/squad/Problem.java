@@ -1,0 +1,13 @@
+package jigsaw.squad;
+
+/** Something wrong with an agent's input, last seen at {@code atMs}; the detail is for a person. */
+public record Problem(Cause cause, String detail, long atMs) {
+  /** The kinds of problem that {@code status} names. */
+  public enum Cause {
+    BAD_SIGNATURE,
+    OTHER_MISSION,
+    FUTURE_DATED,
+    CONFLICT,
+    MALFORMED
+  }
+}

@@ -1,0 +1,83 @@
+package jigsaw.store;
+
+import java.util.List;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events and markers of one stripe's agents, on disk. Call it only on the stripe's loop. Reads
+ * and held ranges include what is appended and not yet synced; just after opening, all that is held
+ * is synced. Reads may touch the disk, and each returns a bounded amount.
+ */
+public interface EvidenceStore extends EventSource, AutoCloseable {
+  /** Stores the events whose numbers are not held, and skips the rest without comparing them. */
+  void append(EventBatch batch);
+
+  /** Stores the marker, unless one is held for its window. */
+  void append(Marker marker);
+
+  /** Stores the events in place of any held under their numbers. It keeps no proof of those. */
+  void supersede(EventBatch durable);
+
+  /** Stores the marker in place of any held for its window. It keeps no proof of that one. */
+  void supersede(Marker durable);
+
+  /** Keeps another account of held numbers as proof. Repeats, and all but the first few, are not. */
+  void keepConflict(EventBatch other);
+
+  /** Keeps another account of a held window as proof, within the same bounds. */
+  void keepConflict(Marker other);
+
+  /** The proofs kept against this agent, oldest first. */
+  List<Conflict> conflicts(int agent);
+
+  /**
+   * Starts a group commit when the current task ends, or when the commit under way does. The
+   * callback runs in a later task on the loop, once all that was appended before this call is
+   * synced. Callbacks run in the order of the calls. A failed write or sync stops the node.
+   */
+  void sync(Runnable synced);
+
+  /** As {@link #sync}, but waits up to the delay for a commit that someone else starts. */
+  void syncWithin(long delayMicros, Runnable synced);
+
+  /** Whether everything appended for this agent is synced. */
+  boolean isSynced(int agent);
+
+  /** Bytes appended and not yet synced. The caller bounds them by refusing input. */
+  long unsyncedBytes();
+
+  /** The numbers held. The set is live: do not change it. */
+  RangeSet heldEvents(int agent);
+
+  /** The windows whose markers are held. The set is live: do not change it. */
+  RangeSet heldWindows(int agent);
+
+  /** The held markers of the windows in the range, both ends included, in ascending order. */
+  List<Marker> markers(int agent, long fromWindow, long throughWindow);
+
+  /** The held marker for the window, or null. */
+  default @Nullable Marker marker(int agent, long window) {
+    List<Marker> found = markers(agent, window, window);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** Replaces the listener. It is called in a task of its own, never inside a read. */
+  void onDamage(DamageListener listener);
+
+  /** Free space on the store's disk, as last measured. Cheap. */
+  long freeBytes();
+
+  /** Stops background work. What is not synced may be lost. */
+  @Override
+  void close();
+
+  /** Hears of stored evidence that can no longer be read. */
+  interface DamageListener {
+    /** The ranges have left the held sets, so appending them again repairs the store. */
+    void lost(int agent, RangeSet events, RangeSet windows);
+  }
+}

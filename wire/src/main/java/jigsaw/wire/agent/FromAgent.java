@@ -1,0 +1,102 @@
+package jigsaw.wire.agent;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+
+/** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
+public sealed interface FromAgent {
+  /** The protocol's version. */
+  int VERSION = 1;
+
+  int HELLO = 0x01;
+  int PING = 0x02;
+
+  /** The lowest bit of this tag says replay lane, and the next says urgent. */
+  int EVENTS = 0x04;
+
+  /** The lowest bit of this tag says replay lane. */
+  int MARKERS = 0x08;
+
+  byte[] encode();
+
+  /**
+   * Reads a frame.
+   *
+   * @param agent who has proved its key on this link; anything before that
+   * @throws MalformedException if it is no frame of this version
+   */
+  static FromAgent decode(int agent, byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    int tag = in.u8();
+    Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
+    FromAgent message =
+        switch (tag) {
+          case HELLO -> {
+            in.version(VERSION, "the agent protocol");
+            yield new Hello(in.text(), in.text(), in.varint(), in.raw(Marker.SIGNATURE_BYTES));
+          }
+          case PING -> new Ping();
+          case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
+              new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
+          case MARKERS, MARKERS + 1 -> new Markers(lane, in.list(from -> Marker.read(agent, from)));
+          default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
+        };
+    if (in.remaining() > 0) {
+      throw new MalformedException(in.remaining() + " bytes follow a frame with tag " + tag);
+    }
+    return message;
+  }
+
+  /**
+   * Says who is calling. The signature covers both names and the link's binding.
+   *
+   * @param wallMs the agent's clock, for operators to see; it decides nothing
+   */
+  record Hello(String mission, String agent, long wallMs, byte[] signature) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(HELLO)
+          .u8(VERSION)
+          .text(mission)
+          .text(agent)
+          .varint(wallMs)
+          .raw(signature)
+          .toBytes();
+    }
+  }
+
+  /** Asks for a {@link ToAgent.Pong} at once. It needs no credit. */
+  record Ping() implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new byte[] {PING};
+    }
+  }
+
+  /**
+   * Events, in any order and perhaps sent before.
+   *
+   * @param urgent acknowledge at once; others are expected within {@link ToAgent.Ack#PATIENCE_MS}
+   */
+  record Events(Lane lane, boolean urgent, EventBatch batch) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(32 + 10 * batch.events().size());
+      batch.write(out.u8(EVENTS + lane.ordinal() + (urgent ? 2 : 0)));
+      return out.toBytes();
+    }
+  }
+
+  /** Markers, in any order, perhaps sent before and perhaps ahead of their events. */
+  record Markers(Lane lane, List<Marker> markers) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(128).u8(MARKERS + lane.ordinal()).list(markers, Marker::write).toBytes();
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package jigsaw.wire.agent;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
+
+/** A frame that a node sends to an agent. */
+public sealed interface ToAgent {
+  int WELCOME = 0x11;
+  int REFUSED = 0x12;
+  int ACK = 0x13;
+  int REJECT = 0x14;
+  int HINT = 0x15;
+  int PONG = 0x16;
+
+  byte[] encode();
+
+  /** Reads a frame, or throws {@link MalformedException}. */
+  static ToAgent decode(byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    int tag = in.u8();
+    ToAgent message =
+        switch (tag) {
+          case WELCOME -> {
+            in.version(FromAgent.VERSION, "the agent protocol");
+            yield new Welcome(in.varint(), Credit.read(in));
+          }
+          case REFUSED -> new Refused(in.choice(Refused.Cause.values()), in.text());
+          case ACK -> new Ack(RangeSet.read(in), RangeSet.read(in), Credit.read(in));
+          case REJECT ->
+              new Reject(
+                  in.choice(Reject.Cause.values()),
+                  RangeSet.read(in),
+                  RangeSet.read(in),
+                  in.varint());
+          case HINT -> new Hint(in.varint());
+          case PONG -> new Pong();
+          default -> throw new MalformedException("a node's frame has the unknown tag " + tag);
+        };
+    if (in.remaining() > 0) {
+      throw new MalformedException(in.remaining() + " bytes follow a frame with tag " + tag);
+    }
+    return message;
+  }
+
+  /**
+   * Accepts a Hello.
+   *
+   * @param wallMs the node's clock
+   */
+  record Welcome(long wallMs, Credit credit) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(WELCOME).u8(FromAgent.VERSION).varint(wallMs);
+      credit.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /** Ends the link, before or after Welcome. The detail is for a person. */
+  record Refused(Cause cause, String detail) implements ToAgent {
+    /** Why. The order is part of the wire format. */
+    public enum Cause {
+      /** A frame that could not be read, was out of turn, or went beyond the credit. */
+      PROTOCOL,
+      WRONG_MISSION,
+      UNKNOWN_AGENT,
+      BAD_SIGNATURE,
+      /** This node holds no replica of the agent's squad. */
+      WRONG_NODE,
+      /** The node is starting or overloaded; another try may succeed. */
+      BUSY
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(REFUSED).choice(cause).text(detail).toBytes();
+    }
+  }
+
+  /**
+   * Says what has become durable since the last Ack. It names only what was sent on this link and
+   * found equal to the stored content. Both sets are empty in one that only grants credit.
+   *
+   * @param events numbers of events
+   * @param windows windows of markers
+   */
+  record Ack(RangeSet events, RangeSet windows, Credit credit) implements ToAgent {
+    /** How long an agent waits on live events that are not urgent before it tries another node. */
+    public static final long PATIENCE_MS = 350;
+
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(32).u8(ACK);
+      events.write(out);
+      windows.write(out);
+      credit.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /**
+   * Says what will not be acknowledged as it was sent. The link stays open.
+   *
+   * @param wallMs the node's clock, from which an agent works out when future input is due
+   */
+  record Reject(Cause cause, RangeSet events, RangeSet windows, long wallMs) implements ToAgent {
+    /** Why. The order is part of the wire format. */
+    public enum Cause {
+      /** Not yet due by the node's clock. The agent sends it again when it is. */
+      FUTURE_DATED,
+      /** Other content is stored under that number or window. */
+      CONFLICT,
+      /** A marker that this agent's roster key did not sign for this mission. */
+      BAD_SIGNATURE,
+      /** A marker for a window that the mission does not have. */
+      OUTSIDE_MISSION
+    }
+
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(REJECT).choice(cause);
+      events.write(out);
+      windows.write(out);
+      return out.varint(wallMs).toBytes();
+    }
+  }
+
+  /**
+   * Says which rules are near their limit where this agent is. A link starts with none.
+   *
+   * @param hotRules a bit for each rule, by its index in the mission
+   */
+  record Hint(long hotRules) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(HINT).varint(hotRules).toBytes();
+    }
+  }
+
+  /** Answers a Ping. */
+  record Pong() implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new byte[] {PONG};
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package jigsaw.wire.keys;
+
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Marker;
+
+/** The exact bytes that an agent signs. Each starts with its purpose, so none passes for another. */
+final class Statements {
+  private Statements() {}
+
+  static byte[] hello(String mission, String agent, byte[] binding) {
+    return begin("jigsaw hello 1", mission, agent).blob(binding).toBytes();
+  }
+
+  static byte[] marker(String mission, String agent, Marker marker) {
+    return begin("jigsaw marker 1", mission, agent)
+        .varint(marker.window())
+        .varint(marker.lastSeq())
+        .raw(marker.digest())
+        .bool(marker.withinLimits())
+        .toBytes();
+  }
+
+  private static ByteWriter begin(String purpose, String mission, String agent) {
+    return new ByteWriter(128).text(purpose).text(mission).text(agent);
+  }
+}

@@ -1,0 +1,39 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.wire.Cursor;
+
+/**
+ * The mission's verdicts, as any node offers them. Any thread may call it. Futures complete on the
+ * service's own loop, so what is chained to them must not block. An abandoned feed or scan holds
+ * nothing and needs no closing.
+ */
+public interface MissionQueries {
+  /** The cursor before the first record. */
+  Cursor start();
+
+  /** The cursor after every record shown so far. Fails with {@link UnavailableException}. */
+  CompletableFuture<Cursor> now();
+
+  /**
+   * The records after the cursor.
+   *
+   * @throws IllegalArgumentException if the cursor is from another cluster
+   */
+  Feed feed(Cursor after);
+
+  /**
+   * The present verdict of every chosen window that has begun, as maximal runs, ordered by shard,
+   * rule, place and time. Nothing in it is older than what any node showed before this call.
+   */
+  VerdictScan verdicts(Selection selection);
+
+  /**
+   * Runs of windows, ordered by name and time. RULE and MISSION roll up the selection's verdicts;
+   * SQUAD and REGION roll up their agents' limits and use only the selection's times.
+   */
+  CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection);
+
+  CompletableFuture<MissionStatus> status();
+}

@@ -1,0 +1,42 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
+
+/**
+ * The mission so far.
+ *
+ * @param rules one for each rule, then one for limits
+ * @param blockers those that block most places first
+ */
+public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard> shards) {
+  /**
+   * A rule's roll-up over every window that has ended, and any Violation in the present one. Counts
+   * are of place-windows; for limits only Violations are counted.
+   *
+   * @param lost how many of the unknown ones can never be decided
+   * @param contradicted Clears that were proved wrong, which {@code clear} leaves out
+   */
+  public record Rule(
+      int rule,
+      Answer answer,
+      long clear,
+      long violation,
+      long unknown,
+      long lost,
+      long contradicted,
+      long unavailable) {}
+
+  /** An agent whose evidence is awaited for windows that have ended, and how many places wait. */
+  public record Blocker(int agent, List<Missing> missing, int places) {}
+
+  /**
+   * A shard's health. The numbers mean nothing unless it is available.
+   *
+   * @param leader a node
+   * @param timeMs the shard's own time
+   * @param records the length of its feed
+   */
+  public record Shard(int shard, boolean available, int leader, long timeMs, long records) {}
+}

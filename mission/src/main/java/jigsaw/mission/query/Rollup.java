@@ -1,0 +1,37 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+
+/**
+ * The verdict of many places over a run of windows: Violation if any is, Clear if every one is, and
+ * otherwise Unknown. A contradicted Clear or an unavailable verdict keeps it from being Clear.
+ *
+ * @param name of the rule, mission, squad or region
+ * @param missing what the run's last window lacks
+ * @param contradicted it includes a contradicted Clear
+ * @param unavailable it includes verdicts of a shard that cannot be reached
+ */
+public record Rollup(
+    Level level,
+    String name,
+    long fromMs,
+    long toMs,
+    Answer answer,
+    Evidence evidence,
+    List<EventRange> events,
+    List<Missing> missing,
+    boolean atRisk,
+    boolean contradicted,
+    boolean unavailable) {
+  /** What is rolled up. */
+  public enum Level {
+    RULE,
+    MISSION,
+    SQUAD,
+    REGION
+  }
+}

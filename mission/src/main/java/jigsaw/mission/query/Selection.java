@@ -1,0 +1,14 @@
+package jigsaw.mission.query;
+
+import jigsaw.core.spec.Mission;
+
+/**
+ * Chooses verdicts: those of the windows that overlap {@code [fromMs, toMs)}.
+ *
+ * @param rule an index, {@link Verdict#LIMITS} or {@link #EVERY_RULE}
+ * @param place the name of a place (for limits, of an agent), or empty for every place
+ */
+public record Selection(int rule, String place, long fromMs, long toMs) {
+  public static final int EVERY_RULE = -2;
+  public static final Selection ALL = new Selection(EVERY_RULE, "", 0, Mission.NO_END);
+}

@@ -1,0 +1,18 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.core.verdict.Verdict;
+
+/** The answer to a query, a page at a time. */
+public interface VerdictScan {
+  /** Call it again only after it has completed, and not after the last page. */
+  CompletableFuture<Page> next();
+
+  /**
+   * Some places' verdicts. A page may be empty.
+   *
+   * @param unavailable windows whose shard cannot be reached, which must be shown as such
+   */
+  record Page(List<Verdict> verdicts, List<Verdict.Subject> unavailable, boolean last) {}
+}

@@ -1,0 +1,68 @@
+package jigsaw.wire;
+
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/**
+ * A place in a cluster's feed: for each shard, how many of its records come before. A client that
+ * follows two nodes from one cursor keeps the {@link #latest} of all that it has seen, and drops a
+ * record whose cursor that one {@link #covers}.
+ */
+public record Cursor(long clusterId, List<Long> positions) {
+  private static final int FORMAT = 1;
+
+  public static Cursor start(long clusterId, int shardCount) {
+    return new Cursor(clusterId, Collections.nCopies(shardCount, 0L));
+  }
+
+  /**
+   * Reads what {@link #text} wrote.
+   *
+   * @throws MalformedException if the text is no cursor
+   */
+  public static Cursor parse(String text) {
+    try {
+      ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text));
+      in.version(FORMAT, "it");
+      Cursor cursor = new Cursor(in.int64(), in.list(ByteReader::varint));
+      if (in.remaining() > 0 || cursor.positions.stream().anyMatch(position -> position < 0)) {
+        throw new MalformedException("its positions are damaged");
+      }
+      return cursor;
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw new MalformedException("'" + text + "' is not a cursor: " + e.getMessage());
+    }
+  }
+
+  /** The opaque form that users see. It is safe in a URL. */
+  public String text() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).int64(clusterId);
+    out.list(positions, (position, to) -> to.varint(position));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  public Cursor with(int shard, long position) {
+    Long[] moved = positions.toArray(Long[]::new);
+    moved[shard] = position;
+    return new Cursor(clusterId, List.of(moved));
+  }
+
+  /** Whether every record before the other cursor, of the same cluster, is before this one. */
+  public boolean covers(Cursor other) {
+    return latest(other).equals(this);
+  }
+
+  /** The first cursor that covers both. */
+  public Cursor latest(Cursor other) {
+    return new Cursor(
+        clusterId,
+        IntStream.range(0, positions.size())
+            .mapToObj(shard -> Math.max(positions.get(shard), other.positions.get(shard)))
+            .toList());
+  }
+}

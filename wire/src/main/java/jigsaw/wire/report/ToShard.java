@@ -1,0 +1,82 @@
+package jigsaw.wire.report;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * What a stripe of a node sends to a shard's leader, on {@link #topic}. Any member may be tried:
+ * one that does not lead answers with {@link FromShard.Leader}.
+ */
+public sealed interface ToShard {
+  int FORMAT = 1;
+
+  /** Stands for no stream. Streams have any other random number, and never reuse one. */
+  long NO_STREAM = 0;
+
+  /** The most bytes of one report or testimony. */
+  int MAX_BODY_BYTES = 1 << 20;
+
+  /** The most reports of a stream that may be sent and not yet acknowledged. */
+  int MAX_REPORTS_IN_FLIGHT = 256;
+
+  static String topic(int shard) {
+    return "shard-in/" + shard;
+  }
+
+  /** The sender's stripe, which is where answers go. */
+  int stripe();
+
+  /**
+   * One report of a stream. The shard applies a stream's reports in order and once each. The sender
+   * keeps a report and resends it, unchanged, until it is acknowledged.
+   *
+   * @param replaces the stream that the shard holds for this node and stripe, as {@link
+   *     FromShard.UnknownStream} told it, or at first {@link #NO_STREAM}. Report 1 opens the stream
+   *     only while that is true, so no late message can reopen an old stream.
+   * @param number from 1
+   * @param urgent commit it at once, instead of with the next batch
+   * @param report the bytes of core's Report
+   */
+  record Numbered(
+      int stripe,
+      long stream,
+      long replaces,
+      long number,
+      int missionVersion,
+      boolean urgent,
+      byte[] report)
+      implements ToShard {}
+
+  /**
+   * The answer to a {@link FromShard.Ask}. It is not acknowledged: the shard asks again.
+   *
+   * @param testimony the bytes of core's Testimony
+   */
+  record Answer(int stripe, int missionVersion, byte[] testimony) implements ToShard {}
+
+  default byte[] toBytes() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
+    switch (this) {
+      case Numbered m ->
+          out.u8(0)
+              .int64(m.stream)
+              .int64(m.replaces)
+              .varint(m.number)
+              .varint(m.missionVersion)
+              .bool(m.urgent)
+              .blob(m.report);
+      case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.testimony);
+    }
+    return out.toBytes();
+  }
+
+  static ToShard read(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    in.version(FORMAT, "a message to a shard");
+    int stripe = in.index();
+    return in.index(2) == 0
+        ? new Numbered(
+            stripe, in.int64(), in.int64(), in.varint(), in.index(), in.bool(), in.blob())
+        : new Answer(stripe, in.index(), in.blob());
+  }
+}

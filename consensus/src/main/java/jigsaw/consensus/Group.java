@@ -1,0 +1,78 @@
+package jigsaw.consensus;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+
+/**
+ * This node's member of a replicated group. It has its own thread, {@link #loop}, on which every
+ * callback runs and every method is called, unless its comment says otherwise. A callback never
+ * runs inside the call that it was given to.
+ */
+public interface Group {
+  int NO_LEADER = -1;
+  int MAX_ENTRY_BYTES = 4 << 20;
+
+  /**
+   * Makes the member, which does nothing until {@link #start}. Any thread may call this.
+   *
+   * @param name unique in the cluster; the topic and the data folder are {@code raft-<name>}
+   * @param members the group's nodes in the latest placement that this node knows
+   */
+  static Group open(
+      Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
+    throw new UnsupportedOperationException("the Raft member lands next");
+  }
+
+  /** The member's thread. It waits for syncs, so it carries no sockets. */
+  Loop loop();
+
+  /** Recovers from disk and begins the start-up gate. Any thread may call this, once. */
+  void start(StateMachine machine);
+
+  /**
+   * Appends an entry, on the leader only. Entries proposed in one task share a sync.
+   *
+   * @param committed gets true after the entry is applied here. False means that this member does
+   *     not lead, has too much pending, or lost the lead: the entry may still commit, or never
+   */
+  void propose(byte[] entry, Consumer<Boolean> committed);
+
+  /**
+   * A linearizable read, on any member.
+   *
+   * @param current gets true at a moment when the state machine has applied all that was committed
+   *     before this call, and false if that could not be established in about a second
+   */
+  void read(Consumer<Boolean> current);
+
+  /** The leader's node as far as this member knows, or {@link #NO_LEADER}. Any thread. */
+  int leader();
+
+  /** Whether this member leads, serves, and has applied all of earlier terms. Any thread. */
+  boolean leading();
+
+  /** Whether it has passed the gate and its state machine is restored. Any thread. */
+  boolean serving();
+
+  /** What this member is doing or waiting for. Any thread. */
+  GroupStatus status();
+
+  /**
+   * States the members that the placement now wants. Whichever member leads then replaces members
+   * through committed changes; a newcomer votes once it has caught up. Any thread.
+   */
+  void moveTo(List<Integer> members);
+
+  /**
+   * The operator's override: passes the gate on the answers heard so far. Any thread.
+   *
+   * @param outcome gets a sentence that says what may have been lost, or why nothing was done
+   */
+  void overrideGate(Consumer<String> outcome);
+
+  /** Stops this member for good, once the placement has dropped it. Any thread. */
+  void close();
+}

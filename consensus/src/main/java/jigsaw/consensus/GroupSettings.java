@@ -1,0 +1,18 @@
+package jigsaw.consensus;
+
+/**
+ * Timing and sizes of a group. All members use the same.
+ *
+ * @param heartbeatMs a leader is given up after five of these, and an election after two; raise it
+ *     above the longest round trip in a cluster that spans regions
+ * @param entriesPerSnapshot how many entries pass between snapshots
+ */
+public record GroupSettings(int heartbeatMs, int entriesPerSnapshot) {
+  public static final GroupSettings DEFAULT = new GroupSettings(50, 5_000);
+
+  public GroupSettings {
+    if (heartbeatMs < 1 || entriesPerSnapshot < 1) {
+      throw new IllegalArgumentException("heartbeatMs and entriesPerSnapshot must be positive");
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package jigsaw.consensus;
+
+/**
+ * The deterministic state that a {@link Group} replicates. All calls come on the group's loop.
+ *
+ * <p>It starts empty. After every start it gets {@link #restore} if there is a snapshot, and then
+ * the later entries again, so a ledger that it keeps on disk outside the snapshot may be ahead of
+ * the state, and writing to it must be repeatable.
+ */
+public interface StateMachine {
+  /** Applies a committed entry. Indexes rise, with gaps. */
+  void apply(long index, byte[] entry);
+
+  /** The whole state in memory. Commits wait meanwhile; storing it happens on another thread. */
+  byte[] snapshot();
+
+  /**
+   * Makes the ledger durable through the last {@link #snapshot}, which is stored only afterwards.
+   *
+   * @param synced may be run later and on any thread, so the sync can go to a worker
+   */
+  default void sync(Runnable synced) {
+    synced.run();
+  }
+
+  /**
+   * Replaces the state with a snapshot, perhaps a peer's. Until {@code complete} has run, the member
+   * does not serve and gets neither {@link #apply} nor {@link #snapshot}. Another restore may come
+   * first, after which the earlier {@code complete} is ignored.
+   *
+   * @param complete run it on the group's loop, now or later, once the ledger on disk is complete
+   *     through this snapshot; fetch what is missing from peers
+   */
+  void restore(byte[] snapshot, Runnable complete);
+
+  /** {@link Group#leader}, {@link Group#leading} or {@link Group#serving} has changed. */
+  default void onRoleChange() {}
+}

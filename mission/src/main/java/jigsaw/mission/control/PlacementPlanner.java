@@ -1,0 +1,80 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+
+import jigsaw.wire.Placement;
+
+/** Decides where squads, shards and the control group run. The same input gives the same plan. */
+public final class PlacementPlanner {
+  static final int COPIES = 3;
+
+  private PlacementPlanner() {}
+
+  /** The first placement: one shard for each three nodes, and the agents spread evenly. */
+  public static Placement plan(Mission mission, List<Placement.Node> nodes, int stripes) {
+    if (nodes.size() < COPIES || stripes < 1) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least 3 nodes and 1 stripe, not %d and %d"
+              .formatted(nodes.size(), stripes));
+    }
+    Roster roster = new Roster(mission);
+    NodeLoads agentLoads = new NodeLoads(nodes);
+    List<List<Integer>> squads =
+        new ArrayList<>(Collections.nCopies(roster.squadCount(), List.of()));
+    IntStream.range(0, roster.squadCount())
+        .boxed()
+        .sorted(Comparator.comparing(squad -> -roster.members(squad).size()))
+        .forEach(squad -> squads.set(squad, agentLoads.place(roster.members(squad).size(), squad)));
+
+    NodeLoads groupLoads = new NodeLoads(nodes);
+    int shardCount = nodes.size() / COPIES;
+    List<List<Integer>> shards =
+        IntStream.range(0, shardCount).mapToObj(shard -> groupLoads.place(1, 0)).toList();
+    return new Placement(
+        1,
+        List.copyOf(nodes),
+        stripes,
+        List.copyOf(squads),
+        shards,
+        groupLoads.place(1, 0),
+        PlaceSharding.shardOfPlace(mission, shardCount));
+  }
+
+  /**
+   * The next placement, in which live nodes take over all that a dead one held. Every other replica
+   * keeps its position. Empty if nothing can move.
+   */
+  public static Optional<Placement> replace(
+      Mission mission, Placement placement, int dead, Set<Integer> live) {
+    Roster roster = new Roster(mission);
+    NodeLoads agentLoads = new NodeLoads(placement.nodes());
+    List<List<Integer>> squads =
+        agentLoads.replace(
+            placement.squadReplicas(), squad -> roster.members(squad).size(), dead, live);
+
+    List<List<Integer>> groups = new ArrayList<>(placement.shardMembers());
+    groups.add(placement.controlMembers());
+    List<List<Integer>> moved =
+        new NodeLoads(placement.nodes()).replace(groups, group -> 1, dead, live);
+    if (squads.equals(placement.squadReplicas()) && moved.equals(groups)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Placement(
+            placement.version() + 1,
+            placement.nodes(),
+            placement.stripes(),
+            squads,
+            List.copyOf(moved.subList(0, placement.shardCount())),
+            moved.getLast(),
+            placement.shardOfPlace()));
+  }
+}

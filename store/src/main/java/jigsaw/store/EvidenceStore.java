@@ -19,13 +19,13 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Stores the marker, unless one is held for its window. */
   void append(Marker marker);
 
-  /** Stores the events in place of any held under their numbers. It keeps no proof of those. */
+  /** Stores the events in place of any held under their numbers. What differed is kept as proof. */
   void supersede(EventBatch durable);
 
-  /** Stores the marker in place of any held for its window. It keeps no proof of that one. */
+  /** Stores the marker in place of any held for its window. One that differed is kept as proof. */
   void supersede(Marker durable);
 
-  /** Keeps another account of held numbers as proof. Repeats, and all but the first few, are not. */
+  /** Keeps as proof a few events from where this account first differs from the held one. An agent's first few proofs are kept, each once. */
   void keepConflict(EventBatch other);
 
   /** Keeps another account of a held window as proof, within the same bounds. */

@@ -1,0 +1,16 @@
+package jigsaw.store;
+
+/** Consecutive entries of one log. Where two blocks overlap, the newer one counts. */
+sealed interface Block permits OpenBlock, StoredBlock {
+  Log log();
+
+  long first();
+
+  long last();
+
+  /** The earliest event time; 0 for markers. */
+  long minTimeMs();
+
+  /** The latest event time; 0 for markers. */
+  long maxTimeMs();
+}

@@ -1,0 +1,71 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds an agent's blocks, in memory and on disk. It belongs to the loop. */
+final class Catalog {
+  private final Conflicts conflicts;
+  private List<IndexFile> indexes;
+  private Generation active;
+  private @Nullable Generation compacting;
+
+  Catalog(List<IndexFile> indexes, Generation active, Conflicts conflicts) {
+    this.indexes = indexes;
+    this.active = active;
+    this.conflicts = conflicts;
+  }
+
+  Generation active() {
+    return active;
+  }
+
+  boolean isCompacting() {
+    return compacting != null;
+  }
+
+  /** Starts the next generation. The last one stays readable until {@link #compacted}. */
+  void rotate(long nowMs) {
+    compacting = active;
+    active = new Generation(active.number() + 1, nowMs);
+  }
+
+  void compacted(List<IndexFile> newIndexes) {
+    compacting = null;
+    indexes = newIndexes;
+  }
+
+  /**
+   * Shows the agent's blocks, newest first, until the visitor returns false.
+   *
+   * @param sinceMs blocks with only earlier events may be left out
+   */
+  void visit(int agent, long sinceMs, Predicate<Block> visitor) {
+    if (!visitAll(active.blocksOf(agent), visitor)
+        || (compacting != null && !visitAll(compacting.blocksOf(agent), visitor))) {
+      return;
+    }
+    // Any block of an agent with two accounts may supersede an older one. So none is skipped, and
+    // nothing behind a hole is trusted.
+    boolean disputed = !conflicts.of(agent).isEmpty();
+    for (IndexFile index : indexes.reversed()) {
+      if (disputed || index.maxTimeMs() >= sinceMs) {
+        for (StoredBlock block : index.blocksOf(agent).reversed()) {
+          if (block.isHole() ? disputed : !visitor.test(block)) {
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean visitAll(List<OpenBlock> blocks, Predicate<Block> visitor) {
+    for (int i = blocks.size() - 1; i >= 0; i--) {
+      if (!visitor.test(blocks.get(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

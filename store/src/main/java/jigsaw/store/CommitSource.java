@@ -1,0 +1,74 @@
+package jigsaw.store;
+
+import java.util.function.Consumer;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers appends into journal frames, and starts a new generation when one is full. */
+final class CommitSource implements GroupCommit.Source {
+  private final Catalog catalog;
+  private final Conflicts conflicts;
+  private final JournalWriter journal;
+  private final int generationBytes;
+  private final Consumer<Generation> full;
+  private JournalFrame filling = new JournalFrame();
+  private JournalFrame writing = new JournalFrame();
+  private long writingBytes;
+
+  CommitSource(
+      Catalog catalog,
+      Conflicts conflicts,
+      JournalWriter journal,
+      int generationBytes,
+      Consumer<Generation> full) {
+    this.catalog = catalog;
+    this.conflicts = conflicts;
+    this.journal = journal;
+    this.generationBytes = generationBytes;
+    this.full = full;
+  }
+
+  void add(EventBatch batch, boolean supersedes) {
+    catalog.active().countJournaled(filling.add(batch, supersedes));
+    catalog.active().add(batch, supersedes);
+  }
+
+  void add(Marker marker, boolean supersedes) {
+    catalog.active().countJournaled(filling.add(marker, supersedes));
+    catalog.active().add(marker, supersedes);
+  }
+
+  long unsyncedBytes() {
+    return filling.recordBytes() + writingBytes;
+  }
+
+  @Override
+  public @Nullable Runnable takeCommit() {
+    Generation generation = catalog.active();
+    if (generation.weightBytes() >= generationBytes && !catalog.isCompacting()) {
+      full.accept(generation);
+    } else if (generation.weightBytes() >= 2L * generationBytes) {
+      // Compaction is behind. Holding commits back makes the caller refuse input.
+      return null;
+    }
+    JournalFrame frame = filling;
+    filling = writing;
+    writing = frame;
+    writingBytes = frame.recordBytes();
+    long number = generation.number();
+    Runnable saveConflicts = conflicts.takeSave();
+    return () -> {
+      if (saveConflicts != null) {
+        saveConflicts.run();
+      }
+      journal.commit(number, frame);
+    };
+  }
+
+  @Override
+  public void committed() {
+    writing.clear();
+    writingBytes = 0;
+  }
+}

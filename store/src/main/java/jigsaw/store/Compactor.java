@@ -1,0 +1,109 @@
+package jigsaw.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+
+/**
+ * Turns generations into segments, and merges their indexes so that a lookup reads few files. It
+ * blocks, and belongs to the background worker once recovery is over. Segments are never rewritten.
+ */
+final class Compactor {
+  private static final int FAN_IN = 8;
+
+  /** Some hours at the standard load. Wider indexes would make one merge long. */
+  private static final int MAX_INDEX_GENERATIONS = 512;
+
+  private final Disk disk;
+  private final List<IndexFile> indexes = new ArrayList<>();
+
+  /** Opens the indexes, and clears away what an interrupted merge left. */
+  Compactor(Disk disk) {
+    this.disk = disk;
+    // An earlier run may have renamed an index into place and died before that was durable.
+    disk.syncFolder();
+    for (String name : disk.list()) {
+      if (name.endsWith(FileName.DRAFT_SUFFIX)) {
+        disk.delete(name);
+      }
+    }
+    for (FileName name : FileName.list(disk, FileName.INDEX)) {
+      if (name.detail() <= lastGeneration()) {
+        disk.delete(name.toString());
+      } else {
+        indexes.add(new IndexFile(disk, name));
+      }
+    }
+  }
+
+  /** Oldest first. */
+  List<IndexFile> indexes() {
+    return List.copyOf(indexes);
+  }
+
+  long lastGeneration() {
+    return indexes.isEmpty() ? 0 : indexes.getLast().lastGeneration();
+  }
+
+  /** The generation is durable without its journal on return. */
+  void compact(Generation generation, long endedMs) {
+    long number = generation.number();
+    int[] agents = generation.agents();
+    ByAgent<List<StoredBlock>> stored = new ByAgent<>(ArrayList::new);
+    try (DiskFile file = disk.open(FileName.segment(number).toString())) {
+      SegmentWriter segment = new SegmentWriter(file, number, generation.startedMs(), endedMs);
+      for (int agent : agents) {
+        for (OpenBlock block : generation.blocksOf(agent)) {
+          stored.get(agent).add(segment.add(agent, block));
+        }
+      }
+      segment.finish();
+    }
+    // The segment's name must be durable before an index that points into it can be.
+    disk.syncFolder();
+    indexes.add(IndexFile.write(disk, number, number, agents, stored::get));
+  }
+
+  /** Merges while the newest indexes are alike in width, and returns those that are replaced. */
+  List<IndexFile> merge() {
+    List<IndexFile> replaced = new ArrayList<>();
+    while (mergeIsDue()) {
+      List<IndexFile> parts = indexes.subList(indexes.size() - FAN_IN, indexes.size());
+      int[] agents =
+          parts.stream().flatMapToInt(p -> IntStream.of(p.agents())).distinct().sorted().toArray();
+      IndexFile merged =
+          IndexFile.write(
+              disk,
+              parts.getFirst().firstGeneration(),
+              parts.getLast().lastGeneration(),
+              agents,
+              agent -> parts.stream().flatMap(part -> part.blocksOf(agent).stream()).toList());
+      replaced.addAll(parts);
+      parts.clear();
+      indexes.add(merged);
+    }
+    return replaced;
+  }
+
+  /** Call once nobody reads them. */
+  void discard(List<IndexFile> replaced) {
+    for (IndexFile index : replaced) {
+      index.close();
+      disk.delete(index.name());
+    }
+  }
+
+  private boolean mergeIsDue() {
+    if (indexes.size() < FAN_IN) {
+      return false;
+    }
+    long oldestWidth = width(indexes.get(indexes.size() - FAN_IN));
+    return oldestWidth < MAX_INDEX_GENERATIONS && oldestWidth < FAN_IN * width(indexes.getLast());
+  }
+
+  private static long width(IndexFile index) {
+    return index.lastGeneration() - index.firstGeneration() + 1;
+  }
+}

@@ -1,0 +1,265 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.host.Disk;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The evidence store. An append goes to a journal, for the sync, and to the agent's blocks in
+ * memory, for reads. When a generation is full its blocks become an immutable segment.
+ */
+public final class DiskStore implements EvidenceStore {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskStore.class);
+
+  /** A commit starts at this size even if nobody has asked for one. */
+  private static final int EAGER_COMMIT_BYTES = 1 << 20;
+
+  private final Loop loop;
+  private final Loop journalWorker;
+  private final ByAgent<Holding> holdings = new ByAgent<>(Holding::new);
+  private final Conflicts conflicts;
+  private final Catalog catalog;
+  private final JournalWriter journal;
+  private final CommitSource source;
+  private final GroupCommit commits;
+  private final SegmentReader segments;
+  private final EvidenceReader reader;
+  private final Upkeep upkeep;
+  private DamageListener listener = (agent, events, windows) -> {};
+
+  /** Recovers the store in the folder, blocking until that is done. */
+  public static EvidenceStore open(Host host, Loop loop, String folder) {
+    return open(host, loop, folder, StoreSettings.DEFAULT);
+  }
+
+  public static EvidenceStore open(Host host, Loop loop, String folder, StoreSettings settings) {
+    return new DiskStore(host, loop, folder, settings);
+  }
+
+  private DiskStore(Host host, Loop loop, String folder, StoreSettings settings) {
+    Disk disk = host.disk(folder);
+    Compactor compactor = Recovery.recover(disk, loop.wallMs());
+    long nextGeneration = compactor.lastGeneration() + 1;
+    RandomGenerator random = host.newRandom();
+    Scrubber scrubber = new Scrubber(disk, random.nextLong(nextGeneration));
+    this.loop = loop;
+    conflicts = new Conflicts(disk);
+    catalog =
+        new Catalog(compactor.indexes(), new Generation(nextGeneration, loop.wallMs()), conflicts);
+    journal = new JournalWriter(disk, random, settings.generationBytes());
+    journalWorker = host.newWorker(folder + "-journal");
+    source =
+        new CommitSource(catalog, conflicts, journal, settings.generationBytes(), this::compact);
+    commits = new GroupCommit(loop, journalWorker, source);
+    segments = new SegmentReader(disk);
+    reader = new EvidenceReader(catalog, segments, holdings, this::reportLost);
+    compactor.indexes().stream()
+        .flatMapToInt(index -> IntStream.of(index.agents()))
+        .distinct()
+        .forEach(this::recoverHolding);
+    upkeep = new Upkeep(loop, host.newWorker(folder + "-upkeep"), disk, compactor);
+    upkeep.scrub(scrubber, settings.scrubIntervalMicros(), f -> reader.audit(f.agent(), f.block()));
+  }
+
+  @Override
+  public void append(EventBatch batch) {
+    RangeSet held = heldEvents(batch.agent());
+    long last = batch.lastSeq();
+    for (long from = held.nextAbsent(batch.firstSeq()); from <= last; from = held.nextAbsent(from)) {
+      put(batch.slice(from, Math.min(last, held.nextPresent(from) - 1)), false);
+    }
+  }
+
+  @Override
+  public void append(Marker marker) {
+    if (!heldWindows(marker.agent()).contains(marker.window())) {
+      put(marker, false);
+    }
+  }
+
+  @Override
+  public void supersede(EventBatch durable) {
+    int agent = durable.agent();
+    long seq = heldEvents(agent).nextPresent(durable.firstSeq());
+    while (seq <= durable.lastSeq()) {
+      EventBatch held = read(agent, seq, durable.lastSeq());
+      if (held != null && keepDifference(held, durable)) {
+        break;
+      }
+      seq = heldEvents(agent).nextPresent((held == null ? seq : held.lastSeq()) + 1);
+    }
+    put(durable, true);
+  }
+
+  @Override
+  public void supersede(Marker durable) {
+    Marker held = marker(durable.agent(), durable.window());
+    if (held != null && !held.sameAccount(durable)) {
+      keepConflict(held);
+    }
+    put(durable, true);
+  }
+
+  @Override
+  public void keepConflict(EventBatch other) {
+    long seq = other.firstSeq();
+    while (seq <= other.lastSeq() && conflicts.hasRoom(other.agent())) {
+      EventBatch held = read(other.agent(), seq, other.lastSeq());
+      if (held != null && keepDifference(other, held)) {
+        return;
+      }
+      seq = (held == null ? seq : held.lastSeq()) + 1;
+    }
+  }
+
+  @Override
+  public void keepConflict(Marker other) {
+    keep(other.agent(), new Conflict.OfMarker(other));
+  }
+
+  @Override
+  public List<Conflict> conflicts(int agent) {
+    return conflicts.of(agent);
+  }
+
+  @Override
+  public void sync(Runnable synced) {
+    commits.await(0, synced);
+  }
+
+  @Override
+  public void syncWithin(long delayMicros, Runnable synced) {
+    commits.await(delayMicros, synced);
+  }
+
+  @Override
+  public boolean isSynced(int agent) {
+    return commits.isSynced(holdings.get(agent).lastCommit);
+  }
+
+  @Override
+  public long unsyncedBytes() {
+    return source.unsyncedBytes();
+  }
+
+  @Override
+  public RangeSet heldEvents(int agent) {
+    return holdings.get(agent).events;
+  }
+
+  @Override
+  public RangeSet heldWindows(int agent) {
+    return holdings.get(agent).windows;
+  }
+
+  @Override
+  public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+    return reader.read(agent, fromSeq, throughSeq);
+  }
+
+  @Override
+  public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+    reader.scan(agent, fromMs, toMs, batches);
+  }
+
+  @Override
+  public List<Marker> markers(int agent, long fromWindow, long throughWindow) {
+    return reader.markers(agent, fromWindow, throughWindow);
+  }
+
+  @Override
+  public void onDamage(DamageListener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public long freeBytes() {
+    return upkeep.freeBytes();
+  }
+
+  @Override
+  public void close() {
+    commits.close();
+    upkeep.close();
+    segments.close();
+    journalWorker.execute(journal::close);
+  }
+
+  private void put(EventBatch batch, boolean supersedes) {
+    source.add(batch, supersedes);
+    changed(batch.agent()).events.add(batch.firstSeq(), batch.lastSeq());
+  }
+
+  private void put(Marker marker, boolean supersedes) {
+    source.add(marker, supersedes);
+    changed(marker.agent()).windows.add(marker.window(), marker.window());
+  }
+
+  private Holding changed(int agent) {
+    Holding holding = holdings.get(agent);
+    holding.lastCommit = commits.changed();
+    if (source.unsyncedBytes() >= EAGER_COMMIT_BYTES) {
+      commits.startSoon();
+    }
+    return holding;
+  }
+
+  /** Keeps a few of {@code proof}'s events from where the two first differ, if they do. */
+  private boolean keepDifference(EventBatch proof, EventBatch rival) {
+    long last = Math.min(proof.lastSeq(), rival.lastSeq());
+    for (long seq = Math.max(proof.firstSeq(), rival.firstSeq()); seq <= last; seq++) {
+      if (!proof.slice(seq, seq).equals(rival.slice(seq, seq))) {
+        long through = Math.min(proof.lastSeq(), seq + Conflicts.MAX_EVENTS - 1);
+        List<Event> events = List.copyOf(proof.slice(seq, through).events());
+        keep(proof.agent(), new Conflict.OfEvents(new EventBatch(proof.agent(), events)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void keep(int agent, Conflict proof) {
+    if (conflicts.add(agent, proof)) {
+      changed(agent);
+    }
+  }
+
+  private void recoverHolding(int agent) {
+    Holding holding = holdings.get(agent);
+    catalog.visit(
+        agent,
+        0,
+        block -> {
+          holding.of(block.log()).add(block.first(), block.last());
+          return true;
+        });
+  }
+
+  private void compact(Generation full) {
+    catalog.rotate(loop.wallMs());
+    upkeep.compact(
+        full,
+        indexes -> {
+          catalog.compacted(indexes);
+          journalWorker.execute(() -> journal.release(full.number()));
+          commits.resume();
+        });
+  }
+
+  private void reportLost(int agent, RangeSet events, RangeSet windows) {
+    LOG.warn("damage on disk: agent {} lost events {} and markers {}", agent, events, windows);
+    loop.execute(() -> listener.lost(agent, events, windows));
+  }
+}

@@ -1,0 +1,108 @@
+package jigsaw.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable index of a run of generations, ordered by agent. Any thread may read it. */
+final class IndexFile {
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final List<StoredBlock> UNREADABLE = List.of(StoredBlock.HOLE);
+
+  private final FileName name;
+  private final DiskFile file;
+  private final @Nullable IndexDirectory directory;
+
+  IndexFile(Disk disk, FileName name) {
+    this.name = name;
+    this.file = disk.open(name.toString());
+    this.directory = IndexDirectory.read(file);
+  }
+
+  /** Writes an index, which appears whole or not at all and is durable on return. */
+  static IndexFile write(
+      Disk disk, long first, long last, int[] agents, IntFunction<List<StoredBlock>> blocksOf) {
+    FileName name = new FileName(FileName.INDEX, first, last);
+    String draft = name + FileName.DRAFT_SUFFIX;
+    try (DiskFile file = disk.open(draft)) {
+      int[] offsets = new int[agents.length + 1];
+      offsets[0] = IndexDirectory.leadingBytes(agents.length);
+      long maxTimeMs = 0;
+      ByteWriter piece = new ByteWriter();
+      for (int i = 0; i < agents.length; i++) {
+        List<StoredBlock> blocks = blocksOf.apply(agents[i]);
+        for (StoredBlock block : blocks) {
+          maxTimeMs = Math.max(maxTimeMs, block.maxTimeMs());
+        }
+        int start = piece.size();
+        Checksums.seal(piece.varint(agents[i]).list(blocks, StoredBlock::write), start);
+        offsets[i + 1] = Math.addExact(offsets[i], piece.size() - start);
+        if (piece.size() >= PIECE_BYTES || i == agents.length - 1) {
+          int size = piece.size();
+          file.write(offsets[i + 1] - size, ByteBuffer.wrap(piece.array(), 0, size));
+          file.sync();
+          piece.clear();
+        }
+      }
+      new IndexDirectory(agents, offsets, maxTimeMs).write(file);
+      file.sync();
+    }
+    disk.rename(draft, name.toString());
+    disk.syncFolder();
+    return new IndexFile(disk, name);
+  }
+
+  /** The agent's blocks, oldest first, with a hole in place of any that cannot be listed. */
+  List<StoredBlock> blocksOf(int agent) {
+    if (directory == null) {
+      return UNREADABLE;
+    }
+    int slot = Arrays.binarySearch(directory.agents(), agent);
+    if (slot < 0) {
+      return List.of();
+    }
+    int start = directory.offsets()[slot];
+    ByteReader in = Checksums.read(file, start, directory.offsets()[slot + 1] - start);
+    try {
+      return in != null && in.varint() == agent ? in.list(StoredBlock::read) : UNREADABLE;
+    } catch (MalformedException e) {
+      return UNREADABLE;
+    }
+  }
+
+  boolean isReadable() {
+    return directory != null;
+  }
+
+  /** In ascending order. Do not change the array. */
+  int[] agents() {
+    return directory == null ? new int[0] : directory.agents();
+  }
+
+  long maxTimeMs() {
+    return directory == null ? 0 : directory.maxTimeMs();
+  }
+
+  long firstGeneration() {
+    return name.generation();
+  }
+
+  long lastGeneration() {
+    return name.detail();
+  }
+
+  String name() {
+    return name.toString();
+  }
+
+  void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,87 @@
+package jigsaw.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Writes frames to the journal of their generation, on the journal's worker. Space is zeroed ahead
+ * and compacted journals are reused, so a sync seldom has to change a file's size or extents.
+ */
+final class JournalWriter {
+  private static final int MAX_GROWTH_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final RandomGenerator random;
+  private final int growthBytes;
+  private final Deque<FileName> finished = new ArrayDeque<>();
+  private @Nullable Current current;
+  private long compactedThrough;
+
+  JournalWriter(Disk disk, RandomGenerator random, int generationBytes) {
+    this.disk = disk;
+    this.random = random;
+    this.growthBytes = Math.min(MAX_GROWTH_BYTES, generationBytes / 4);
+  }
+
+  /** The frame is durable on return. */
+  void commit(long generation, JournalFrame frame) {
+    Current journal = current;
+    if (journal == null || journal.name.generation() != generation) {
+      journal = begin(generation);
+    }
+    ByteBuffer bytes = frame.seal(journal.name.detail());
+    long end = journal.end + bytes.remaining();
+    journal.file.write(journal.end, bytes);
+    if (end > journal.allocated) {
+      journal.file.write(end, ByteBuffer.allocate(growthBytes));
+      journal.allocated = end + growthBytes;
+    }
+    journal.file.sync();
+    journal.end = end;
+  }
+
+  /** The journals through this generation are in segments, so their files may be reused. */
+  void release(long generation) {
+    compactedThrough = generation;
+  }
+
+  void close() {
+    if (current != null) {
+      current.file.close();
+      finished.add(current.name);
+      current = null;
+    }
+  }
+
+  private Current begin(long generation) {
+    close();
+    FileName name =
+        new FileName(FileName.JOURNAL, generation, random.nextLong(1, FileName.DETAIL_BOUND));
+    if (!finished.isEmpty() && finished.getFirst().generation() <= compactedThrough) {
+      disk.rename(finished.removeFirst().toString(), name.toString());
+    }
+    Current journal = new Current(name, disk.open(name.toString()));
+    disk.syncFolder();
+    current = journal;
+    return journal;
+  }
+
+  private static final class Current {
+    final FileName name;
+    final DiskFile file;
+    long allocated;
+    long end;
+
+    Current(FileName name, DiskFile file) {
+      this.name = name;
+      this.file = file;
+      this.allocated = file.size();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package jigsaw.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.host.Disk;
+
+/** Checks one segment at a time, round and round, on the background worker. */
+final class Scrubber {
+  private final Disk disk;
+  private long generation;
+
+  /** A block that cannot be read, or a hole in the agent's index. */
+  record Finding(int agent, StoredBlock block) {}
+
+  /** Starts at the given generation, so that frequent restarts do not leave any unchecked. */
+  Scrubber(Disk disk, long generation) {
+    this.disk = disk;
+    this.generation = generation;
+  }
+
+  List<Finding> checkNext(List<IndexFile> indexes) {
+    if (indexes.isEmpty()) {
+      return List.of();
+    }
+    if (generation > indexes.getLast().lastGeneration()) {
+      generation = 0;
+    }
+    IndexFile index =
+        indexes.stream().filter(i -> i.lastGeneration() >= generation).findFirst().orElseThrow();
+    generation = Math.max(generation, index.firstGeneration());
+    List<Finding> findings = check(index);
+    generation++;
+    return findings;
+  }
+
+  private List<Finding> check(IndexFile index) {
+    List<Finding> findings = new ArrayList<>();
+    SegmentReader segments = new SegmentReader(disk);
+    boolean sound = segments.isSound(generation);
+    if (!sound || generation == index.firstGeneration()) {
+      for (int agent : index.agents()) {
+        for (StoredBlock block : index.blocksOf(agent)) {
+          boolean suspect = !sound && block.generation() == generation;
+          if (block.isHole() || (suspect && segments.payload(agent, block) == null)) {
+            findings.add(new Finding(agent, block));
+          }
+        }
+      }
+    }
+    segments.close();
+    return findings;
+  }
+}

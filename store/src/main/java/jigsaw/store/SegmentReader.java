@@ -1,0 +1,75 @@
+package jigsaw.store;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+import java.util.zip.CRC32C;
+
+/** Reads segments for one thread, and keeps only the last few open. */
+final class SegmentReader {
+  private static final int MAX_OPEN_FILES = 16;
+  private static final int SCRUB_PIECE_BYTES = 256 << 10;
+
+  private final Disk disk;
+  private final LinkedHashMap<Long, DiskFile> open = new LinkedHashMap<>(32, 0.75f, true);
+
+  SegmentReader(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** The block's entries, or null if they are damaged or are not the ones that the index names. */
+  @Nullable ByteReader payload(int agent, StoredBlock block) {
+    ByteReader in = Checksums.read(file(block.generation()), block.offset(), block.length());
+    try {
+      boolean named =
+          in != null
+              && in.varint() == agent
+              && in.u8() == block.log().ordinal()
+              && in.varint() == block.first()
+              && in.count() == in.remaining();
+      return named ? in : null;
+    } catch (MalformedException e) {
+      return null;
+    }
+  }
+
+  /** Reads a whole segment and compares it with its checksum. */
+  boolean isSound(long generation) {
+    DiskFile file = file(generation);
+    long end = file.size() - Checksums.BYTES;
+    ByteBuffer piece = ByteBuffer.allocate(Math.clamp(end, Checksums.BYTES, SCRUB_PIECE_BYTES));
+    CRC32C whole = new CRC32C();
+    for (long at = 0; at < end; at += piece.capacity()) {
+      int length = (int) Math.min(piece.capacity(), end - at);
+      if (!Checksums.fill(file, at, piece.clear().limit(length))) {
+        return false;
+      }
+      whole.update(piece.array(), 0, length);
+    }
+    return end > 0
+        && Checksums.fill(file, end, piece.clear().limit(Checksums.BYTES))
+        && piece.getInt(0) == (int) whole.getValue();
+  }
+
+  void close() {
+    open.values().forEach(DiskFile::close);
+    open.clear();
+  }
+
+  private DiskFile file(long generation) {
+    DiskFile file = open.get(generation);
+    if (file == null) {
+      if (open.size() == MAX_OPEN_FILES) {
+        open.pollFirstEntry().getValue().close();
+      }
+      file = disk.open(FileName.segment(generation).toString());
+      open.put(generation, file);
+    }
+    return file;
+  }
+}

@@ -1,0 +1,65 @@
+package jigsaw.store;
+
+import java.nio.ByteBuffer;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.DiskFile;
+
+import java.util.zip.CRC32C;
+
+/**
+ * Writes one generation's segment: a sealed header with the times between which its evidence
+ * arrived, each agent's sealed blocks, and a checksum of the whole file for the scrub.
+ */
+final class SegmentWriter {
+  static final int FORMAT = 1;
+
+  /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final DiskFile file;
+  private final long generation;
+  private final ByteWriter piece = new ByteWriter();
+  private final CRC32C whole = new CRC32C();
+  private long written;
+
+  SegmentWriter(DiskFile file, long generation, long arrivedFromMs, long arrivedThroughMs) {
+    this.file = file;
+    this.generation = generation;
+    file.truncate(0);
+    Checksums.seal(piece.u8(FORMAT).int64(arrivedFromMs).int64(arrivedThroughMs), 0);
+  }
+
+  StoredBlock add(int agent, OpenBlock block) {
+    if (piece.size() >= PIECE_BYTES) {
+      whole.update(piece.array(), 0, piece.size());
+      writePiece();
+    }
+    int start = piece.size();
+    ByteWriter payload = block.payload();
+    piece.varint(agent).choice(block.log()).varint(block.first()).varint(payload.size());
+    Checksums.seal(piece.raw(payload.array(), 0, payload.size()), start);
+    return new StoredBlock(
+        block.log(),
+        block.first(),
+        block.last(),
+        block.minTimeMs(),
+        block.maxTimeMs(),
+        generation,
+        written + start,
+        piece.size() - start);
+  }
+
+  /** The file's content is durable on return. */
+  void finish() {
+    whole.update(piece.array(), 0, piece.size());
+    piece.int32((int) whole.getValue());
+    writePiece();
+  }
+
+  private void writePiece() {
+    file.write(written, ByteBuffer.wrap(piece.array(), 0, piece.size()));
+    file.sync();
+    written += piece.size();
+    piece.clear();
+  }
+}

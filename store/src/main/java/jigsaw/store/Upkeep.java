@@ -1,0 +1,79 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.host.Disk;
+import jigsaw.host.Loop;
+
+/** Runs compaction, the scrub and the measure of free space on a worker, for the loop. */
+final class Upkeep {
+  private static final long MEASURE_INTERVAL_MICROS = 1_000_000;
+
+  private final Loop loop;
+  private final Loop worker;
+  private final Disk disk;
+  private final Compactor compactor;
+  private volatile long freeBytes;
+  private volatile boolean closed;
+
+  Upkeep(Loop loop, Loop worker, Disk disk, Compactor compactor) {
+    this.loop = loop;
+    this.worker = worker;
+    this.disk = disk;
+    this.compactor = compactor;
+    measure();
+  }
+
+  /** Once the generation is in a segment, gives the loop the indexes to read from then on. */
+  void compact(Generation generation, Consumer<List<IndexFile>> done) {
+    long endedMs = loop.wallMs();
+    worker.execute(
+        unlessClosed(
+            () -> {
+              compactor.compact(generation, endedMs);
+              List<IndexFile> replaced = compactor.merge();
+              List<IndexFile> indexes = compactor.indexes();
+              loop.execute(
+                  unlessClosed(
+                      () -> {
+                        done.accept(indexes);
+                        worker.execute(() -> compactor.discard(replaced));
+                      }));
+            }));
+  }
+
+  /** Scrubs from now on, and gives the loop each finding in a task of its own. */
+  void scrub(Scrubber scrubber, long intervalMicros, Consumer<Scrubber.Finding> found) {
+    worker.schedule(
+        intervalMicros,
+        unlessClosed(
+            () -> {
+              for (Scrubber.Finding finding : scrubber.checkNext(compactor.indexes())) {
+                loop.execute(unlessClosed(() -> found.accept(finding)));
+              }
+              scrub(scrubber, intervalMicros, found);
+            }));
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  void close() {
+    closed = true;
+    worker.execute(() -> compactor.indexes().forEach(IndexFile::close));
+  }
+
+  private void measure() {
+    freeBytes = disk.freeBytes();
+    worker.schedule(MEASURE_INTERVAL_MICROS, unlessClosed(this::measure));
+  }
+
+  private Runnable unlessClosed(Runnable task) {
+    return () -> {
+      if (!closed) {
+        task.run();
+      }
+    };
+  }
+}

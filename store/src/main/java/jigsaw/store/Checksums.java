@@ -2,12 +2,11 @@ package jigsaw.store;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
-
-import java.util.zip.CRC32C;
 
 /** Runs of bytes that end in their CRC-32C. */
 final class Checksums {

@@ -8,7 +8,6 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.host.Disk;
 import org.jspecify.annotations.Nullable;
-
 import org.slf4j.LoggerFactory;
 
 /** The proofs of two accounts. They are few, so they stay in memory and in one small file. */

@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -11,8 +12,6 @@ import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
-
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +76,9 @@ public final class DiskStore implements EvidenceStore {
   public void append(EventBatch batch) {
     RangeSet held = heldEvents(batch.agent());
     long last = batch.lastSeq();
-    for (long from = held.nextAbsent(batch.firstSeq()); from <= last; from = held.nextAbsent(from)) {
+    for (long from = held.nextAbsent(batch.firstSeq());
+        from <= last;
+        from = held.nextAbsent(from)) {
       put(batch.slice(from, Math.min(last, held.nextPresent(from) - 1)), false);
     }
   }

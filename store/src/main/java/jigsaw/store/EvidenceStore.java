@@ -25,7 +25,10 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Stores the marker in place of any held for its window. One that differed is kept as proof. */
   void supersede(Marker durable);
 
-  /** Keeps as proof a few events from where this account first differs from the held one. An agent's first few proofs are kept, each once. */
+  /**
+   * Keeps as proof a few events from where this account first differs from the held one. An agent's
+   * first few proofs are kept, each once.
+   */
   void keepConflict(EventBatch other);
 
   /** Keeps another account of a held window as proof, within the same bounds. */

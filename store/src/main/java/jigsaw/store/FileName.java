@@ -4,10 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import jigsaw.host.Disk;
-
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import jigsaw.host.Disk;
 
 /**
  * The name of one of the store's files, such as {@code index-000000000009-000000000016}.

@@ -7,7 +7,9 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 
-/** The blocks of all that went into one journal file. Once handed to compaction it never changes. */
+/**
+ * The blocks of all that went into one journal file. Once handed to compaction it never changes.
+ */
 final class Generation {
   /** Live events, a replay, a repair and markers may all be growing a block at once. */
   private static final int GROWING_BLOCKS = 6;

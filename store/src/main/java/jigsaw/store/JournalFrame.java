@@ -8,9 +8,9 @@ import jigsaw.core.log.Marker;
 
 /**
  * The records of one group commit: the journal's salt, a length, a version, the records and a
- * checksum. Every frame stands alone, so recovery takes each sound one wherever it lies. The salt is
- * random and agents never see it, so neither a reused file's old frames nor bytes inside an event
- * can pass for a frame.
+ * checksum. Every frame stands alone, so recovery takes each sound one wherever it lies. The salt
+ * is random and agents never see it, so neither a reused file's old frames nor bytes inside an
+ * event can pass for a frame.
  */
 final class JournalFrame {
   private static final int FORMAT = 1;

@@ -3,11 +3,10 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
-
-import java.util.random.RandomGenerator;
 
 /**
  * Writes frames to the journal of their generation, on the journal's worker. Space is zeroed ahead

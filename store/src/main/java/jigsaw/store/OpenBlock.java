@@ -33,7 +33,9 @@ final class OpenBlock implements Block {
     return number == last + 1 && entryLog == log && !isFull();
   }
 
-  /** Adds events from the index on until it is full, and returns the index of the first left out. */
+  /**
+   * Adds events from the index on until it is full, and returns the index of the first left out.
+   */
   int add(List<Event> events, int from) {
     Event previous = Event.position(lastTimeMs, lastLatE7, lastLonE7);
     if (last < first) {

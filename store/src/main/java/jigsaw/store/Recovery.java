@@ -3,7 +3,6 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
-
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

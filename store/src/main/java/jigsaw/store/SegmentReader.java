@@ -2,13 +2,12 @@ package jigsaw.store;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
-
-import java.util.zip.CRC32C;
 
 /** Reads segments for one thread, and keeps only the last few open. */
 final class SegmentReader {

@@ -1,10 +1,9 @@
 package jigsaw.store;
 
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.DiskFile;
-
-import java.util.zip.CRC32C;
 
 /**
  * Writes one generation's segment: a sealed header with the times between which its evidence

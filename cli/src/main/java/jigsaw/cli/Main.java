@@ -1,0 +1,66 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+
+import jigsaw.client.UnreachableException;
+import jigsaw.files.InputException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code jigsaw} command. Data goes to standard output, all else to standard error. */
+@Command(
+    name = "jigsaw",
+    description = "Finds rules that a fleet breaks together, though no agent breaks them alone.",
+    version = "jigsaw 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      // One to a line, in the order that help lists them.
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private static final int BAD_INPUT = 2;
+  private static final int UNREACHABLE = 4;
+
+  /** Apart from 1 and 3, which are answers of {@code check}. */
+  private static final int INTERNAL_ERROR = 70;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Main::report);
+  }
+
+  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    switch (failure) {
+      case InputException _ -> {
+        command.getErr().println(failure.getMessage());
+        return BAD_INPUT;
+      }
+      case UnreachableException _ -> {
+        command.getErr().println(failure.getMessage());
+        return UNREACHABLE;
+      }
+      case IOException _, UncheckedIOException _ -> {
+        command.getErr().println("jigsaw: " + Objects.requireNonNullElse(failure.getCause(), failure));
+        return BAD_INPUT;
+      }
+      default -> {
+        command.getErr().println("jigsaw: internal error; please report what follows");
+        failure.printStackTrace(command.getErr());
+        return INTERNAL_ERROR;
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package jigsaw.client;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.net.Authority;
+
+import java.security.SecureRandom;
+import java.util.Base64;
+import jigsaw.files.InputException;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+
+/**
+ * The folder that describes a cluster. It holds no path, so a copy works on any machine, and each
+ * file is read only when needed, so a copy may leave out the secrets that its user must not have.
+ */
+public final class ClusterFolder extends SettingsFolder {
+  private static final String AUTHORITY_KEY = "secrets/ca.key";
+  private static final String AGENT_KEYS = "secrets/agents.keys";
+  private static final int TOKEN_BYTES = 32;
+
+  private ClusterFolder(Path path) {
+    super(path);
+  }
+
+  public static boolean exists(Path path) {
+    return Files.exists(path.resolve(PLACEMENT));
+  }
+
+  public static ClusterFolder open(Path path) {
+    if (!exists(path)) {
+      throw new InputException(
+          path.toString(), 0, "not a cluster folder; 'jigsaw cluster up' makes one");
+    }
+    return new ClusterFolder(path);
+  }
+
+  /** Writes a new cluster's folder, with keys for the nodes and for each agent that has none. */
+  public static ClusterFolder create(Path path, Mission mission, Placement placement) {
+    if (exists(path)) {
+      throw new InputException(path.toString(), 0, "already holds a cluster");
+    }
+    ClusterFolder cluster = new ClusterFolder(path);
+    SecureRandom random = new SecureRandom();
+    byte[] keyedMission = MissionCodec.encode(cluster.issueAgentKeys(mission, random));
+    ByteWriter encodedPlacement = new ByteWriter();
+    placement.write(encodedPlacement);
+    Authority authority = Authority.create();
+    cluster.write(AUTHORITY_KEY, authority.keyPem());
+
+    List<SettingsFolder> folders = new ArrayList<>();
+    for (Placement.Node node : placement.nodes()) {
+      folders.add(NodeFolder.create(cluster.pathOf(node), node, authority));
+    }
+    folders.add(cluster);
+    String adminToken = newToken(random);
+    String readToken = newToken(random);
+    for (SettingsFolder folder : folders) {
+      folder.write(AUTHORITY, authority.trust().pem());
+      folder.write(ADMIN_TOKEN, adminToken);
+      folder.write(READ_TOKEN, readToken);
+      folder.write(MISSION, keyedMission);
+      // Last, because it marks the folder as complete.
+      folder.write(PLACEMENT, encodedPlacement.toBytes());
+    }
+    return cluster;
+  }
+
+  /** Each agent's private key, by index, for {@link SigningKey#fromBase64}. */
+  public List<String> agentSecrets() {
+    Map<String, String> secrets = readText(AGENT_KEYS, ClusterFolder::parseAgentKeys);
+    List<String> byIndex = new ArrayList<>();
+    for (AgentSpec agent : mission().agents()) {
+      String secret = secrets.get(agent.name());
+      if (secret == null) {
+        throw new InputException(
+            path().resolve(AGENT_KEYS).toString(),
+            0,
+            "has no private key for "
+                + agent.name()
+                + ", whose public key came with the roster; add the line 'PRIVATE_KEY "
+                + agent.name()
+                + "'");
+      }
+      byIndex.add(secret);
+    }
+    return byIndex;
+  }
+
+  public NodeFolder node(int node) {
+    return NodeFolder.open(pathOf(placement().nodes().get(node)));
+  }
+
+  private Path pathOf(Placement.Node node) {
+    return path().resolve("nodes").resolve(node.name());
+  }
+
+  private Mission issueAgentKeys(Mission mission, SecureRandom random) {
+    StringBuilder lines = new StringBuilder();
+    List<AgentSpec> agents = new ArrayList<>();
+    for (AgentSpec agent : mission.agents()) {
+      if (agent.key().isEmpty()) {
+        SigningKey key = SigningKey.generate(random);
+        lines.append(key.secretBase64()).append(' ').append(agent.name()).append('\n');
+        agents.add(agent.withKey(key.publicBase64()));
+      } else {
+        agents.add(agent);
+      }
+    }
+    write(AGENT_KEYS, lines.toString());
+    return mission.withAgents(agents);
+  }
+
+  private static Map<String, String> parseAgentKeys(String text) {
+    Map<String, String> secrets = new HashMap<>();
+    text.lines()
+        .map(line -> line.split(" ", 2))
+        .filter(fields -> fields.length == 2)
+        .forEach(fields -> secrets.put(fields[1], fields[0]));
+    return secrets;
+  }
+
+  private static String newToken(SecureRandom random) {
+    byte[] token = new byte[TOKEN_BYTES];
+    random.nextBytes(token);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(token) + "\n";
+  }
+}

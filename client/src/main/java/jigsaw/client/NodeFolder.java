@@ -1,0 +1,159 @@
+package jigsaw.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.net.Authority;
+import jigsaw.net.NodeIdentity;
+import jigsaw.net.Pem;
+
+import java.io.StringReader;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Properties;
+import jigsaw.files.InputException;
+import jigsaw.wire.Placement;
+
+/**
+ * One node's folder: all that it needs to run. Its name, keys and settings lie outside {@code
+ * data/}, so it starts again after that is emptied.
+ */
+public final class NodeFolder extends SettingsFolder {
+  private static final String SETTINGS = "node.properties";
+  private static final String JVM_OPTIONS = "jvm.options";
+  private static final String CERTIFICATE = "node.pem";
+  private static final String KEY = "secrets/node.key";
+  private static final String FORMAT = "1";
+
+  private static final String DEFAULT_SETTINGS =
+      """
+      format=%s
+      name=%s
+      # The address to listen on.
+      bind=%s
+      # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
+      """;
+
+  private static final String DEFAULT_JVM_OPTIONS =
+      """
+      # Options for this node's JVM. Heap, buffers and code together stay within 2 GiB.
+      -Xms512m
+      -Xmx1280m
+      -XX:MaxDirectMemorySize=384m
+      -XX:+UseG1GC
+      -XX:MaxGCPauseMillis=10
+      -XX:+UseCompactObjectHeaders
+      -XX:+ExitOnOutOfMemoryError
+      # Counters in a mapped file would let a busy disk stretch a pause.
+      -XX:+PerfDisableSharedMem
+      --enable-native-access=ALL-UNNAMED
+      -Dio.netty.leakDetection.level=disabled
+      -Dorg.slf4j.simpleLogger.showDateTime=true
+      -Dorg.slf4j.simpleLogger.showThreadName=true
+      """;
+
+  private NodeFolder(Path path) {
+    super(path);
+  }
+
+  public static NodeFolder open(Path path) {
+    if (!Files.exists(path.resolve(SETTINGS))) {
+      throw new InputException(
+          path.toString(), 0, "not a node's folder; give one such as DIR/nodes/n1");
+    }
+    NodeFolder folder = new NodeFolder(path);
+    if (!folder.setting("format").equals(FORMAT)) {
+      throw folder.badSetting("'format' must be " + FORMAT);
+    }
+    return folder;
+  }
+
+  static NodeFolder create(Path path, Placement.Node node, Authority authority) {
+    NodeFolder folder = new NodeFolder(path);
+    NodeIdentity identity = authority.issue(node.name(), node.host());
+    boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
+    folder.write(
+        SETTINGS, DEFAULT_SETTINGS.formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
+    folder.write(JVM_OPTIONS, DEFAULT_JVM_OPTIONS);
+    folder.write(CERTIFICATE, identity.certificatePem());
+    folder.write(KEY, identity.keyPem());
+    return folder;
+  }
+
+  public String name() {
+    return setting("name");
+  }
+
+  /** This node's index in the placement. */
+  public int index() {
+    int index = placement().nodes().stream().map(Placement.Node::name).toList().indexOf(name());
+    if (index < 0) {
+      throw badSetting("the cluster has no node named " + name());
+    }
+    return index;
+  }
+
+  public String bindHost() {
+    return setting("bind");
+  }
+
+  /** The peers, by name, that this node reaches through a relay or a fault proxy. */
+  public Map<String, InetSocketAddress> peerDetours() {
+    Map<String, InetSocketAddress> detours = new HashMap<>();
+    Properties settings = settings();
+    for (String key : settings.stringPropertyNames()) {
+      if (key.startsWith("dial.")) {
+        try {
+          URI address = URI.create("tcp://" + setting(key));
+          detours.put(
+              key.substring("dial.".length()),
+              new InetSocketAddress(address.getHost(), address.getPort()));
+        } catch (IllegalArgumentException e) {
+          throw badSetting("'" + key + "' must be HOST:PORT");
+        }
+      }
+    }
+    return detours;
+  }
+
+  public NodeIdentity identity() {
+    return new NodeIdentity(
+        trust(), readText(CERTIFICATE, Pem::certificate), readText(KEY, Pem::privateKey));
+  }
+
+  public Path data() {
+    return path().resolve("data");
+  }
+
+  public Path log() {
+    return path().resolve("log");
+  }
+
+  Path jvmOptions() {
+    return path().resolve(JVM_OPTIONS);
+  }
+
+  private String setting(String key) {
+    String value = settings().getProperty(key, "").strip();
+    if (value.isEmpty()) {
+      throw badSetting("'" + key + "' is missing");
+    }
+    return value;
+  }
+
+  private Properties settings() {
+    Properties settings = new Properties();
+    try {
+      settings.load(readText(SETTINGS, StringReader::new));
+    } catch (IOException | IllegalArgumentException e) {
+      throw badSetting(e.toString());
+    }
+    return settings;
+  }
+
+  private InputException badSetting(String cause) {
+    return new InputException(path().resolve(SETTINGS).toString(), 0, cause);
+  }
+}

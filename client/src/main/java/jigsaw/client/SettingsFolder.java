@@ -1,0 +1,111 @@
+package jigsaw.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Function;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.host.Disk;
+import jigsaw.net.ClusterTrust;
+import org.jspecify.annotations.Nullable;
+
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.PosixFilePermissions;
+import jigsaw.files.InputException;
+import jigsaw.net.FileDisk;
+import jigsaw.wire.Placement;
+
+/** What a cluster's folder and a node's folder both hold. Errors name the file. */
+public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
+  static final String MISSION = "mission.bin";
+  static final String PLACEMENT = "placement.bin";
+  static final String AUTHORITY = "ca.pem";
+  static final String ADMIN_TOKEN = "secrets/admin.token";
+  static final String READ_TOKEN = "secrets/read.token";
+
+  private final Path path;
+  private @Nullable Mission mission;
+  private @Nullable Placement placement;
+
+  SettingsFolder(Path path) {
+    this.path = path.toAbsolutePath().normalize();
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** The mission that the cluster was made with, with every agent's public key. */
+  public synchronized Mission mission() {
+    if (mission == null) {
+      mission = read(MISSION, MissionCodec::decode);
+    }
+    return mission;
+  }
+
+  /** The placement that the cluster was made with. */
+  public synchronized Placement placement() {
+    if (placement == null) {
+      placement = read(PLACEMENT, bytes -> Placement.read(new ByteReader(bytes)));
+    }
+    return placement;
+  }
+
+  public ClusterTrust trust() {
+    return readText(AUTHORITY, ClusterTrust::fromPem);
+  }
+
+  public String adminToken() {
+    return readText(ADMIN_TOKEN, String::strip);
+  }
+
+  public String readToken() {
+    return readText(READ_TOKEN, String::strip);
+  }
+
+  final <T> T readText(String name, Function<String, T> parse) {
+    return read(name, bytes -> parse.apply(new String(bytes, StandardCharsets.UTF_8)));
+  }
+
+  private <T> T read(String name, Function<byte[], T> parse) {
+    Path file = path.resolve(name);
+    try {
+      return parse.apply(Files.readAllBytes(file));
+    } catch (NoSuchFileException e) {
+      throw new InputException(file.toString(), 0, "no such file");
+    } catch (IOException e) {
+      throw new InputException(file.toString(), 0, "cannot be read: " + e);
+    } catch (MalformedException e) {
+      throw new InputException(file.toString(), 0, e.getMessage() + "; is the file damaged?");
+    }
+  }
+
+  final void write(String name, String text) {
+    write(name, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Durable on return. What lies under {@code secrets/} is for the folder's owner alone. */
+  final void write(String name, byte[] content) {
+    Path file = path.resolve(name);
+    Path parent = Objects.requireNonNull(file.getParent());
+    Disk disk = new FileDisk(parent);
+    boolean secret = name.startsWith("secrets/");
+    try {
+      if (secret) {
+        Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwx------"));
+      }
+      disk.replace(file.getFileName().toString(), content);
+      if (secret) {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

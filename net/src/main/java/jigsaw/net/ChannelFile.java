@@ -1,0 +1,151 @@
+package jigsaw.net;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import jigsaw.host.DiskFile;
+
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A real file. Interrupting one reader of a {@code FileChannel} closes it for every thread. An
+ * asynchronous channel is immune, and with an executor that runs in place it is just as direct.
+ */
+final class ChannelFile implements DiskFile {
+  private static final InPlace IN_PLACE = new InPlace();
+
+  // The JDK copies a heap buffer through a direct one of the same size, and keeps that for good.
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private final Path path;
+  private final AsynchronousFileChannel channel;
+
+  private ChannelFile(Path path, StandardOpenOption... options) throws IOException {
+    this.path = path;
+    this.channel = AsynchronousFileChannel.open(path, Set.of(options), IN_PLACE);
+  }
+
+  static ChannelFile open(Path path) throws IOException {
+    return new ChannelFile(
+        path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  static ChannelFile openFolder(Path path) throws IOException {
+    return new ChannelFile(path, StandardOpenOption.READ);
+  }
+
+  @Override
+  public void write(long offset, ByteBuffer bytes) {
+    while (bytes.hasRemaining()) {
+      int count = result(channel.write(nextPart(bytes), offset), "write");
+      bytes.position(bytes.position() + count);
+      offset += count;
+    }
+  }
+
+  @Override
+  public int read(long offset, ByteBuffer into) {
+    int total = 0;
+    while (into.hasRemaining()) {
+      int count = result(channel.read(nextPart(into), offset + total), "read");
+      if (count < 0) {
+        break;
+      }
+      into.position(into.position() + count);
+      total += count;
+    }
+    return total;
+  }
+
+  @Override
+  public long size() {
+    try {
+      return channel.size();
+    } catch (IOException e) {
+      throw failure("measure", e);
+    }
+  }
+
+  @Override
+  public void truncate(long size) {
+    try {
+      channel.truncate(size);
+    } catch (IOException e) {
+      throw failure("truncate", e);
+    }
+  }
+
+  @Override
+  public void sync() {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw failure("sync", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw failure("close", e);
+    }
+  }
+
+  private static ByteBuffer nextPart(ByteBuffer buffer) {
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+  }
+
+  private int result(Future<Integer> finished, String verb) {
+    try {
+      return finished.get();
+    } catch (ExecutionException e) {
+      throw failure(verb, e.getCause() instanceof IOException cause ? cause : new IOException(e));
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("a transfer that ran in place was waited for", e);
+    }
+  }
+
+  private UncheckedIOException failure(String verb, IOException cause) {
+    return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+  }
+
+  private static final class InPlace extends AbstractExecutorService {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void shutdown() {}
+
+    @Override
+    public List<Runnable> shutdownNow() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isShutdown() {
+      return false;
+    }
+
+    @Override
+    public boolean isTerminated() {
+      return false;
+    }
+
+    @Override
+    public boolean awaitTermination(long timeout, TimeUnit unit) {
+      return false;
+    }
+  }
+}

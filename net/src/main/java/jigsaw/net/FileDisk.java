@@ -1,0 +1,84 @@
+package jigsaw.net;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+
+import java.nio.file.StandardCopyOption;
+
+/** A folder of real files. */
+public final class FileDisk implements Disk {
+  private final Path folder;
+
+  /** Creates the folder, durably, if it is absent. */
+  public FileDisk(Path folder) {
+    this.folder = folder.toAbsolutePath();
+    if (!Files.isDirectory(this.folder)) {
+      FileDisk parent = new FileDisk(Objects.requireNonNull(this.folder.getParent()));
+      attempt("create", () -> Files.createDirectories(this.folder));
+      parent.syncFolder();
+    }
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    return attempt("open " + name + " in", () -> ChannelFile.open(folder.resolve(name)));
+  }
+
+  @Override
+  public List<String> list() {
+    return attempt(
+        "list",
+        () -> {
+          try (Stream<Path> files = Files.list(folder)) {
+            return files
+                .filter(file -> !Files.isDirectory(file))
+                .map(file -> file.getFileName().toString())
+                .sorted()
+                .toList();
+          }
+        });
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    attempt(
+        "rename " + from + " in",
+        () -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void delete(String name) {
+    attempt("delete " + name + " in", () -> Files.deleteIfExists(folder.resolve(name)));
+  }
+
+  @Override
+  public void syncFolder() {
+    try (DiskFile entries = attempt("open", () -> ChannelFile.openFolder(folder))) {
+      entries.sync();
+    }
+  }
+
+  @Override
+  public long freeBytes() {
+    return folder.toFile().getUsableSpace();
+  }
+
+  private <T> T attempt(String verb, Action<T> action) {
+    try {
+      return action.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot " + verb + " " + folder + ": " + e, e);
+    }
+  }
+
+  private interface Action<T> {
+    T run() throws IOException;
+  }
+}

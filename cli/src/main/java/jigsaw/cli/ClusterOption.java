@@ -2,7 +2,6 @@ package jigsaw.cli;
 
 import java.nio.file.Path;
 import jigsaw.client.ClusterFolder;
-
 import picocli.CommandLine.Option;
 
 /** The option by which every client command finds its cluster. */

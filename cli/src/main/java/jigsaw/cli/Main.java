@@ -3,7 +3,6 @@ package jigsaw.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-
 import jigsaw.client.UnreachableException;
 import jigsaw.files.InputException;
 import picocli.CommandLine;
@@ -53,7 +52,9 @@ public final class Main {
         return UNREACHABLE;
       }
       case IOException _, UncheckedIOException _ -> {
-        command.getErr().println("jigsaw: " + Objects.requireNonNullElse(failure.getCause(), failure));
+        command
+            .getErr()
+            .println("jigsaw: " + Objects.requireNonNullElse(failure.getCause(), failure));
         return BAD_INPUT;
       }
       default -> {

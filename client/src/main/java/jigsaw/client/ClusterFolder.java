@@ -2,7 +2,9 @@ package jigsaw.client;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +12,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.net.Authority;
-
-import java.security.SecureRandom;
-import java.util.Base64;
 import jigsaw.files.InputException;
+import jigsaw.net.Authority;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 

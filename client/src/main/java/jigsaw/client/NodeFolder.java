@@ -1,19 +1,18 @@
 package jigsaw.client;
 
 import java.io.IOException;
+import java.io.StringReader;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Properties;
+import jigsaw.files.InputException;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
 import jigsaw.net.Pem;
-
-import java.io.StringReader;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.util.Properties;
-import jigsaw.files.InputException;
 import jigsaw.wire.Placement;
 
 /**

@@ -4,22 +4,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.function.Function;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.files.InputException;
 import jigsaw.host.Disk;
 import jigsaw.net.ClusterTrust;
-import org.jspecify.annotations.Nullable;
-
-import java.nio.file.NoSuchFileException;
-import java.nio.file.attribute.PosixFilePermissions;
-import jigsaw.files.InputException;
 import jigsaw.net.FileDisk;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /** What a cluster's folder and a node's folder both hold. Errors name the file. */
 public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {

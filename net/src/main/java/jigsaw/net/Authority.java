@@ -1,9 +1,6 @@
 package jigsaw.net;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -13,6 +10,8 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -58,7 +57,10 @@ public record Authority(ClusterTrust trust, PrivateKey key) {
       int hostKind = IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName;
       KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder draft =
-          draft(own.getSubjectX500Principal(), new X500Principal("CN=" + nodeName), pair.getPublic())
+          draft(
+                  own.getSubjectX500Principal(),
+                  new X500Principal("CN=" + nodeName),
+                  pair.getPublic())
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
               .addExtension(

@@ -3,17 +3,17 @@ package jigsaw.net;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
-import jigsaw.host.DiskFile;
-
-import java.nio.channels.AsynchronousFileChannel;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import jigsaw.host.DiskFile;
 
 /**
  * A real file. Interrupting one reader of a {@code FileChannel} closes it for every thread. An
@@ -26,20 +26,27 @@ final class ChannelFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final Path path;
+  private final Consumer<Throwable> onFailedSync;
   private final AsynchronousFileChannel channel;
 
-  private ChannelFile(Path path, StandardOpenOption... options) throws IOException {
+  private ChannelFile(Path path, Consumer<Throwable> onFailedSync, StandardOpenOption... options)
+      throws IOException {
     this.path = path;
+    this.onFailedSync = onFailedSync;
     this.channel = AsynchronousFileChannel.open(path, Set.of(options), IN_PLACE);
   }
 
-  static ChannelFile open(Path path) throws IOException {
+  static ChannelFile open(Path path, Consumer<Throwable> onFailedSync) throws IOException {
     return new ChannelFile(
-        path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        path,
+        onFailedSync,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE);
   }
 
-  static ChannelFile openFolder(Path path) throws IOException {
-    return new ChannelFile(path, StandardOpenOption.READ);
+  static ChannelFile openFolder(Path path, Consumer<Throwable> onFailedSync) throws IOException {
+    return new ChannelFile(path, onFailedSync, StandardOpenOption.READ);
   }
 
   @Override
@@ -88,7 +95,9 @@ final class ChannelFile implements DiskFile {
     try {
       channel.force(false);
     } catch (IOException e) {
-      throw failure("sync", e);
+      UncheckedIOException failure = failure("sync", e);
+      onFailedSync.accept(failure);
+      throw failure;
     }
   }
 

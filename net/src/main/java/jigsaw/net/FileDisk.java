@@ -4,23 +4,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 
-import java.nio.file.StandardCopyOption;
-
 /** A folder of real files. */
 public final class FileDisk implements Disk {
   private final Path folder;
+  private final Consumer<Throwable> onFailedSync;
 
   /** Creates the folder, durably, if it is absent. */
   public FileDisk(Path folder) {
+    this(folder, _ -> {});
+  }
+
+  FileDisk(Path folder, Consumer<Throwable> onFailedSync) {
+    this.onFailedSync = onFailedSync;
     this.folder = folder.toAbsolutePath();
     if (!Files.isDirectory(this.folder)) {
-      FileDisk parent = new FileDisk(Objects.requireNonNull(this.folder.getParent()));
+      FileDisk parent = new FileDisk(Objects.requireNonNull(this.folder.getParent()), onFailedSync);
       attempt("create", () -> Files.createDirectories(this.folder));
       parent.syncFolder();
     }
@@ -28,7 +34,8 @@ public final class FileDisk implements Disk {
 
   @Override
   public DiskFile open(String name) {
-    return attempt("open " + name + " in", () -> ChannelFile.open(folder.resolve(name)));
+    return attempt(
+        "open " + name + " in", () -> ChannelFile.open(folder.resolve(name), onFailedSync));
   }
 
   @Override
@@ -60,7 +67,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncFolder() {
-    try (DiskFile entries = attempt("open", () -> ChannelFile.openFolder(folder))) {
+    try (DiskFile entries = attempt("open", () -> ChannelFile.openFolder(folder, onFailedSync))) {
       entries.sync();
     }
   }

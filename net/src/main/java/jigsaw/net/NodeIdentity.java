@@ -1,7 +1,6 @@
 package jigsaw.net;
 
 import java.io.IOException;
-
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;

@@ -1,7 +1,5 @@
 package jigsaw.net;
 
-import jigsaw.core.bytes.MalformedException;
-
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -11,6 +9,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import jigsaw.core.bytes.MalformedException;
 
 /** Certificates and keys as text. Text that does not parse throws {@link MalformedException}. */
 public final class Pem {

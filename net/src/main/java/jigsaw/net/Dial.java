@@ -1,0 +1,114 @@
+package jigsaw.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to connect to a node: TCP, TLS, a check of its name, and its greeting. */
+final class Dial implements Link.Handler {
+  /** What agents and peers do differently. The deadline covers the whole attempt. */
+  record Terms(SslContext tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {}
+
+  private final Terms terms;
+  private final String nodeName;
+  private final NettyLoop loop;
+  private final Consumer<? super Connection> opened;
+  private final Link.Handler handler;
+  private @Nullable Connection connection;
+  private Loop.Timer deadline = () -> {};
+  private boolean abandoned;
+
+  private Dial(
+      Terms terms,
+      String nodeName,
+      NettyLoop loop,
+      Consumer<? super Connection> opened,
+      Link.Handler handler) {
+    this.terms = terms;
+    this.nodeName = nodeName;
+    this.loop = loop;
+    this.opened = opened;
+    this.handler = handler;
+  }
+
+  /** Behaves as {@link Dialer#dial}. Nothing is called before this returns. */
+  static Runnable start(
+      Terms terms,
+      String nodeName,
+      InetSocketAddress address,
+      NettyLoop loop,
+      Consumer<? super Connection> opened,
+      Link.Handler handler) {
+    Dial dial = new Dial(terms, nodeName, loop, opened, handler);
+    loop.execute(() -> dial.connect(address));
+    return dial::abandon;
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (abandoned) {
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop.events())
+            .channelFactory((ChannelFactory<Channel>) Transport::newSocket)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, terms.connectTimeoutMs)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(address);
+    Channel channel = connecting.channel();
+    if (connecting.isDone() && !connecting.isSuccess()) {
+      handler.onClose();
+      return;
+    }
+    Connection attempt = new Connection(channel, loop, this);
+    connection = attempt;
+    deadline = loop.schedule(terms.deadlineMs * 1000L, attempt::breakOff);
+    connecting.addListener(
+        outcome -> {
+          if (outcome.isSuccess()) {
+            // Only now, so that redialling a dead node costs no TLS engine.
+            channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls, channel));
+          } else {
+            attempt.breakOff();
+          }
+        });
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    Connection greeted = Objects.requireNonNull(connection);
+    if (!Tls.isNode(greeted.channel(), nodeName)) {
+      throw new MalformedException("it is another node than " + nodeName);
+    }
+    greeted.establish(Greeting.decode(frame), terms.maxFrameBytes);
+    deadline.cancel();
+    greeted.handOver(handler);
+    opened.accept(greeted);
+  }
+
+  @Override
+  public void onClose() {
+    deadline.cancel();
+    handler.onClose();
+  }
+
+  private void abandon() {
+    abandoned = true;
+    deadline.cancel();
+    if (connection != null) {
+      connection.close();
+    }
+  }
+}

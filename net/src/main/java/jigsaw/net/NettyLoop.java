@@ -1,0 +1,120 @@
+package jigsaw.net;
+
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** A real thread. Netty would log a task's exception and carry on; this loop fails instead. */
+final class NettyLoop implements Loop {
+  private static final ThreadLocal<NettyLoop> CURRENT = new ThreadLocal<>();
+
+  private final EventLoop events;
+  private final Consumer<Throwable> onFailure;
+  private volatile boolean stopped;
+
+  NettyLoop(String name, boolean carriesSockets, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+    ThreadFactory threads =
+        body -> {
+          Thread thread = new FastThreadLocalThread(body, name);
+          thread.setDaemon(true);
+          return thread;
+        };
+    events =
+        carriesSockets
+            ? new SingleThreadIoEventLoop(null, threads, Transport.ioHandlers())
+            : new DefaultEventLoop(threads);
+    events.execute(() -> CURRENT.set(this));
+  }
+
+  /** The loop, if sockets can live on it. */
+  static Optional<NettyLoop> withSockets(@Nullable Loop loop) {
+    return loop instanceof NettyLoop real && real.events instanceof IoEventLoop
+        ? Optional.of(real)
+        : Optional.empty();
+  }
+
+  static NettyLoop requireSockets(Loop loop) {
+    return withSockets(loop)
+        .orElseThrow(() -> new IllegalArgumentException("sockets need NettyHost.newLoop"));
+  }
+
+  /** The loop of the calling thread, or null if it has none. */
+  static @Nullable NettyLoop current() {
+    return CURRENT.get();
+  }
+
+  EventLoop events() {
+    return events;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      events.execute(() -> run(task));
+    } catch (RejectedExecutionException e) {
+      rethrowUnlessStopped(e);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMicros, Runnable task) {
+    try {
+      Future<?> timer = events.schedule(() -> run(task), delayMicros, TimeUnit.MICROSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      rethrowUnlessStopped(e);
+      return () -> {};
+    }
+  }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long monotonicNanos() {
+    return System.nanoTime();
+  }
+
+  /** Runs the task now, on this loop's thread, under the rule that it must not throw. */
+  void run(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  void fail(Throwable cause) {
+    if (!stopped) {
+      onFailure.accept(cause);
+    }
+  }
+
+  /** Drops the tasks that have not begun, and closes the loop's sockets. */
+  Future<?> stop() {
+    stopped = true;
+    return events.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private void rethrowUnlessStopped(RejectedExecutionException refusal) {
+    if (!stopped) {
+      throw refusal;
+    }
+  }
+}

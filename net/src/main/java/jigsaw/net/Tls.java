@@ -1,0 +1,74 @@
+package jigsaw.net;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** TLS 1.3 under the cluster's CA: BoringSSL where it loads, and the JDK's elsewhere. */
+final class Tls {
+  private Tls() {}
+
+  /** An agent has no certificate: it proves its roster key inside the session. */
+  static SslContext fromAgents(NodeIdentity node) {
+    return build(SslContextBuilder.forServer(node.key(), node.certificate()));
+  }
+
+  static SslContext fromPeers(NodeIdentity node) {
+    return build(
+        SslContextBuilder.forServer(node.key(), node.certificate())
+            .trustManager(node.trust().certificate())
+            .clientAuth(ClientAuth.REQUIRE));
+  }
+
+  static SslContext toNodes(ClusterTrust trust) {
+    return build(client(trust));
+  }
+
+  static SslContext toPeers(NodeIdentity node) {
+    return build(client(node.trust()).keyManager(node.key(), node.certificate()));
+  }
+
+  static SslHandler newHandler(SslContext context, Channel channel) {
+    SslHandler handler = context.newHandler(channel.alloc());
+    // One deadline covers the handshake and the first frame together.
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
+  }
+
+  /** Whether the other end has proved that it is the named node. */
+  static boolean isNode(Channel channel, String name) {
+    try {
+      SslHandler handler = channel.pipeline().get(SslHandler.class);
+      return handler.engine().getSession().getPeerPrincipal().getName().equals("CN=" + name);
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private static SslContextBuilder client(ClusterTrust trust) {
+    // The node's name is checked in place of its host's, so that relays and NAT work.
+    return SslContextBuilder.forClient()
+        .trustManager(trust.certificate())
+        .endpointIdentificationAlgorithm(null);
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder
+          .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+          .protocols("TLSv1.3")
+          // The default group adds 2 KB to each handshake, which a jammed radio repeats often.
+          .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"})
+          .build();
+    } catch (SSLException e) {
+      throw new IllegalStateException("cannot set up TLS 1.3: " + e.getMessage(), e);
+    }
+  }
+}

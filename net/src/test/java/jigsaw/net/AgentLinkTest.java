@@ -1,0 +1,137 @@
+package jigsaw.net;
+
+import static jigsaw.net.Sockets.LOOPBACK;
+import static jigsaw.net.Sockets.next;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AgentLinkTest {
+  private static final byte[] CLOSED = {-1};
+
+  @AutoClose private final Sockets sockets = new Sockets();
+  private final NettyHost host = sockets.newHost();
+  private final Loop stripe = host.newLoop("stripe");
+  private final Loop agentLoop = host.newLoop("agent");
+  private final BlockingQueue<byte[]> bindings = new LinkedBlockingQueue<>();
+  private int port;
+
+  /** The node answers the first frame with the binding, and echoes the rest. */
+  @BeforeEach
+  void listen() throws IOException {
+    port =
+        AgentListener.open(
+            host,
+            sockets.authority.issue("n1", LOOPBACK),
+            new InetSocketAddress(LOOPBACK, 0),
+            hello -> {
+              new ByteReader(hello).version(1, "the hello");
+              return stripe;
+            },
+            (link, _) -> {
+              link.send(link.binding());
+              return handler(
+                  frame -> {
+                    assertThat(Thread.currentThread().getName()).isEqualTo("stripe");
+                    link.send(frame);
+                  },
+                  () -> {});
+            });
+  }
+
+  @Test
+  void framesSentRightBehindTheHelloSurviveTheMoveToTheStripe() throws Exception {
+    List<byte[]> frames = new ArrayList<>(List.of(new byte[] {1}));
+    Random random = new Random(7);
+    for (int size : new int[] {0, 127, 128, 16_384, Link.MAX_FRAME_BYTES, 3}) {
+      frames.add(new byte[size]);
+      random.nextBytes(frames.getLast());
+    }
+    BlockingQueue<byte[]> heard = dial(sockets.authority.trust(), "n1", frames);
+
+    assertThat(next(heard)).isEqualTo(next(bindings));
+    for (byte[] frame : frames.subList(1, frames.size())) {
+      assertThat(next(heard)).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void everyLinkHasItsOwnBinding() throws Exception {
+    assertThat(next(dialProperly())).isNotEqualTo(next(dialProperly()));
+  }
+
+  @Test
+  void anAgentRefusesAnotherClustersNodeAndAnotherNode() throws Exception {
+    assertThat(next(dial(Authority.create().trust(), "n1", List.of()))).isSameAs(CLOSED);
+    assertThat(next(dial(sockets.authority.trust(), "n2", List.of()))).isSameAs(CLOSED);
+    assertThat(bindings).isEmpty();
+  }
+
+  @Test
+  void badInputClosesOnlyItsOwnConnection() throws Exception {
+    try (Socket plain = new Socket(LOOPBACK, port)) {
+      plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(plain.getInputStream().readAllBytes().length).isLessThan(100);
+    }
+    byte[] oversized = new byte[Greeting.MAX_FIRST_FRAME_BYTES + 1];
+    oversized[0] = 1;
+    for (byte[] hello : List.of(new byte[] {9}, oversized)) {
+      assertThat(next(dial(sockets.authority.trust(), "n1", List.of(hello)))).isSameAs(CLOSED);
+    }
+    assertThat(next(dialProperly())).isNotSameAs(CLOSED);
+  }
+
+  @Test
+  void diallingADeadNodeEndsInClose() throws Exception {
+    port = Sockets.freePort();
+    assertThat(next(dialProperly())).isSameAs(CLOSED);
+  }
+
+  private BlockingQueue<byte[]> dialProperly() {
+    return dial(sockets.authority.trust(), "n1", List.of(new byte[] {1}));
+  }
+
+  private BlockingQueue<byte[]> dial(ClusterTrust trust, String name, List<byte[]> frames) {
+    BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
+    new TlsDialer(trust, List.of(new Placement.Node(name, "", LOOPBACK, port, 0, 0)))
+        .dial(
+            0,
+            agentLoop,
+            link -> {
+              bindings.add(link.binding());
+              frames.forEach(link::send);
+            },
+            handler(heard::add, () -> heard.add(CLOSED)));
+    return heard;
+  }
+
+  private static Link.Handler handler(Consumer<byte[]> onFrame, Runnable onClose) {
+    return new Link.Handler() {
+      @Override
+      public void onFrame(byte[] frame) {
+        onFrame.accept(frame);
+      }
+
+      @Override
+      public void onClose() {
+        onClose.run();
+      }
+    };
+  }
+}

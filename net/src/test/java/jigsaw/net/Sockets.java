@@ -1,0 +1,53 @@
+package jigsaw.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Real hosts on loopback, which record their failures instead of halting the test's JVM. */
+final class Sockets implements AutoCloseable {
+  static final String LOOPBACK = "127.0.0.1";
+  private static final int PATIENCE_S = 30;
+
+  final Authority authority = Authority.create();
+  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final List<NettyHost> hosts = new ArrayList<>();
+
+  NettyHost newHost() {
+    hosts.add(new NettyHost(Path.of("unused"), failures::add));
+    return hosts.getLast();
+  }
+
+  static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+    return Objects.requireNonNull(queue.poll(PATIENCE_S, TimeUnit.SECONDS), "nothing arrived");
+  }
+
+  static void await(BooleanSupplier condition) throws InterruptedException {
+    for (int i = 0; !condition.getAsBoolean(); i++) {
+      assertThat(i).as("polls while waiting").isLessThan(PATIENCE_S * 100);
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public void close() {
+    hosts.forEach(NettyHost::close);
+    assertThat(failures).isEmpty();
+  }
+}

@@ -1,0 +1,42 @@
+package jigsaw.files;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A range of an agent's events that the cluster acknowledged.
+ *
+ * @param atMs the real time at which the agent heard so
+ */
+public record AckLine(String agent, long first, long last, long atMs) {
+  /** The line, without its line break. */
+  public String toJson() {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("agent", agent)
+        .put("first", first)
+        .put("last", last)
+        .put("at", atMs)
+        .toString();
+  }
+
+  /**
+   * Reads one line.
+   *
+   * @throws IllegalArgumentException with the cause
+   */
+  public static AckLine parse(String line) {
+    return JsonLines.parse(
+        line,
+        json ->
+            new AckLine(
+                json.required("agent").asString(),
+                json.required("first").asLong(),
+                json.required("last").asLong(),
+                json.required("at").asLong()));
+  }
+
+  public static List<AckLine> readAll(Path file) {
+    return JsonLines.read(file, AckLine::parse);
+  }
+}

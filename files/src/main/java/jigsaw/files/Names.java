@@ -1,0 +1,72 @@
+package jigsaw.files;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Verdict;
+
+/** Turns a mission's rules, places and agents from indexes into names and back. Thread-safe. */
+public final class Names {
+  public static final String LIMITS = "limits";
+
+  private final Mission mission;
+  private final Map<String, Integer> agents;
+  private final Map<String, Integer> rules;
+  private final List<Map<String, Integer>> places;
+
+  public Names(Mission mission) {
+    this.mission = mission;
+    agents = index(mission.agents(), AgentSpec::name);
+    rules = index(mission.rules(), RuleSpec::name);
+    rules.put(LIMITS, Verdict.LIMITS);
+    places = mission.rules().stream().map(rule -> index(rule.places(), PlaceSpec::name)).toList();
+  }
+
+  public String agent(int agent) {
+    return mission.agents().get(agent).name();
+  }
+
+  public String rule(int rule) {
+    return rule == Verdict.LIMITS ? LIMITS : mission.rules().get(rule).name();
+  }
+
+  public String place(int rule, int place) {
+    return rule == Verdict.LIMITS
+        ? agent(place)
+        : mission.rules().get(rule).places().get(place).name();
+  }
+
+  /** The index. This and the two below throw IllegalArgumentException with a suggestion. */
+  public int agentNamed(String name) {
+    return find(agents, "agent", name);
+  }
+
+  public int ruleNamed(String name) {
+    return find(rules, "rule", name);
+  }
+
+  public int placeNamed(int rule, String name) {
+    return rule == Verdict.LIMITS ? agentNamed(name) : find(places.get(rule), "place", name);
+  }
+
+  private static int find(Map<String, Integer> indexes, String what, String name) {
+    Integer index = indexes.get(name);
+    if (index == null) {
+      throw new IllegalArgumentException(Spelling.unknown(what, name, indexes.keySet()));
+    }
+    return index;
+  }
+
+  private static <T> Map<String, Integer> index(List<T> items, Function<T, String> name) {
+    Map<String, Integer> indexes = new LinkedHashMap<>();
+    for (int i = 0; i < items.size(); i++) {
+      indexes.put(name.apply(items.get(i)), i);
+    }
+    return indexes;
+  }
+}

@@ -21,6 +21,9 @@ public interface Link {
 
   /** Hears one link, on its loop. A frame that it finds malformed closes the link. */
   interface Handler {
+    /** For a dialled link: the node's machine has answered, and the handshake is under way. */
+    default void onReached() {}
+
     void onFrame(byte[] frame);
 
     /** The link broke, the other end closed it, or it could not be opened. */

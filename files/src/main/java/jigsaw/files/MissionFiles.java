@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import jigsaw.core.spec.Mission;
@@ -8,15 +9,28 @@ import jigsaw.core.spec.Mission;
 public final class MissionFiles {
   private MissionFiles() {}
 
+  /**
+   * Reads a mission, and tells {@code notes} of all that was repaired or ignored.
+   *
+   * @throws InputException with every problem in any of the files
+   */
+  public static Mission read(Path missionFile, Consumer<Problem> notes) {
+    return new MissionReader(missionFile, notes).read();
+  }
+
+  /** The same without the notes, for files that their user has already been told about. */
   public static Mission read(Path missionFile) {
     return read(missionFile, note -> {});
   }
 
-  public static Mission read(Path missionFile, Consumer<Problem> notes) {
-    throw new UnsupportedOperationException();
-  }
-
+  /**
+   * Writes the mission into the folder, replacing files of the same names; returns mission.yaml.
+   */
   public static Path write(Mission mission, Path folder) {
-    throw new UnsupportedOperationException();
+    try {
+      return new MissionWriter(mission, folder).write();
+    } catch (IOException e) {
+      throw InputException.of(folder.toString(), e);
+    }
   }
 }

@@ -15,8 +15,12 @@ public final class Spelling {
     return "unknown " + what + " '" + name + "'" + hint(name, known);
   }
 
+  static @Nullable String suggestion(String name, Collection<String> known) {
+    return nearest(name, known, name.length() / 3);
+  }
+
   static String hint(String name, Collection<String> known) {
-    String nearest = nearest(name, known, Math.max(1, name.length() / 3));
+    String nearest = suggestion(name, known);
     if (nearest != null) {
       return "; did you mean '" + nearest + "'?";
     }

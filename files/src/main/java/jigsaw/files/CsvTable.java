@@ -1,0 +1,73 @@
+package jigsaw.files;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvSchema;
+
+/**
+ * A table as a spreadsheet saves it, with any usual separator, and without its empty rows and
+ * whatever stands above its header.
+ *
+ * @param above the rows above the header, such as a title
+ */
+record CsvTable(char separator, List<String> above, Row header, List<Row> rows) {
+  static final CsvMapper MAPPER = new CsvMapper();
+  private static final String SEPARATORS = ",;\t|";
+  private static final int MAX_TITLE_LINES = 50;
+
+  /** The stripped cells of the row that starts at this line. */
+  record Row(long line, List<String> cells) {}
+
+  /** Reads the table whose header is the first line with two or more cells that are columns. */
+  static CsvTable read(Path file, Predicate<String> isColumn, String expected) {
+    String text = TextFile.read(file);
+    List<String> top = text.lines().limit(MAX_TITLE_LINES).toList();
+    int offset = 0;
+    for (int i = 0; i < top.size(); i++) {
+      for (char separator : SEPARATORS.toCharArray()) {
+        String[] cells = top.get(i).replace("\"", "").split("[" + separator + "]", -1);
+        if (Stream.of(cells).filter(isColumn).count() >= 2) {
+          List<Row> rows = parse(file, text.substring(offset), separator, i + 1);
+          return new CsvTable(
+              separator, top.subList(0, i), rows.getFirst(), rows.subList(1, rows.size()));
+        }
+      }
+      offset += top.get(i).length() + 1;
+    }
+    throw new InputException(file.toString(), 1, "there is no header row; expected " + expected);
+  }
+
+  private static List<Row> parse(Path file, String text, char separator, long firstLine) {
+    List<Row> rows = new ArrayList<>();
+    List<String> cells = new ArrayList<>();
+    long line = firstLine;
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
+    try (JsonParser in = MAPPER.reader(schema).createParser(text)) {
+      int breaks = 1;
+      for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+        if (token == JsonToken.END_ARRAY) {
+          if (cells.stream().anyMatch(cell -> !cell.isEmpty())) {
+            rows.add(new Row(line, List.copyOf(cells)));
+          }
+          cells.clear();
+          line += breaks;
+          breaks = 1;
+        } else if (token.isScalarValue()) {
+          String cell = in.getString();
+          breaks += (int) cell.chars().filter(c -> c == '\n').count();
+          cells.add(cell.replace('\u00A0', ' ').strip());
+        }
+      }
+    } catch (JacksonException e) {
+      throw new InputException(file.toString(), line, "not valid CSV: " + Json.cause(e));
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,178 @@
+package jigsaw.files;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.Polygon;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.csv.CsvWriteFeature;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** Writes a mission as files that read back as the same mission. */
+final class MissionWriter {
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder()
+          .enable(YAMLWriteFeature.MINIMIZE_QUOTES, YAMLWriteFeature.INDENT_ARRAYS_WITH_INDICATOR)
+          .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+          .build();
+
+  private final Mission mission;
+  private final Path folder;
+  private final Set<String> fileNames = new HashSet<>();
+
+  MissionWriter(Mission mission, Path folder) {
+    this.mission = mission;
+    this.folder = folder;
+  }
+
+  Path write() throws IOException {
+    Files.createDirectories(folder);
+    ObjectNode top = Json.MAPPER.createObjectNode().put("name", mission.name());
+    if (mission.version() != 1) {
+      top.put("version", mission.version());
+    }
+    top.put("starts", Times.format(mission.startsMs()));
+    if (mission.endsMs() != Mission.NO_END) {
+      top.put("ends", Times.format(mission.endsMs()));
+    }
+    top.put("window", Durations.format(mission.windowMs()))
+        .put("position_error", Values.format(mission.positionErrorM()) + "m")
+        .put("roster", save("roster", ".csv", roster()));
+    if (!mission.areas().isEmpty()) {
+      top.put("areas", save("areas", ".geojson", features(mission.areas(), "", 0)));
+    }
+    ArrayNode rules = top.putArray("rules");
+    for (RuleSpec rule : mission.rules()) {
+      writeRule(rule, rules.addObject());
+    }
+    return folder.resolve(save("mission", ".yaml", YAML.writeValueAsString(top)));
+  }
+
+  private void writeRule(RuleSpec rule, ObjectNode json) throws IOException {
+    RuleShape shape = RuleShape.named(rule.type());
+    long usualLimit = usualLimit(rule.places());
+    json.put("name", rule.name())
+        .put("type", rule.type())
+        .put(
+            "places",
+            save(rule.name(), ".geojson", features(rule.places(), shape.limitKey(), usualLimit)));
+    if (rule.scope() != RuleSpec.Scope.REACH) {
+      json.put("scope", Json.word(rule.scope()));
+    }
+    if (shape.hasKinds()) {
+      rule.kinds().forEach(json.putArray("kinds")::add);
+    }
+    if (shape.hasLimit()) {
+      json.put(shape.limitKey(), usualLimit);
+    }
+    if (shape.hasWithin()) {
+      json.put("within", Durations.format(rule.withinMs()));
+    }
+  }
+
+  private String roster() {
+    List<List<String>> rows = new ArrayList<>(List.of(RosterReader.COLUMNS));
+    for (AgentSpec agent : mission.agents()) {
+      Fix start = agent.start();
+      rows.add(
+          List.of(
+              agent.name(),
+              agent.squad(),
+              agent.region(),
+              start == null ? "" : Degrees.format(start.latE7()),
+              start == null ? "" : Degrees.format(start.lonE7()),
+              Values.format(agent.maxSpeedMps()),
+              String.join(" ", agent.kinds()),
+              Values.format(agent.sensorRangeM()),
+              agent.maxEmit() == AgentSpec.UNLIMITED ? "" : Long.toString(agent.maxEmit()),
+              agent.area() == AgentSpec.NO_AREA ? "" : mission.areas().get(agent.area()).name(),
+              agent.key()));
+    }
+    return CsvTable.MAPPER
+        .writer()
+        .with(CsvWriteFeature.STRICT_CHECK_FOR_QUOTING)
+        .writeValueAsString(rows);
+  }
+
+  /** One feature a line, so that a line number in a message points at one. */
+  private static String features(List<PlaceSpec> places, String limitKey, long usualLimit) {
+    List<String> lines = new ArrayList<>();
+    for (PlaceSpec place : places) {
+      ObjectNode feature =
+          Json.MAPPER.createObjectNode().put("type", "Feature").put("id", place.name());
+      ObjectNode properties = feature.putObject("properties");
+      if (!limitKey.isEmpty() && place.limit() != usualLimit) {
+        properties.put(limitKey, place.limit());
+      }
+      feature
+          .putObject("geometry")
+          .put("type", place.shape().getGeometryType())
+          .set("coordinates", coordinates(place.shape()));
+      lines.add(feature.toString());
+    }
+    return "{\"type\":\"FeatureCollection\",\"features\":[\n"
+        + String.join(",\n", lines)
+        + "\n]}\n";
+  }
+
+  private static ArrayNode coordinates(Geometry shape) {
+    ArrayNode json = Json.MAPPER.createArrayNode();
+    if (shape.getDimension() == 0) {
+      addPosition(shape.getCoordinate(), json);
+    } else if (shape instanceof LineString ring) {
+      Stream.of(ring.getCoordinates()).forEach(corner -> addPosition(corner, json.addArray()));
+    } else {
+      Geometry parts = shape instanceof Polygon ? shape.getBoundary() : shape;
+      for (int i = 0; i < parts.getNumGeometries(); i++) {
+        json.add(coordinates(parts.getGeometryN(i)));
+      }
+    }
+    return json;
+  }
+
+  private static void addPosition(Coordinate at, ArrayNode json) {
+    json.add(new BigDecimal(Degrees.format(Math.round(at.x))))
+        .add(new BigDecimal(Degrees.format(Math.round(at.y))));
+  }
+
+  private static long usualLimit(List<PlaceSpec> places) {
+    return places.stream()
+        .collect(Collectors.groupingBy(PlaceSpec::limit, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(1L);
+  }
+
+  /** Saves the text under a safe name that is not yet taken, and returns that name. */
+  private String save(String stem, String suffix, String text) throws IOException {
+    String safe = stem.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_-]", "_");
+    String name = safe + suffix;
+    for (int copy = 2; !fileNames.add(name); copy++) {
+      name = safe + "-" + copy + suffix;
+    }
+    Files.writeString(folder.resolve(name), text);
+    return name;
+  }
+}

@@ -1,6 +1,7 @@
 package jigsaw.core.verdict;
 
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,11 @@ public record Verdict(
 
   /** What a verdict is about. */
   public record Subject(int rule, int place, long fromMs, long toMs) {
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
       out.signed(rule).varint(place).varint(fromMs / 1000).varint((toMs - fromMs) / 1000);
     }
 
-    static Subject read(ByteReader in) {
+    public static Subject read(ByteReader in) {
       int rule = (int) in.signed();
       int place = in.index();
       long fromMs = in.varint() * 1000;
@@ -103,6 +104,37 @@ public record Verdict(
         contradicted,
         broke,
         contradicts);
+  }
+
+  /** Whether the next record of the same rule and place can join this one's run. */
+  public boolean isContinuedBy(Verdict next) {
+    return next.fromMs == toMs
+        && next.answer == answer
+        && next.evidence == evidence
+        && next.contradicted == contradicted
+        && next.broke == broke
+        && (evidence != Evidence.LOST || agentsOf(next.missing).equals(agentsOf(missing)));
+  }
+
+  /** One run of both records: the events of both, and what the later one lacks. */
+  public Verdict continuedBy(Verdict next) {
+    return new Verdict(
+        rule,
+        place,
+        fromMs,
+        next.toMs,
+        answer,
+        evidence,
+        EventRange.joined(Stream.concat(events.stream(), next.events.stream()).toList()),
+        next.missing,
+        atRisk || next.atRisk,
+        contradicted,
+        broke,
+        Stream.concat(contradicts.stream(), next.contradicts.stream()).distinct().toList());
+  }
+
+  private static List<Integer> agentsOf(List<Missing> missing) {
+    return missing.stream().map(Missing::agent).sorted().distinct().toList();
   }
 
   public void write(ByteWriter out) {

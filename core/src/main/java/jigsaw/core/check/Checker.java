@@ -1,0 +1,130 @@
+package jigsaw.core.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.Ownership;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Outbox;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a whole trace in one thread, with the same folds and decider as the cluster. */
+public final class Checker {
+  private static final long STREAM = 0;
+  private static final long NO_WINDOW = -1;
+
+  private final Mission mission;
+  private final Roster roster;
+  private final Consumer<Verdict> out;
+  private final List<RecordedLog> logs;
+  private final List<SquadFold> folds;
+  private final Outbox outbox = new Outbox();
+  private final Decider decider;
+  private final long lookbackMs;
+  private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
+  private long window = NO_WINDOW;
+
+  /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
+  public Checker(Mission mission, Consumer<Verdict> out) {
+    Rulebook rulebook = new Rulebook(mission);
+    this.mission = mission;
+    this.roster = rulebook.roster();
+    this.out = out;
+    this.logs =
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(agent -> new RecordedLog(agent, mission.windowMs()))
+            .toList();
+    this.folds =
+        IntStream.range(0, roster.squadCount())
+            .mapToObj(squad -> new SquadFold(rulebook, squad, new RecentEmits(), outbox))
+            .toList();
+    this.decider = new Decider(rulebook, Ownership.ALL);
+    this.lookbackMs =
+        mission.rules().stream()
+            .filter(rule -> rule.type().equals("budget"))
+            .mapToLong(RuleSpec::withinMs)
+            .max()
+            .orElse(0);
+  }
+
+  /** Takes the trace's next event. Events come in time order, and are numbered here. */
+  public void accept(int agent, Event event) {
+    long eventWindow = mission.windowOf(event.timeMs());
+    if (eventWindow > mission.lastWindow()) {
+      return;
+    }
+    if (window != NO_WINDOW && eventWindow > window) {
+      sealThrough(eventWindow - 1);
+    }
+    window = Math.max(window, eventWindow);
+    logs.get(agent).record(event);
+  }
+
+  /**
+   * Ends the trace: at the mission's end if it has one, and otherwise with the last event's window.
+   */
+  public void finish() {
+    long last = mission.endsMs() == Mission.NO_END ? window : mission.lastWindow();
+    sealThrough(last);
+    for (List<Verdict> records : runs.values()) {
+      records.forEach(out);
+    }
+  }
+
+  private void sealThrough(long last) {
+    if (last < mission.firstWindow()) {
+      return;
+    }
+    for (int agent = 0; agent < logs.size(); agent++) {
+      logs.get(agent).foldThrough(last, folds.get(roster.squadOf(agent)));
+    }
+    long nowMs = mission.endOf(last);
+    decider.accept(STREAM, outbox.take(Integer.MAX_VALUE));
+    decider.decide(nowMs).forEach(this::keep);
+    for (Inquiry inquiry : decider.inquiries()) {
+      inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
+    }
+    decider.decide(nowMs).forEach(this::keep);
+    folds.forEach(fold -> fold.reportOverdue(nowMs));
+    logs.forEach(log -> log.forgetBefore(nowMs - lookbackMs));
+  }
+
+  private void keep(Verdict record) {
+    if (!record.settled()) {
+      return;
+    }
+    List<Verdict> records =
+        runs.computeIfAbsent(HotPlaces.key(record.rule(), record.place()), _ -> new ArrayList<>());
+    if (!records.isEmpty() && records.getLast().isContinuedBy(record)) {
+      record = records.removeLast().continuedBy(record);
+    }
+    records.add(record);
+  }
+
+  /** Events arrive in order, so only inquiries read any back, and those need only emits. */
+  private final class RecentEmits implements EventSource {
+    @Override
+    public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+      return null;
+    }
+
+    @Override
+    public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+      logs.get(agent).scanEmits(batches);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package jigsaw.core.decide;
+
+import jigsaw.core.spec.Mission;
+
+/**
+ * Which of the mission's windows have got how far at one time. Each number is the first window that
+ * has not.
+ */
+record Calendar(long nowMs, long begun, long ended, long overdue) {
+  /** A verdict still open this long after its window's end is announced as Unknown. */
+  private static final long OVERDUE_MS = 2000;
+
+  static Calendar at(Mission mission, long nowMs) {
+    long first = mission.firstWindow();
+    long end = mission.lastWindow() + 1;
+    long current = mission.windowOf(nowMs);
+    return new Calendar(
+        nowMs,
+        Math.clamp(current + 1, first, end),
+        Math.clamp(current, first, end),
+        Math.clamp(mission.windowOf(nowMs - OVERDUE_MS), first, end));
+  }
+
+  boolean sameWindows(Calendar other) {
+    return begun == other.begun && ended == other.ended;
+  }
+
+  /** When one of the numbers next changes. */
+  long nextChangeMs(Mission mission) {
+    long end = mission.lastWindow() + 1;
+    long beginsMs = begun < end ? mission.startOf(begun) : Long.MAX_VALUE;
+    long endsMs = ended < end ? mission.endOf(ended) : Long.MAX_VALUE;
+    long overdueMs = overdue < end ? mission.endOf(overdue) + OVERDUE_MS : Long.MAX_VALUE;
+    return Math.min(beginsMs, Math.min(endsMs, overdueMs));
+  }
+}

@@ -1,0 +1,227 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * One shard's decisions. Deterministic: the same calls give the same records, also across {@link
+ * #write} and {@link #restore}. Queries change no later record.
+ */
+public final class Decider {
+  private static final int VERSION = 1;
+
+  /** State outlives the last marker by this much, to catch events written behind a marker. */
+  private static final int SPARE_WINDOWS = 3;
+
+  /** A place that is already broken needs no hints until the next window is this near. */
+  private static final long HINT_LEAD_MS = 1000;
+
+  private static final int NOT_OWNED = -1;
+
+  private final Mission mission;
+  private final FleetCoverage coverage;
+  private final LimitsDocket limits;
+  private final List<Docket> dockets = new ArrayList<>();
+  private final int[][] docketOf;
+  private Calendar now;
+
+  // Which dockets to look at. Looking at more changes nothing, so none of this is saved.
+  private final BitSet touched = new BitSet();
+  private final BitSet unblocked = new BitSet();
+  private final BitSet gathering = new BitSet();
+  private final BitSet maybeHot = new BitSet();
+  private final BitSet[] blockedBySquad;
+
+  public Decider(Rulebook rulebook, Ownership ownership) {
+    mission = rulebook.mission();
+    coverage = new FleetCoverage(rulebook);
+    limits = new LimitsDocket(mission, ownership);
+    docketOf = new int[rulebook.rules().size()][];
+    for (Rule rule : rulebook.rules()) {
+      docketOf[rule.index()] = new int[rule.places().count()];
+      for (int place = 0; place < rule.places().count(); place++) {
+        boolean owned = ownership.owns(rule.index(), place);
+        docketOf[rule.index()][place] = owned ? dockets.size() : NOT_OWNED;
+        if (owned) {
+          dockets.add(new Docket(rulebook, rule, place, coverage));
+        }
+      }
+    }
+    blockedBySquad = new BitSet[rulebook.roster().squadCount()];
+    Arrays.setAll(blockedBySquad, _ -> new BitSet());
+    now = Calendar.at(mission, -1);
+  }
+
+  /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
+  public void accept(long stream, Report report) {
+    report.breaches().forEach(limits::accept);
+    for (Doubt doubt : report.doubts()) {
+      for (int docket : docketOf[doubt.rule()]) {
+        if (docket != NOT_OWNED) {
+          dockets.get(docket).accept(doubt);
+        }
+      }
+    }
+    for (Fact fact : report.facts()) {
+      int docket = docketOf[fact.rule()][fact.place()];
+      if (docket != NOT_OWNED) {
+        dockets.get(docket).findings().merge(fact);
+        touched.set(docket);
+      }
+    }
+    for (Coverage entry : report.coverage()) {
+      coverage.accept(stream, entry);
+    }
+  }
+
+  /** Forgets the stream's coverage. Its facts stay. */
+  public void closeStream(long stream) {
+    coverage.closeStream(stream);
+  }
+
+  public void accept(Testimony testimony) {
+    int docket = docketOf[testimony.rule()][testimony.place()];
+    if (docket != NOT_OWNED) {
+      dockets.get(docket).findings().accept(testimony);
+      touched.set(docket);
+    }
+  }
+
+  /** The feed's next records, in order. A time earlier than one given before counts as that one. */
+  public List<Verdict> decide(long nowMs) {
+    Calendar before = now;
+    advanceTo(Math.max(nowMs, before.nowMs()));
+    boolean newWindow = !now.sameWindows(before);
+    if (newWindow) {
+      unblocked.set(0, dockets.size());
+    }
+    for (int squad : coverage.takeChanged()) {
+      unblocked.or(blockedBySquad[squad]);
+      blockedBySquad[squad].clear();
+    }
+    maybeHot.or(touched);
+    touched.or(unblocked);
+    List<Verdict> records = new ArrayList<>();
+    for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
+      Docket docket = dockets.get(i);
+      docket.decide(now, unblocked.get(i), limits, records);
+      gathering.set(i, !docket.findings().gatherings().isEmpty());
+      if (docket.blockingSquad() != FleetCoverage.NO_SQUAD) {
+        blockedBySquad[docket.blockingSquad()].set(i);
+      }
+    }
+    touched.clear();
+    unblocked.clear();
+    limits.decide(now, records);
+    if (now.overdue() > before.overdue()) {
+      // Done here, and not as the window begins, to keep it away from that burst of work.
+      long keptFrom = mission.windowOf(coverage.markedThroughMs()) - SPARE_WINDOWS;
+      for (Docket docket : dockets) {
+        docket.announce(now, records);
+        docket.forgetBefore(keptFrom);
+      }
+    }
+    return records;
+  }
+
+  /** When {@link #decide} next has work without new input, or {@link Long#MAX_VALUE}. */
+  public long nextDueMs() {
+    return now.nextChangeMs(mission);
+  }
+
+  /** The report without the facts and breaches that this state already has. */
+  public Report withoutKnown(Report report) {
+    List<Fact> facts = new ArrayList<>();
+    for (Fact fact : report.facts()) {
+      int docket = docketOf[fact.rule()][fact.place()];
+      if (docket != NOT_OWNED && !dockets.get(docket).findings().state().knows(fact)) {
+        facts.add(fact);
+      }
+    }
+    List<Breach> breaches =
+        report.breaches().stream().filter(breach -> !limits.knows(breach)).toList();
+    return new Report(facts, report.doubts(), breaches, report.coverage());
+  }
+
+  /** The inquiries that testimony has not yet settled. */
+  public List<Inquiry> inquiries() {
+    List<Inquiry> inquiries = new ArrayList<>();
+    for (int i = gathering.nextSetBit(0); i >= 0; i = gathering.nextSetBit(i + 1)) {
+      dockets.get(i).findings().gatherings().forEach(open -> inquiries.add(open.inquiry()));
+    }
+    return inquiries;
+  }
+
+  public HotPlaces hotPlaces() {
+    long hintedWindow = mission.windowOf(now.nowMs() + HINT_LEAD_MS);
+    Set<Long> hot = new HashSet<>();
+    for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
+      Findings findings = dockets.get(i).findings();
+      if (!findings.state().nearLimit(now.nowMs())) {
+        maybeHot.clear(i);
+      } else if (!findings.isBroken(hintedWindow)) {
+        hot.add(dockets.get(i).hotKey());
+      }
+    }
+    return new HotPlaces(hot);
+  }
+
+  /** The present records of an owned place's windows that have begun and are not settled. */
+  public List<Verdict> open(int rule, int place) {
+    return dockets.get(docketOf[rule][place]).open(now);
+  }
+
+  /** The end of an owned place's last settled window. */
+  public long settledThroughMs(int rule, int place) {
+    return dockets.get(docketOf[rule][place]).settledThroughMs();
+  }
+
+  /** The most that any replica has reported of the agent. */
+  public Coverage coverageOf(int agent) {
+    return coverage.of(agent);
+  }
+
+  public void write(ByteWriter out) {
+    out.u8(VERSION).signed(now.nowMs());
+    coverage.write(out);
+    limits.write(out);
+    dockets.forEach(docket -> docket.write(out));
+  }
+
+  /** Loads a snapshot into a new decider. */
+  public void restore(ByteReader in) {
+    in.version(VERSION, "the shard's state");
+    advanceTo(in.signed());
+    coverage.restore(in);
+    limits.restore(in);
+    for (int i = 0; i < dockets.size(); i++) {
+      dockets.get(i).restore(in);
+      gathering.set(i, !dockets.get(i).findings().gatherings().isEmpty());
+    }
+    unblocked.set(0, dockets.size());
+    maybeHot.set(0, dockets.size());
+  }
+
+  private void advanceTo(long nowMs) {
+    now = Calendar.at(mission, nowMs);
+    coverage.lookAheadTo(mission.startOf(now.begun()));
+  }
+}

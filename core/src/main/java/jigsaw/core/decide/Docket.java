@@ -1,0 +1,239 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Findings.Proof;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts of one rule and place. Windows settle in order, once nobody blocks them: an agent
+ * that blocks one window blocks all later ones until it is sealed.
+ */
+final class Docket {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final Rule rule;
+  private final int place;
+  private final FleetCoverage coverage;
+  private final Findings findings;
+  private final LostSpans lost = new LostSpans();
+
+  /** Violations that are not settled yet, by first window. */
+  private final NavigableMap<Long, Proof> violations = new TreeMap<>();
+
+  private long settledTo;
+  private long announcedTo;
+  private int blockingSquad = FleetCoverage.NO_SQUAD;
+
+  Docket(Rulebook rulebook, Rule rule, int place, FleetCoverage coverage) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.rule = rule;
+    this.place = place;
+    this.coverage = coverage;
+    this.findings = new Findings(rule, place);
+    this.settledTo = mission.firstWindow();
+    this.announcedTo = settledTo;
+  }
+
+  Findings findings() {
+    return findings;
+  }
+
+  long hotKey() {
+    return HotPlaces.key(rule.index(), place);
+  }
+
+  long settledThroughMs() {
+    return mission.startOf(settledTo);
+  }
+
+  /** The squad whose coverage must change before more can settle, if any. */
+  int blockingSquad() {
+    return blockingSquad;
+  }
+
+  void accept(Doubt doubt) {
+    AgentSpec agent = mission.agents().get(doubt.agent());
+    long earliestMs =
+        rule.spec().scope() == RuleSpec.Scope.FLEET
+            ? 0
+            : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
+    if (earliestMs != Reach.NEVER) {
+      long from = Math.max(settledTo, mission.windowOf(Math.max(earliestMs, doubt.fromMs())));
+      long to = mission.windowOf(rule.lastAffectedMs(doubt.throughMs())) + 1;
+      if (from < to) {
+        lost.add(
+            from,
+            to,
+            new Missing(doubt.agent(), doubt.seq(), doubt.seq(), doubt.fromMs(), doubt.cause()));
+      }
+    }
+  }
+
+  /** Adds to {@code out} what has been decided since the last call. */
+  void decide(Calendar now, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
+    long unprovedBefore = findings.firstUnproved();
+    List<Proof> proofs = findings.judge(now.begun());
+    for (Proof proof : proofs) {
+      if (proof.from() < settledTo) {
+        overturn(proof, limits, out);
+      }
+      if (proof.to() > settledTo) {
+        remember(new Proof(Math.max(proof.from(), settledTo), proof.to(), proof.events()));
+      }
+    }
+    if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore) {
+      settle(now, out);
+    }
+    for (Proof proof : proofs) {
+      describe(Math.max(proof.from(), settledTo), proof.to(), true, out::add);
+    }
+  }
+
+  /** Adds an Unknown for each overdue window that has had no record yet. */
+  void announce(Calendar now, List<Verdict> out) {
+    describe(Math.max(announcedTo, settledTo), now.overdue(), false, out::add);
+    announcedTo = now.overdue();
+  }
+
+  /** The present records of the windows that have begun and are not settled. */
+  List<Verdict> open(Calendar now) {
+    List<Verdict> records = new ArrayList<>();
+    describe(settledTo, now.begun(), true, records::add);
+    return records;
+  }
+
+  void forgetBefore(long window) {
+    findings.forgetBefore(Math.min(window, settledTo));
+    lost.forgetBefore(findings.keptFrom());
+  }
+
+  private void settle(Calendar now, List<Verdict> out) {
+    long cap = Math.min(now.ended(), findings.firstUnproved());
+    FleetCoverage.Block block = coverage.firstBlock(rule, place, settledTo, cap, blockingSquad);
+    blockingSquad = block.squad();
+    while (settledTo < block.window()) {
+      Verdict.Subject about = subject(settledTo, Math.min(block.window(), nextChange(settledTo)));
+      Proof proof = proofAt(settledTo);
+      List<Missing> missing = lost.at(settledTo);
+      if (proof != null) {
+        Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
+        out.add(Verdict.violation(about, evidence, proof.events(), missing));
+      } else if (missing.isEmpty()) {
+        out.add(Verdict.clear(about, false));
+      } else {
+        out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
+      }
+      settledTo = mission.windowOf(about.toMs());
+      if (proof != null && proof.to() <= settledTo) {
+        violations.remove(proof.from());
+      }
+    }
+  }
+
+  /** Settled windows turn out broken: an agent has broken its limits. A Clear stays on record. */
+  private void overturn(Proof proof, LimitsDocket limits, List<Verdict> out) {
+    long to = Math.min(proof.to(), settledTo);
+    for (long from = proof.from(); from < to; from = lost.nextChange(from)) {
+      Verdict.Subject about = subject(from, Math.min(to, lost.nextChange(from)));
+      List<Missing> missing = lost.at(from);
+      if (missing.isEmpty()) {
+        out.add(Verdict.clear(about, true));
+        limits.contradicted(about, proof.events());
+      } else {
+        out.add(Verdict.violation(about, Evidence.LOST, proof.events(), missing));
+      }
+    }
+  }
+
+  /** Gives the records of unsettled windows, with their blockers as they are now. */
+  private void describe(long from, long to, boolean withViolations, Consumer<Verdict> out) {
+    for (; from < to; from = nextChange(from)) {
+      Proof proof = proofAt(from);
+      if (proof == null || withViolations) {
+        long last = Math.min(to, nextChange(from)) - 1;
+        Verdict.Subject about = subject(from, last + 1);
+        List<Missing> missing = new ArrayList<>();
+        for (Coverage blocker : coverage.blockers(rule, place, last)) {
+          missing.addAll(blocker.missingThrough(about.toMs()));
+        }
+        missing.addAll(lost.at(last));
+        out.accept(
+            proof != null
+                ? Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), missing)
+                : Verdict.unknown(about, Evidence.INCOMPLETE, missing, atRisk(about, missing)));
+      }
+    }
+  }
+
+  private boolean atRisk(Verdict.Subject about, List<Missing> missing) {
+    Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
+    for (Missing range : missing) {
+      if (range.cause() == Missing.Cause.STRAYED) {
+        return true;
+      }
+      suspects.merge(
+          range.agent(),
+          new PlaceState.Suspect(range.agent(), range.sinceMs()),
+          (held, next) -> next.sinceMs() < held.sinceMs() ? next : held);
+    }
+    return findings.state().atRisk(about.fromMs(), about.toMs(), List.copyOf(suspects.values()));
+  }
+
+  private void remember(Proof proof) {
+    Proof before = proofAt(proof.from() - 1);
+    long from =
+        before != null && before.events().equals(proof.events()) ? before.from() : proof.from();
+    violations.put(from, new Proof(from, proof.to(), proof.events()));
+  }
+
+  private @Nullable Proof proofAt(long window) {
+    Map.Entry<Long, Proof> entry = violations.floorEntry(window);
+    return entry != null && entry.getValue().to() > window ? entry.getValue() : null;
+  }
+
+  /** The first window after the given one with another proof or other lost evidence. */
+  private long nextChange(long window) {
+    Proof proof = proofAt(window);
+    Long next = proof != null ? Long.valueOf(proof.to()) : violations.higherKey(window);
+    return Math.min(lost.nextChange(window), next == null ? Long.MAX_VALUE : next);
+  }
+
+  private Verdict.Subject subject(long from, long to) {
+    return new Verdict.Subject(rule.index(), place, mission.startOf(from), mission.startOf(to));
+  }
+
+  void write(ByteWriter out) {
+    findings.write(
+        out.varint(settledTo).varint(announcedTo).list(violations.values(), Proof::write));
+    lost.write(out);
+  }
+
+  void restore(ByteReader in) {
+    settledTo = in.varint();
+    announcedTo = in.varint();
+    in.list(Proof::read).forEach(proof -> violations.put(proof.from(), proof));
+    findings.restore(in);
+    lost.restore(in);
+  }
+}

@@ -1,0 +1,167 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+
+/** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
+final class Findings {
+  private final Rule rule;
+  private final Mission mission;
+  private final int place;
+  private final PlaceState state;
+
+  /** Windows that facts have changed since they were last judged; some have not begun. */
+  private final RangeSet changed = new RangeSet();
+
+  /** Windows found broken, including those whose events are still being gathered. */
+  private final RangeSet broken = new RangeSet();
+
+  private final NavigableMap<Long, Gathering> gatherings = new TreeMap<>();
+  private long keptFrom;
+
+  /** The events prove the rule broken in each of the windows {@code [from, to)}. */
+  record Proof(long from, long to, List<EventRange> events) {
+    void write(ByteWriter out) {
+      out.varint(from).varint(to).list(events, EventRange::write);
+    }
+
+    static Proof read(ByteReader in) {
+      return new Proof(in.varint(), in.varint(), in.list(EventRange::read));
+    }
+  }
+
+  Findings(Rule rule, int place) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.place = place;
+    this.state = rule.newPlaceState(place);
+    this.keptFrom = mission.firstWindow();
+  }
+
+  PlaceState state() {
+    return state;
+  }
+
+  void merge(Fact fact) {
+    state.merge(
+        fact,
+        (fromMs, throughMs) -> {
+          if (fromMs <= throughMs) {
+            changed.add(Math.max(keptFrom, mission.windowOf(fromMs)), mission.windowOf(throughMs));
+          }
+        });
+  }
+
+  void accept(Testimony testimony) {
+    Gathering gathering = gatherings.get(testimony.window());
+    if (gathering != null) {
+      gathering.accept(testimony);
+    }
+  }
+
+  boolean isBroken(long window) {
+    return broken.contains(window);
+  }
+
+  Collection<Gathering> gatherings() {
+    return gatherings.values();
+  }
+
+  /** The first window that is broken but not yet proved, and so can be neither Clear nor shown. */
+  long firstUnproved() {
+    return gatherings.isEmpty() ? Long.MAX_VALUE : gatherings.firstKey();
+  }
+
+  /** The new proofs for windows before {@code begun}, in order. */
+  List<Proof> judge(long begun) {
+    if (gatherings.isEmpty() && changed.nextPresent(0) >= begun) {
+      return List.of();
+    }
+    NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
+    for (long window = changed.nextPresent(0);
+        window < begun;
+        window = changed.nextPresent(window + 1)) {
+      PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
+      if (finding != null) {
+        broken.add(window, window);
+        switch (finding) {
+          case PlaceState.Proved(List<EventRange> events) -> proved.put(window, events);
+          case PlaceState.Counted(Inquiry inquiry) ->
+              gatherings.put(window, new Gathering(inquiry));
+        }
+      }
+    }
+    changed.remove(0, begun - 1);
+    gatherings.forEach(
+        (window, gathering) -> {
+          List<EventRange> events = gathering.proof(rule.limit(place));
+          if (events != null) {
+            proved.put(window, events);
+          }
+        });
+    proved.keySet().forEach(gatherings::remove);
+    return joined(proved);
+  }
+
+  void forgetBefore(long window) {
+    long from = Math.min(window, firstUnproved());
+    if (from > keptFrom) {
+      keptFrom = from;
+      state.forgetBefore(mission.startOf(from));
+      broken.remove(0, from - 1);
+    }
+  }
+
+  long keptFrom() {
+    return keptFrom;
+  }
+
+  void write(ByteWriter out) {
+    state.write(out.varint(keptFrom));
+    changed.write(out);
+    broken.write(out);
+    out.list(gatherings.values(), Gathering::write);
+  }
+
+  void restore(ByteReader in) {
+    keptFrom = in.varint();
+    state.restore(in);
+    changed.addAll(RangeSet.read(in));
+    broken.addAll(RangeSet.read(in));
+    in.list(Gathering::read)
+        .forEach(gathering -> gatherings.put(gathering.inquiry().window(), gathering));
+  }
+
+  private static List<Proof> joined(NavigableMap<Long, List<EventRange>> proved) {
+    List<Proof> proofs = new ArrayList<>();
+    Set<EventRange> events = new HashSet<>();
+    long from = proved.isEmpty() ? 0 : proved.firstKey();
+    for (Map.Entry<Long, List<EventRange>> entry : proved.entrySet()) {
+      events.addAll(entry.getValue());
+      long to = entry.getKey() + 1;
+      Long next = proved.ceilingKey(to);
+      if (next == null || next != to) {
+        proofs.add(new Proof(from, to, EventRange.joined(events)));
+        events.clear();
+        from = next == null ? to : next;
+      }
+    }
+    return proofs;
+  }
+}

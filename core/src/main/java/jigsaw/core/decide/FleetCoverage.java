@@ -1,0 +1,104 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+
+/** Who blocks which place, by all squads' coverage. */
+final class FleetCoverage {
+  static final int NO_SQUAD = -1;
+
+  private final Roster roster;
+  private final SquadCoverage[] squads;
+  private final BitSet changed = new BitSet();
+  private long horizonMs;
+
+  /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
+  record Block(long window, int squad) {}
+
+  FleetCoverage(Rulebook rulebook) {
+    roster = rulebook.roster();
+    squads = new SquadCoverage[roster.squadCount()];
+    Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
+  }
+
+  /** No window that ends after this time will be asked about. */
+  void lookAheadTo(long timeMs) {
+    horizonMs = timeMs;
+  }
+
+  void accept(long stream, Coverage coverage) {
+    int squad = roster.squadOf(coverage.agent());
+    squads[squad].accept(stream, coverage);
+    changed.set(squad);
+  }
+
+  void closeStream(long stream) {
+    for (int squad = 0; squad < squads.length; squad++) {
+      if (squads[squad].closeStream(stream)) {
+        changed.set(squad);
+      }
+    }
+  }
+
+  /** The squads whose coverage has changed since the last call. */
+  int[] takeChanged() {
+    int[] taken = changed.stream().toArray();
+    changed.clear();
+    return taken;
+  }
+
+  /** The first block in {@code [from, cap)}. The search starts at the squad likeliest to block. */
+  Block firstBlock(Rule rule, int place, long from, long cap, int likeliest) {
+    int blocking = NO_SQUAD;
+    int squad = Math.max(0, likeliest);
+    for (int tried = 0; tried < squads.length && cap > from; tried++) {
+      long blocked = squads[squad].firstBlocked(rule, place, cap, horizonMs);
+      if (blocked < cap) {
+        cap = blocked;
+        blocking = squad;
+      }
+      squad = squad + 1 == squads.length ? 0 : squad + 1;
+    }
+    return new Block(Math.max(from, cap), blocking);
+  }
+
+  List<Coverage> blockers(Rule rule, int place, long window) {
+    List<Coverage> blockers = new ArrayList<>();
+    for (SquadCoverage squad : squads) {
+      List<Coverage> ofSquad = squad.blockers(rule, place, window, horizonMs);
+      if (!ofSquad.isEmpty()) {
+        blockers.addAll(ofSquad);
+      }
+    }
+    return blockers;
+  }
+
+  Coverage of(int agent) {
+    return squads[roster.squadOf(agent)].best(agent);
+  }
+
+  /** No honest agent can add an event before this time. */
+  long markedThroughMs() {
+    return Arrays.stream(squads)
+        .mapToLong(SquadCoverage::markedThroughMs)
+        .min()
+        .orElse(Mission.NO_END);
+  }
+
+  void write(ByteWriter out) {
+    Arrays.stream(squads).forEach(squad -> squad.write(out));
+  }
+
+  void restore(ByteReader in) {
+    Arrays.stream(squads).forEach(squad -> squad.restore(in));
+  }
+}

@@ -1,0 +1,51 @@
+package jigsaw.core.decide;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** An inquiry, and the best testimony from each squad so far. */
+final class Gathering {
+  private final Inquiry inquiry;
+  private final NavigableMap<Integer, Testimony> bySquad = new TreeMap<>();
+
+  Gathering(Inquiry inquiry) {
+    this.inquiry = inquiry;
+  }
+
+  Inquiry inquiry() {
+    return inquiry;
+  }
+
+  void accept(Testimony testimony) {
+    bySquad.merge(
+        testimony.squad(), testimony, (held, next) -> next.amount() > held.amount() ? next : held);
+  }
+
+  /** Events that add up to at least the limit, or null if those gathered do not yet. */
+  @Nullable List<EventRange> proof(long limit) {
+    if (bySquad.values().stream().mapToLong(Testimony::amount).reduce(0, Amounts::plus) < limit) {
+      return null;
+    }
+    return EventRange.joined(
+        bySquad.values().stream().flatMap(testimony -> testimony.events().stream()).toList());
+  }
+
+  void write(ByteWriter out) {
+    inquiry.write(out);
+    out.list(bySquad.values(), Testimony::write);
+  }
+
+  static Gathering read(ByteReader in) {
+    Gathering gathering = new Gathering(Inquiry.read(in));
+    in.list(Testimony::read).forEach(gathering::accept);
+    return gathering;
+  }
+}

@@ -1,0 +1,69 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Missing;
+
+/** The windows of one place that lost evidence blocks. */
+final class LostSpans {
+  /** Blocks the windows {@code [from, to)}. */
+  private record Span(long from, long to, Missing missing) {}
+
+  private final List<Span> spans = new ArrayList<>(0);
+
+  void add(long from, long to, Missing missing) {
+    for (int i = spans.size() - 1; i >= 0; i--) {
+      Span held = spans.get(i);
+      Missing earlier = held.missing();
+      if (earlier.agent() == missing.agent()
+          && earlier.cause() == missing.cause()
+          && from <= held.to()
+          && held.from() <= to) {
+        Missing both =
+            new Missing(
+                missing.agent(),
+                Math.min(earlier.first(), missing.first()),
+                Math.max(earlier.last(), missing.last()),
+                Math.min(earlier.sinceMs(), missing.sinceMs()),
+                missing.cause());
+        spans.set(i, new Span(Math.min(from, held.from()), Math.max(to, held.to()), both));
+        return;
+      }
+    }
+    spans.add(new Span(from, to, missing));
+  }
+
+  List<Missing> at(long window) {
+    return spans.isEmpty()
+        ? List.of()
+        : spans.stream()
+            .filter(span -> span.from() <= window && window < span.to())
+            .map(Span::missing)
+            .toList();
+  }
+
+  /** The first window after the given one at which a span starts or ends. */
+  long nextChange(long window) {
+    long next = Long.MAX_VALUE;
+    for (Span span : spans) {
+      if (span.to() > window) {
+        next = Math.min(next, span.from() > window ? span.from() : span.to());
+      }
+    }
+    return next;
+  }
+
+  void forgetBefore(long window) {
+    spans.removeIf(span -> span.to() <= window);
+  }
+
+  void write(ByteWriter out) {
+    out.list(spans, (span, to) -> span.missing().write(to.varint(span.from()).varint(span.to())));
+  }
+
+  void restore(ByteReader in) {
+    spans.addAll(in.list(from -> new Span(from.varint(), from.varint(), Missing.read(from))));
+  }
+}

@@ -1,0 +1,146 @@
+package jigsaw.core.decide;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+
+/** What each open stream has said of one squad. The squad is complete wherever any one view is. */
+final class SquadCoverage {
+  private static final Comparator<Coverage> PROGRESS =
+      Comparator.comparingLong(Coverage::markedEndMs)
+          .thenComparing(coverage -> coverage.fault() != null)
+          .thenComparingLong(coverage -> coverage.received().size());
+
+  private final Rulebook rulebook;
+  private final int squad;
+  private final NavigableMap<Long, SquadView> streams = new TreeMap<>();
+
+  /** The streams' views; while there are none, the roster's. */
+  private SquadView[] views;
+
+  /** One replica's word that an agent has strayed counts in every view that has not sealed it. */
+  private final NavigableMap<Integer, Long> strayedSeqs = new TreeMap<>();
+
+  SquadCoverage(Rulebook rulebook, int squad) {
+    this.rulebook = rulebook;
+    this.squad = squad;
+    this.views = new SquadView[] {newView()};
+  }
+
+  void accept(long stream, Coverage coverage) {
+    SquadView view = streams.get(stream);
+    if (view == null) {
+      view = newView();
+      streams.put(stream, view);
+      listViews();
+    }
+    int agent = coverage.agent();
+    if (coverage.strayed()) {
+      long seq = strayedSeqs.merge(agent, coverage.strayedSeq(), Math::max);
+      for (SquadView other : views) {
+        other.put(other.of(agent).strayedAt(seq));
+      }
+    }
+    view.put(coverage.strayedAt(strayedSeqs.getOrDefault(agent, 0L)));
+  }
+
+  /** Says whether the stream had a view. */
+  boolean closeStream(long stream) {
+    boolean had = streams.remove(stream) != null;
+    if (had) {
+      listViews();
+    }
+    return had;
+  }
+
+  /** The first window, up to {@code cap}, for which no view makes the squad complete. */
+  long firstBlocked(Rule rule, int place, long cap, long horizonMs) {
+    long best = Long.MIN_VALUE;
+    for (int i = 0; i < views.length && best < cap; i++) {
+      best = Math.max(best, views[i].firstBlocked(rule, place, cap, horizonMs));
+    }
+    return best;
+  }
+
+  /** The blockers by the view that has fewest, each described by the view that has most of it. */
+  List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
+    List<Coverage> fewest = views[0].blockers(rule, place, window, horizonMs);
+    for (int i = 1; i < views.length && !fewest.isEmpty(); i++) {
+      List<Coverage> blockers = views[i].blockers(rule, place, window, horizonMs);
+      if (blockers.size() < fewest.size()) {
+        fewest = blockers;
+      }
+    }
+    if (fewest.isEmpty()) {
+      return fewest;
+    }
+    long endMs = rulebook.mission().endOf(window);
+    return fewest.stream()
+        .map(
+            blocker ->
+                best(blocker.agent()).sealedThroughMs() < endMs ? best(blocker.agent()) : blocker)
+        .toList();
+  }
+
+  Coverage best(int agent) {
+    Coverage best = views[0].of(agent);
+    for (int i = 1; i < views.length; i++) {
+      if (PROGRESS.compare(views[i].of(agent), best) > 0) {
+        best = views[i].of(agent);
+      }
+    }
+    return best;
+  }
+
+  /** The time before which one view has markers of every agent. */
+  long markedThroughMs() {
+    long best = Long.MIN_VALUE;
+    for (SquadView view : views) {
+      long least = Long.MAX_VALUE;
+      for (Coverage coverage : view.agents()) {
+        least = Math.min(least, coverage.markedEndMs());
+      }
+      best = Math.max(best, least);
+    }
+    return best;
+  }
+
+  void write(ByteWriter out) {
+    out.list(
+        strayedSeqs.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
+    out.list(
+        streams.entrySet(),
+        (entry, to) -> to.int64(entry.getKey()).list(entry.getValue().agents(), Coverage::write));
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      strayedSeqs.put(in.index(), in.varint());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      SquadView view = newView();
+      streams.put(in.int64(), view);
+      in.list(Coverage::read).forEach(view::put);
+    }
+    listViews();
+  }
+
+  private SquadView newView() {
+    SquadView view = new SquadView(rulebook, squad);
+    strayedSeqs.forEach((agent, seq) -> view.put(view.of(agent).strayedAt(seq)));
+    return view;
+  }
+
+  private void listViews() {
+    views =
+        streams.isEmpty()
+            ? new SquadView[] {newView()}
+            : streams.values().toArray(SquadView[]::new);
+  }
+}

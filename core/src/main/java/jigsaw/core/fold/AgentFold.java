@@ -1,0 +1,284 @@
+package jigsaw.core.fold;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's state for one agent. Each durable event goes to the rules at once, so that no gap
+ * holds up a Violation; and once the log before it is whole, to the checks that need order.
+ */
+final class AgentFold {
+  private static final int MOST_EVENTS_PER_READ = 4096;
+
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final int agent;
+  private final List<Folder> folders;
+  private final EventSource source;
+  private final FoldSink sink;
+  private final FoldedLog log = new FoldedLog();
+  private final RangeSet windows = new RangeSet();
+  private final NavigableMap<Long, Marker> waitingMarkers = new TreeMap<>();
+  private final LimitsCheck limits;
+  private final Whereabouts whereabouts;
+  private final Sealer sealer;
+  private long strayedSeq;
+  private Missing.@Nullable Cause fault;
+  private boolean unreported;
+
+  AgentFold(Rulebook rulebook, int agent, List<Folder> folders, EventSource source, FoldSink sink) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.agent = agent;
+    this.folders = folders;
+    this.source = source;
+    this.sink = sink;
+    this.limits = new LimitsCheck(rulebook, agent, this::breached);
+    this.whereabouts = new Whereabouts(rulebook, agent, sink);
+    this.sealer = new Sealer(mission, agent, whereabouts);
+  }
+
+  FoldedLog log() {
+    return log;
+  }
+
+  RangeSet windows() {
+    return windows;
+  }
+
+  long markedEndMs() {
+    return sealer.markedEndMs();
+  }
+
+  /** Folds the events that are not folded yet. */
+  void fold(EventBatch batch) {
+    long strayedBefore = strayedSeq;
+    long from = log.numbers().nextAbsent(batch.firstSeq());
+    while (from <= batch.lastSeq()) {
+      long through = Math.min(batch.lastSeq(), log.numbers().nextPresent(from) - 1);
+      foldNew(batch.slice(from, through));
+      from = log.numbers().nextAbsent(through + 1);
+    }
+    sealWaitingMarkers();
+    if (strayedSeq > strayedBefore) {
+      reportCoverage();
+    }
+  }
+
+  void fold(Marker marker) {
+    if (windows.contains(marker.window())) {
+      return;
+    }
+    windows.add(marker.window(), marker.window());
+    if (mission.endOf(marker.window()) > sealer.markedEndMs()) {
+      waitingMarkers.put(marker.window(), marker);
+      unreported = true;
+      stayed(log.edge(marker.lastSeq()), mission.endOf(marker.window()));
+      sealWaitingMarkers();
+    }
+  }
+
+  /**
+   * The agent gave two accounts, so nothing more of it is sealed. {@code seq} is 0 for a marker.
+   */
+  void twoAccounts(long seq) {
+    if (fault != Missing.Cause.TWO_ACCOUNTS) {
+      fault = Missing.Cause.TWO_ACCOUNTS;
+      reportTwoAccounts(
+          Math.min(mission.windowOf(sealer.markedEndMs()), mission.lastWindow()), seq);
+      reportCoverage();
+    }
+  }
+
+  /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
+  int catchUp(int maxEvents) {
+    long from = sealer.nextSeq();
+    long whole = log.numbers().nextAbsent(from) - 1;
+    long through = Math.min(whole, from + Math.min(maxEvents, MOST_EVENTS_PER_READ) - 1);
+    EventBatch batch =
+        through >= from && sealer.rehash(source) ? source.read(agent, from, through) : null;
+    if (batch != null) {
+      acceptInOrder(batch);
+    }
+    sealWaitingMarkers();
+    return batch == null ? 0 : batch.events().size();
+  }
+
+  /** Tells the shards what a blocker lacks now, if that has changed. */
+  void reportIfUnsealedAt(long timeMs) {
+    if (unreported && sealer.markedEndMs() < timeMs) {
+      reportCoverage();
+    }
+  }
+
+  void reportCoverage() {
+    unreported = false;
+    sink.coverage(coverage());
+  }
+
+  Coverage coverage() {
+    Boundary sealed = sealer.sealed();
+    Marker held = waitingMarkers.isEmpty() ? null : waitingMarkers.lastEntry().getValue();
+    return new Coverage(
+        agent,
+        sealer.markedEndMs(),
+        fault == null ? sealed.offUntilMs() : 0,
+        sealed.seq(),
+        sealed.anchor(),
+        log.numbers().within(sealed.seq() + 1, Long.MAX_VALUE),
+        held == null ? 0 : mission.endOf(held.window()),
+        held == null ? 0 : held.lastSeq(),
+        strayedSeq > sealed.seq() ? strayedSeq : 0,
+        fault);
+  }
+
+  private void foldNew(EventBatch batch) {
+    Event before = log.edge(batch.firstSeq() - 1);
+    Event after = log.edge(batch.lastSeq() + 1);
+    log.add(batch);
+    unreported = true;
+    if (batch.firstSeq() == sealer.nextSeq() && sealer.rehash(source)) {
+      acceptInOrder(batch);
+    } else {
+      batch.events().stream().filter(this::counts).forEach(limits::inspect);
+    }
+    long firstCounted = batch.firstSeq();
+    for (int i = 0; i < batch.events().size() && !counts(batch.events().get(i)); i++) {
+      firstCounted++;
+    }
+    if (firstCounted <= batch.lastSeq()) {
+      EventBatch counted = batch.slice(firstCounted, batch.lastSeq());
+      boolean follows = firstCounted == batch.firstSeq() && before != null && counts(before);
+      for (Folder folder : folders) {
+        folder.fold(counted, follows ? before : null, after);
+      }
+    }
+    for (Marker marker : waitingMarkers.descendingMap().values()) {
+      if (marker.lastSeq() <= batch.lastSeq()) {
+        stayed(
+            marker.lastSeq() == batch.lastSeq() ? batch.last() : null,
+            mission.endOf(marker.window()));
+        break;
+      }
+    }
+  }
+
+  private void acceptInOrder(EventBatch batch) {
+    for (Event event : batch.events()) {
+      sealer.accept(event);
+      if (counts(event)) {
+        limits.accept(event);
+        whereabouts.accept(event);
+        if (event.timeMs() < sealer.markedEndMs()) {
+          reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
+        }
+      }
+    }
+  }
+
+  /** Nothing happened before the mission's start. */
+  private boolean counts(Event event) {
+    return event.timeMs() >= mission.startsMs();
+  }
+
+  private void sealWaitingMarkers() {
+    boolean settledAny = false;
+    while (!waitingMarkers.isEmpty()
+        && fault != Missing.Cause.TWO_ACCOUNTS
+        && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq()
+        && sealer.rehash(source)) {
+      Marker marker = waitingMarkers.pollFirstEntry().getValue();
+      Sealer.Outcome outcome = sealer.seal(marker);
+      fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
+      if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
+        reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
+      } else if (outcome == Sealer.Outcome.SEALED) {
+        long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
+        stayed(sealer.sealed().last(), untilMs);
+        whereabouts.reportUnplacedUntil(untilMs);
+      }
+      settledAny = true;
+    }
+    if (settledAny) {
+      reportCoverage();
+    }
+  }
+
+  private void stayed(@Nullable Event last, long untilMs) {
+    if (last != null && counts(last)) {
+      folders.forEach(folder -> folder.stayed(agent, last, untilMs));
+    }
+  }
+
+  private void reportTwoAccounts(long window, long seq) {
+    List<EventRange> events = seq > 0 ? List.of(new EventRange(agent, seq, seq)) : List.of();
+    sink.breach(new Breach(agent, window, Limit.TWO_ACCOUNTS, events));
+  }
+
+  private void breached(Breach breach, Event event) {
+    sink.breach(breach);
+    if (voidsReach(breach.limit(), event)) {
+      strayedSeq = Math.max(strayedSeq, event.seq());
+    }
+  }
+
+  /** Whether the breach shows that the agent may have made pieces where it was excused. */
+  private boolean voidsReach(Limit limit, Event event) {
+    AgentSpec spec = mission.agents().get(agent);
+    Fix anchor = sealer.sealed().anchor();
+    return switch (limit) {
+      case AREA, SENSOR_RANGE, KIND, OFF -> true;
+      case CLOCK, TWO_ACCOUNTS -> false;
+      case MAX_EMIT -> spec.maxEmit() == 0;
+      case SPEED ->
+          anchor != null
+              && Geo.distanceM(anchor.latE7(), anchor.lonE7(), event.latE7(), event.lonE7())
+                  > rulebook.reach().allowanceM(spec, Math.abs(event.timeMs() - anchor.timeMs()));
+    };
+  }
+
+  void write(ByteWriter out) {
+    log.write(out);
+    windows.write(out);
+    out.list(waitingMarkers.values(), Marker::write).varint(strayedSeq).bool(fault != null);
+    if (fault != null) {
+      out.choice(fault);
+    }
+    limits.write(out);
+    whereabouts.write(out);
+    sealer.write(out);
+  }
+
+  void restore(ByteReader in) {
+    log.restore(in);
+    windows.addAll(RangeSet.read(in));
+    in.list(from -> Marker.read(agent, from))
+        .forEach(marker -> waitingMarkers.put(marker.window(), marker));
+    strayedSeq = in.varint();
+    fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
+    limits.restore(in);
+    whereabouts.restore(in);
+    sealer.restore(in);
+  }
+}

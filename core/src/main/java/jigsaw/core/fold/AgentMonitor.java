@@ -1,0 +1,58 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.AgentSpec;
+
+/** An agent's own partial state: which of its events are urgent, and its verdict on its limits. */
+public final class AgentMonitor {
+  private final long startsMs;
+  private final Watch[] watches;
+  private final LimitsCheck limits;
+  private final RangeSet breachedWindows = new RangeSet();
+  private long hotRules;
+
+  public AgentMonitor(Rulebook rulebook, int agent) {
+    AgentSpec spec = rulebook.mission().agents().get(agent);
+    startsMs = rulebook.mission().startsMs();
+    watches = rulebook.rules().stream().map(rule -> rule.newWatch(spec)).toArray(Watch[]::new);
+    limits =
+        new LimitsCheck(
+            rulebook, agent, (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
+  }
+
+  /** Takes the agent's next event, already numbered. */
+  public Urgency observe(Event event) {
+    if (event.timeMs() < startsMs) {
+      return Urgency.LATER;
+    }
+    long lastBreached = breachedWindows.max();
+    limits.accept(event);
+    Urgency urgency = breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
+    for (int rule = 0; rule < watches.length; rule++) {
+      Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
+      if (forRule.compareTo(urgency) > 0) {
+        urgency = forRule;
+      }
+    }
+    return urgency;
+  }
+
+  /**
+   * Takes a hint: bit {@code rule % 64} says that the agent's place is near that rule's limit.
+   *
+   * @return whether unsent events have just become urgent
+   */
+  public boolean setHotRules(long mask) {
+    boolean hotter = (mask & ~hotRules) != 0;
+    hotRules = mask;
+    return hotter;
+  }
+
+  public boolean withinLimits(long window) {
+    return !breachedWindows.contains(window);
+  }
+}

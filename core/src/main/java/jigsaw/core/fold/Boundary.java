@@ -1,0 +1,37 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Fix;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A point in an agent's log at which a marker may seal it: the end of a window's events.
+ *
+ * @param last the event before it, or null at the log's start
+ */
+record Boundary(@Nullable Event last, byte[] digest, @Nullable Fix anchor) {
+  long seq() {
+    return last == null ? 0 : last.seq();
+  }
+
+  long timeMs() {
+    return last == null ? 0 : last.timeMs();
+  }
+
+  long offUntilMs() {
+    return last != null && last.type() == EventType.OFF ? last.value() : 0;
+  }
+
+  void write(ByteWriter out) {
+    StoredEvents.writeOptional(last, out);
+    Fix.write(anchor, out.raw(digest));
+  }
+
+  static Boundary read(ByteReader in) {
+    return new Boundary(StoredEvents.readOptional(in), in.raw(DigestChain.BYTES), Fix.read(in));
+  }
+}

@@ -1,0 +1,176 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.Breach;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+
+/**
+ * Checks one agent's events against its own limits. What passes here stays within {@link Reach}.
+ */
+final class LimitsCheck {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final int agent;
+  private final AgentSpec spec;
+  private final Listener listener;
+  private final SpeedCheck speed;
+  private long latestMs;
+  private long latestSeq;
+  private long offUntilMs;
+  private long offSeq;
+  private long emitWindow;
+  private long emitFirstSeq;
+  private long emitted;
+
+  /** Hears each breach, with the event that completed it. */
+  interface Listener {
+    void breached(Breach breach, Event event);
+  }
+
+  LimitsCheck(Rulebook rulebook, int agent, Listener listener) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.agent = agent;
+    this.spec = mission.agents().get(agent);
+    this.listener = listener;
+    this.speed = new SpeedCheck(spec, mission.positionErrorM());
+  }
+
+  /** Checks the next event of the log. */
+  void accept(Event event) {
+    check(event, true);
+    if (event.timeMs() >= latestMs) {
+      latestMs = event.timeMs();
+      latestSeq = event.seq();
+    }
+    if (event.type() == EventType.EMIT) {
+      countEmission(event);
+    } else if (event.type() == EventType.OFF && event.value() > event.timeMs()) {
+      offUntilMs = event.value();
+      offSeq = event.seq();
+      if (event.hasFix()) {
+        speed.check(event.stamped(event.seq(), offUntilMs), true);
+      }
+    }
+  }
+
+  /** Checks an event from beyond a gap against the log before the gap. */
+  void inspect(Event event) {
+    check(event, false);
+    if (event.type() == EventType.EMIT && event.value() > spec.maxEmit()) {
+      report(Limit.MAX_EMIT, event, 0);
+    }
+  }
+
+  private void check(Event event, boolean next) {
+    if (event.timeMs() < latestMs) {
+      report(Limit.CLOCK, event, latestSeq);
+    }
+    if (event.timeMs() < offUntilMs) {
+      report(Limit.OFF, event, offSeq);
+    }
+    if (event.type() == EventType.COLLECT) {
+      checkCollect(event);
+    }
+    if (!event.hasFix()) {
+      return;
+    }
+    Event tooFar = speed.check(event, next);
+    if (tooFar != null) {
+      report(Limit.SPEED, event, tooFar.seq());
+    }
+    if (spec.area() != AgentSpec.NO_AREA
+        && rulebook.reach().area(spec.area()).distanceM(event.latE7(), event.lonE7())
+            > mission.positionErrorM()) {
+      report(Limit.AREA, event, 0);
+    }
+  }
+
+  private void checkCollect(Event event) {
+    if (!spec.kinds().contains(event.label())) {
+      report(Limit.KIND, event, 0);
+    }
+    for (Rule rule : rulebook.rules()) {
+      for (int site : rule.placeNamedBy(event)) {
+        if (event.hasFix()) {
+          if (rule.places().shape(site).distanceM(event.latE7(), event.lonE7())
+              > spec.sensorRangeM()) {
+            report(Limit.SENSOR_RANGE, event, 0);
+          }
+        } else {
+          checkWithinReach(event, rule, site);
+        }
+      }
+    }
+  }
+
+  private void checkWithinReach(Event event, Rule rule, int site) {
+    Reach reach = rulebook.reach();
+    if (reach.earliestMs(spec, null, rule, site, event.timeMs()) == Reach.NEVER) {
+      report(Limit.SENSOR_RANGE, event, 0);
+      return;
+    }
+    for (Event fix : speed.fixes()) {
+      Fix anchor = new Fix(fix.timeMs(), fix.latE7(), fix.lonE7());
+      if (reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER) {
+        report(Limit.SENSOR_RANGE, event, fix.seq());
+        return;
+      }
+    }
+  }
+
+  private void countEmission(Event event) {
+    long window = mission.windowOf(event.timeMs());
+    if (window > emitWindow || emitFirstSeq == 0) {
+      emitWindow = window;
+      emitFirstSeq = event.seq();
+      emitted = 0;
+    }
+    emitted = Amounts.plus(emitted, event.value());
+    if (emitted > spec.maxEmit()) {
+      List<EventRange> emits = List.of(new EventRange(agent, emitFirstSeq, event.seq()));
+      listener.breached(new Breach(agent, emitWindow, Limit.MAX_EMIT, emits), event);
+    }
+  }
+
+  /** {@code otherSeq} is an earlier event that the proof needs, or 0. */
+  private void report(Limit limit, Event event, long otherSeq) {
+    List<EventRange> events = new ArrayList<>();
+    events.add(new EventRange(agent, event.seq(), event.seq()));
+    if (otherSeq > 0) {
+      events.add(new EventRange(agent, otherSeq, otherSeq));
+    }
+    long window = mission.windowOf(Math.max(event.timeMs(), latestMs));
+    listener.breached(new Breach(agent, window, limit, EventRange.joined(events)), event);
+  }
+
+  void write(ByteWriter out) {
+    speed.write(out);
+    out.varint(latestMs).varint(latestSeq).varint(offUntilMs).varint(offSeq);
+    out.varint(emitWindow).varint(emitFirstSeq).varint(emitted);
+  }
+
+  void restore(ByteReader in) {
+    speed.restore(in);
+    latestMs = in.varint();
+    latestSeq = in.varint();
+    offUntilMs = in.varint();
+    offSeq = in.varint();
+    emitWindow = in.varint();
+    emitFirstSeq = in.varint();
+    emitted = in.varint();
+  }
+}

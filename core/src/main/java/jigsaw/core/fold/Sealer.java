@@ -1,0 +1,137 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.Marker;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes one agent's log in order, and matches markers against it. */
+final class Sealer {
+  private final Mission mission;
+  private final int agent;
+  private final Whereabouts whereabouts;
+
+  /** The sealed boundary, then those of later windows that have ended. */
+  private final Deque<Boundary> boundaries = new ArrayDeque<>(2);
+
+  private DigestChain chain;
+  private @Nullable Event latest;
+  private long hashedSeq;
+  private long markedEndMs;
+
+  /** What became of a marker. */
+  enum Outcome {
+    SEALED,
+    WRONG_DIGEST,
+    /** The log goes on in a window that the marker says is over. */
+    EVENTS_BEHIND_IT
+  }
+
+  Sealer(Mission mission, int agent, Whereabouts whereabouts) {
+    this.mission = mission;
+    this.agent = agent;
+    this.whereabouts = whereabouts;
+    this.chain = new DigestChain(mission.windowMs());
+    this.markedEndMs = mission.startOf(mission.firstWindow());
+    boundaries.add(new Boundary(null, chain.lastClosed(), whereabouts.anchor()));
+  }
+
+  long nextSeq() {
+    return latest == null ? 1 : latest.seq() + 1;
+  }
+
+  long markedEndMs() {
+    return markedEndMs;
+  }
+
+  Boundary sealed() {
+    return boundaries.getFirst();
+  }
+
+  /**
+   * A half-finished SHA-256 cannot be saved, so after a restore the open window's events are hashed
+   * again. Nothing else may be called until this returns true.
+   */
+  boolean rehash(EventSource source) {
+    while (hashedSeq + 1 < nextSeq()) {
+      EventBatch batch = source.read(agent, hashedSeq + 1, nextSeq() - 1);
+      if (batch == null) {
+        return false;
+      }
+      batch.events().forEach(chain::add);
+      hashedSeq = batch.lastSeq();
+    }
+    return true;
+  }
+
+  /** Takes the next event, before {@link Whereabouts} does. */
+  void accept(Event event) {
+    if (!chain.continues(event)) {
+      closeSegment();
+    }
+    chain.add(event);
+    latest = event;
+    hashedSeq = event.seq();
+  }
+
+  /** Takes a marker for an unsealed window, all of whose events have been accepted. */
+  Outcome seal(Marker marker) {
+    long endMs = mission.endOf(marker.window());
+    if (latest != null
+        && latest.seq() == marker.lastSeq()
+        && latest.timeMs() < endMs
+        && Arrays.equals(chain.peek(), marker.digest())) {
+      closeSegment();
+    }
+    Boundary match = null;
+    long nextMs = latest != null && latest.seq() > marker.lastSeq() ? latest.timeMs() : endMs;
+    for (Boundary boundary : boundaries) {
+      if (boundary.seq() > marker.lastSeq()) {
+        nextMs = boundary.timeMs();
+        break;
+      }
+      match = boundary;
+    }
+    if (nextMs < endMs && nextMs >= mission.startsMs()) {
+      return Outcome.EVENTS_BEHIND_IT;
+    }
+    if (match == null
+        || match.seq() != marker.lastSeq()
+        || match.timeMs() >= endMs
+        || !Arrays.equals(match.digest(), marker.digest())) {
+      return Outcome.WRONG_DIGEST;
+    }
+    while (sealed().seq() < marker.lastSeq()) {
+      boundaries.removeFirst();
+    }
+    markedEndMs = endMs;
+    return Outcome.SEALED;
+  }
+
+  private void closeSegment() {
+    if (boundaries.getLast().seq() + 1 < nextSeq()) {
+      boundaries.add(new Boundary(latest, chain.close(), whereabouts.anchor()));
+    }
+  }
+
+  void write(ByteWriter out) {
+    StoredEvents.writeOptional(latest, out.varint(markedEndMs).list(boundaries, Boundary::write));
+  }
+
+  void restore(ByteReader in) {
+    markedEndMs = in.varint();
+    boundaries.clear();
+    boundaries.addAll(in.list(Boundary::read));
+    latest = StoredEvents.readOptional(in);
+    chain = new DigestChain(mission.windowMs(), boundaries.getLast().digest());
+    hashedSeq = boundaries.getLast().seq();
+  }
+}

@@ -1,0 +1,183 @@
+package jigsaw.core.fold;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+
+/**
+ * One replica's partial state and coverage for one squad. It takes only durable events and
+ * authentic, durable markers, in any order; repeats are skipped.
+ */
+public final class SquadFold {
+  private static final int VERSION = 1;
+
+  /** Markers are due this long after their window's end. */
+  private static final long MARKER_GRACE_MS = 1000;
+
+  private static final int RETRY_EVENTS = 1024;
+
+  private final Rulebook rulebook;
+  private final int squad;
+  private final EventSource source;
+  private final List<Folder> folders;
+  private final List<AgentFold> agents;
+
+  public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
+    this.rulebook = rulebook;
+    this.squad = squad;
+    this.source = source;
+    this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
+    this.agents =
+        rulebook.roster().members(squad).stream()
+            .map(agent -> new AgentFold(rulebook, agent, folders, source, sink))
+            .toList();
+  }
+
+  public void fold(EventBatch batch) {
+    of(batch.agent()).fold(batch);
+  }
+
+  public void fold(Marker marker) {
+    of(marker.agent()).fold(marker);
+  }
+
+  /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
+  public void twoAccounts(int agent, long seq) {
+    of(agent).twoAccounts(seq);
+  }
+
+  /**
+   * Seals events that were folded beyond a gap that has since closed.
+   *
+   * @return whether it stopped at {@code maxEvents} and should be called again
+   */
+  public boolean catchUp(int maxEvents) {
+    int left = maxEvents;
+    for (AgentFold agent : agents) {
+      int read;
+      do {
+        read = agent.catchUp(left);
+        left -= read;
+      } while (read > 0 && left > 0);
+      if (left <= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The live set, which the caller must not change. */
+  public RangeSet foldedEvents(int agent) {
+    return of(agent).log().numbers();
+  }
+
+  /** The windows of the agent's folded markers: the live set, which the caller must not change. */
+  public RangeSet foldedWindows(int agent) {
+    return of(agent).windows();
+  }
+
+  public Coverage coverage(int agent) {
+    return of(agent).coverage();
+  }
+
+  /**
+   * Reports what overdue agents lack now, and drops finished state. Call it a few times a second.
+   */
+  public void reportOverdue(long nowMs) {
+    // Retries reads that failed while the store was being repaired.
+    catchUp(RETRY_EVENTS);
+    Mission mission = rulebook.mission();
+    long dueMs =
+        mission.startOf(
+            Math.min(mission.windowOf(nowMs - MARKER_GRACE_MS), mission.lastWindow() + 1));
+    long sealedMs = Long.MAX_VALUE;
+    for (AgentFold agent : agents) {
+      agent.reportIfUnsealedAt(dueMs);
+      sealedMs = Math.min(sealedMs, agent.markedEndMs());
+    }
+    for (Folder folder : folders) {
+      folder.forgetBefore(sealedMs);
+    }
+  }
+
+  /** Reports every agent's coverage, as a new stream needs. */
+  public void reportAllCoverage() {
+    agents.forEach(AgentFold::reportCoverage);
+  }
+
+  public Testimony testify(Inquiry inquiry) {
+    return folders.get(inquiry.rule()).testify(inquiry, new Folded());
+  }
+
+  /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */
+  public long hotRules(int agent, HotPlaces hot) {
+    Event latest = of(agent).log().tail();
+    long mask = 0;
+    if (latest != null && !hot.isEmpty()) {
+      for (Rule rule : rulebook.rules()) {
+        for (int place : rule.places().holding(latest)) {
+          mask |= hot.contains(rule.index(), place) ? 1L << rule.index() : 0;
+        }
+      }
+    }
+    return mask;
+  }
+
+  /**
+   * Writes a checkpoint. It is whole only with all that the sink has taken and not yet delivered.
+   */
+  public void write(ByteWriter out) {
+    out.u8(VERSION);
+    folders.forEach(folder -> folder.write(out));
+    agents.forEach(agent -> agent.write(out));
+  }
+
+  /** Loads a checkpoint into a new fold. */
+  public void restore(ByteReader in) {
+    in.version(VERSION, "the squad's fold");
+    folders.forEach(folder -> folder.restore(in));
+    agents.forEach(agent -> agent.restore(in));
+  }
+
+  private AgentFold of(int agent) {
+    return agents.get(rulebook.roster().slotOf(agent));
+  }
+
+  private final class Folded implements Folder.FoldedEvents {
+    @Override
+    public RangeSet of(int agent) {
+      return foldedEvents(agent);
+    }
+
+    @Override
+    public void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
+      for (int agent : rulebook.roster().members(squad)) {
+        source.scan(
+            agent,
+            Math.max(fromMs, rulebook.mission().startsMs()),
+            toMs,
+            stored -> {
+              RangeSet folded = of(agent).within(stored.firstSeq(), stored.lastSeq());
+              for (int i = 0; i < folded.rangeCount(); i++) {
+                batches.accept(stored.slice(folded.first(i), folded.last(i)));
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one agent's log in order: its last fix, and the doubts that its blind spells and lost
+ * fixes raise.
+ */
+final class Whereabouts {
+  private final Rulebook rulebook;
+  private final int agent;
+  private final FoldSink sink;
+  private @Nullable Event lastFix;
+
+  /** The event since which the position has been unknown, or null while it is known. */
+  private @Nullable Event unplacedSince;
+
+  Whereabouts(Rulebook rulebook, int agent, FoldSink sink) {
+    this.rulebook = rulebook;
+    this.agent = agent;
+    this.sink = sink;
+  }
+
+  /** Where the agent's reach grows from. */
+  @Nullable Fix anchor() {
+    if (lastFix == null) {
+      return rulebook.mission().agents().get(agent).start();
+    }
+    long offUntilMs = lastFix.type() == EventType.OFF ? lastFix.value() : 0;
+    return new Fix(Math.max(lastFix.timeMs(), offUntilMs), lastFix.latE7(), lastFix.lonE7());
+  }
+
+  void accept(Event event) {
+    boolean blind = event.type() == EventType.BLIND;
+    if (event.hasFix()) {
+      if (unplacedSince != null) {
+        reportUnplacedUntil(event.timeMs());
+        unplacedSince = null;
+      }
+      lastFix = event;
+      if (!blind) {
+        return;
+      }
+    }
+    if (unplacedSince == null) {
+      unplacedSince = event;
+    }
+    for (Rule rule : rulebook.rules()) {
+      if (blind && rule.concerns(rulebook.mission().agents().get(agent))) {
+        doubt(rule, event, event.value());
+      } else if (!event.hasFix() && rule.needsFix(event)) {
+        doubt(rule, event, event.timeMs());
+      }
+    }
+  }
+
+  /** If the position is unknown now, it was unknown up to this time. */
+  void reportUnplacedUntil(long untilMs) {
+    for (Rule rule : rulebook.rules()) {
+      if (unplacedSince != null && rule.countsPresence()) {
+        doubt(rule, unplacedSince, untilMs);
+      }
+    }
+  }
+
+  private void doubt(Rule rule, Event since, long untilMs) {
+    Missing.Cause cause =
+        since.type() == EventType.BLIND ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
+    long throughMs = Math.max(since.timeMs(), untilMs - 1);
+    sink.doubt(
+        new Doubt(rule.index(), agent, since.seq(), cause, since.timeMs(), throughMs, anchor()));
+  }
+
+  void write(ByteWriter out) {
+    StoredEvents.writeOptional(lastFix, out);
+    StoredEvents.writeOptional(unplacedSince, out);
+  }
+
+  void restore(ByteReader in) {
+    lastFix = StoredEvents.readOptional(in);
+    unplacedSince = StoredEvents.readOptional(in);
+  }
+}

@@ -1,0 +1,114 @@
+package jigsaw.core.geo;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.PlaceSpec;
+
+/** Finds one rule's places by name or position. Callers must not change the arrays it returns. */
+public final class Places {
+  public static final int[] NONE = {};
+
+  private final Shape[] shapes;
+  private final int[][] alone;
+  private final Map<String, Integer> byName = new HashMap<>();
+  private final Box bounds;
+  private final int side;
+  private final double rowsPerUnit;
+  private final double columnsPerUnit;
+  private final int[][] grid;
+
+  public Places(List<PlaceSpec> specs) {
+    shapes = specs.stream().map(spec -> new Shape(spec.shape())).toArray(Shape[]::new);
+    bounds = Arrays.stream(shapes).map(Shape::box).reduce(Box::union).orElse(Box.EVERYWHERE);
+    side = Math.clamp((long) (4 * Math.sqrt(shapes.length)), 1, 512);
+    rowsPerUnit = side / (bounds.north() - bounds.south() + 1);
+    columnsPerUnit = side / (bounds.east() - bounds.west() + 1);
+    grid = new int[side * side][];
+    Arrays.fill(grid, NONE);
+    alone = new int[shapes.length][];
+    for (int place = 0; place < shapes.length; place++) {
+      byName.put(specs.get(place).name(), place);
+      alone[place] = new int[] {place};
+      Box box = shapes[place].box();
+      for (int row = row(box.south()); row <= row(box.north()); row++) {
+        for (int column = column(box.west()); column <= column(box.east()); column++) {
+          grid[row * side + column] = with(grid[row * side + column], place);
+        }
+      }
+    }
+  }
+
+  public int count() {
+    return shapes.length;
+  }
+
+  public Shape shape(int place) {
+    return shapes[place];
+  }
+
+  /** The place with this name, if there is one. */
+  public int[] named(String name) {
+    Integer place = byName.get(name);
+    return place == null ? NONE : alone[place];
+  }
+
+  /** The places that hold the event's position, ascending; none if it had no fix. */
+  public int[] holding(Event event) {
+    if (!event.hasFix()) {
+      return NONE;
+    }
+    if (Math.abs(event.lonE7()) == Geo.FULL_TURN / 2) {
+      return near(event, 0);
+    }
+    int[] found = NONE;
+    for (int place : grid[row(event.latE7()) * side + column(event.lonE7())]) {
+      if (shapes[place].contains(event.latE7(), event.lonE7())) {
+        found = with(found, place);
+      }
+    }
+    return found;
+  }
+
+  /** The places within range of the event's position, ascending; none if it had no fix. */
+  public int[] near(Event event, double rangeM) {
+    if (!event.hasFix()) {
+      return NONE;
+    }
+    Box box = Box.around(event.latE7(), event.lonE7(), rangeM);
+    boolean wraps = Math.max(-box.west(), box.east()) >= Geo.FULL_TURN / 2;
+    BitSet candidates = new BitSet();
+    for (int row = row(box.south()); row <= row(box.north()); row++) {
+      int lastColumn = wraps ? side - 1 : column(box.east());
+      for (int column = wraps ? 0 : column(box.west()); column <= lastColumn; column++) {
+        for (int place : grid[row * side + column]) {
+          candidates.set(place);
+        }
+      }
+    }
+    return candidates.stream()
+        .filter(place -> box.intersects(shapes[place].box()))
+        .filter(place -> shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM)
+        .toArray();
+  }
+
+  private int[] with(int[] places, int place) {
+    if (places.length == 0) {
+      return alone[place];
+    }
+    int[] longer = Arrays.copyOf(places, places.length + 1);
+    longer[places.length] = place;
+    return longer;
+  }
+
+  private int row(double lat) {
+    return Math.clamp((long) ((lat - bounds.south()) * rowsPerUnit), 0, side - 1);
+  }
+
+  private int column(double lon) {
+    return Math.clamp((long) ((lon - bounds.west()) * columnsPerUnit), 0, side - 1);
+  }
+}

@@ -1,0 +1,143 @@
+package jigsaw.core.geo;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.geom.util.AffineTransformation;
+import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.geom.util.PolygonExtracter;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+
+/** The ground that a place covers, boundary included. Immutable and thread-safe. */
+public final class Shape {
+  /** Beyond this, a flat map around the position no longer finds an edge's nearest point. */
+  private static final double FAR = 5 * Geo.DEGREE;
+
+  private final Geometry geometry;
+  private final Box box;
+  private final List<Coordinate[]> outlines = new ArrayList<>();
+
+  /** Null when the shape is its own box. */
+  private final @Nullable IndexedPointInAreaLocator locator;
+
+  public Shape(Geometry geometry) {
+    this.geometry = geometry;
+    Envelope bounds = geometry.getEnvelopeInternal();
+    box = new Box(bounds.getMinY(), bounds.getMaxY(), bounds.getMinX(), bounds.getMaxX());
+    boolean isBox = geometry.isRectangle() || geometry.getNumPoints() == 1;
+    locator = isBox ? null : new IndexedPointInAreaLocator(geometry);
+    if (geometry.getDimension() == 0) {
+      for (Coordinate point : geometry.getCoordinates()) {
+        outlines.add(new Coordinate[] {point, point});
+      }
+    }
+    for (Object ring : LinearComponentExtracter.getLines(geometry)) {
+      outlines.add(((LineString) ring).getCoordinates());
+    }
+  }
+
+  public Box box() {
+    return box;
+  }
+
+  public boolean contains(int latE7, int lonE7) {
+    return covers(latE7, lonE7) || (Math.abs(lonE7) == Geo.FULL_TURN / 2 && covers(latE7, -lonE7));
+  }
+
+  /** The distance to the nearest point; 0 inside. */
+  public double distanceM(int latE7, int lonE7) {
+    if (contains(latE7, lonE7)) {
+      return 0;
+    }
+    double nearestM = Double.MAX_VALUE;
+    for (Coordinate[] outline : outlines) {
+      for (int i = 1; i < outline.length; i++) {
+        nearestM = Math.min(nearestM, edgeDistanceM(latE7, lonE7, outline[i - 1], outline[i]));
+      }
+    }
+    return nearestM;
+  }
+
+  /** The ground within the given distances of both shapes, rounded outwards; null if none. */
+  public @Nullable Shape overlap(double ownMarginM, Shape other, double otherMarginM) {
+    if (!box.grown(ownMarginM + otherMarginM + 1).intersects(other.box)) {
+      return null;
+    }
+    Geometry common =
+        OverlayNGRobust.overlay(
+            grown(ownMarginM), other.grown(otherMarginM), OverlayNG.INTERSECTION);
+    Geometry ground = common.getFactory().buildGeometry(PolygonExtracter.getPolygons(common));
+    return ground.isEmpty() ? null : new Shape(ground);
+  }
+
+  private Geometry grown(double marginM) {
+    double outwardM = marginM * 1.002 + 1;
+    Box bounds = box.grown(outwardM);
+    double eastM = Math.max(Geo.eastM(Math.max(-bounds.south(), bounds.north())), 1e-9);
+    double northM = Geo.northM(Math.max(0, Math.max(bounds.south(), -bounds.north())));
+    Geometry flat = AffineTransformation.scaleInstance(eastM, northM).transform(geometry);
+    Geometry result =
+        AffineTransformation.scaleInstance(1 / eastM, 1 / northM)
+            .transform(flat.buffer(outwardM, 16));
+    if (bounds.west() > -Geo.FULL_TURN / 2 && bounds.east() < Geo.FULL_TURN / 2) {
+      return result;
+    }
+    return OverlayNGRobust.union(
+        List.of(
+            result,
+            AffineTransformation.translationInstance(Geo.FULL_TURN, 0).transform(result),
+            AffineTransformation.translationInstance(-Geo.FULL_TURN, 0).transform(result)));
+  }
+
+  private boolean covers(double lat, double lon) {
+    return lat >= box.south()
+        && lat <= box.north()
+        && lon >= box.west()
+        && lon <= box.east()
+        && (locator == null || locator.locate(new Coordinate(lon, lat)) != Location.EXTERIOR);
+  }
+
+  private static double edgeDistanceM(double lat, double lon, Coordinate from, Coordinate to) {
+    double run = to.x - from.x;
+    double rise = to.y - from.y;
+    double east = Geo.wrapped(lon - (from.x + run / 2)) + run / 2;
+    double north = lat - from.y;
+    double aspect = Geo.eastM(lat) / Geo.northM(lat);
+    double lengthSquared = run * run * aspect * aspect + rise * rise;
+    double along =
+        lengthSquared == 0
+            ? 0
+            : Math.clamp((east * run * aspect * aspect + north * rise) / lengthSquared, 0, 1);
+    double flatM = distanceAlongM(lat, lon, from, to, along);
+    boolean far = Math.abs(east - along * run) > FAR || Math.abs(north - along * rise) > FAR;
+    return far && lengthSquared > 0 ? Math.min(flatM, searchEdgeM(lat, lon, from, to)) : flatM;
+  }
+
+  private static double searchEdgeM(double lat, double lon, Coordinate from, Coordinate to) {
+    double low = 0;
+    double high = 1;
+    for (int step = 0; step < 16; step++) {
+      double third = (high - low) / 3;
+      if (distanceAlongM(lat, lon, from, to, low + third)
+          < distanceAlongM(lat, lon, from, to, high - third)) {
+        high -= third;
+      } else {
+        low += third;
+      }
+    }
+    return distanceAlongM(lat, lon, from, to, (low + high) / 2);
+  }
+
+  private static double distanceAlongM(
+      double lat, double lon, Coordinate from, Coordinate to, double along) {
+    return Geo.distanceM(
+        lat, lon, from.y + along * (to.y - from.y), from.x + along * (to.x - from.x));
+  }
+}

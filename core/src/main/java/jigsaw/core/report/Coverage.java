@@ -1,0 +1,137 @@
+package jigsaw.core.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of one agent's log one replica has folded and sealed.
+ *
+ * @param markedEndMs the end of the last window that a marker has sealed
+ * @param offUntilMs the {@code until} of the last sealed event if that is an off, and otherwise 0
+ * @param anchor the last sealed fix, or null if the agent could be anywhere
+ * @param received the folded events after {@code sealedSeq}
+ * @param heldEndMs the window end of the latest marker that waits for its events, or 0
+ * @param heldSeq that marker's last number
+ * @param strayedSeq the last event known to lie beyond the agent's reach or kinds, or 0
+ * @param fault why the agent's markers seal nothing, if they do not
+ */
+public record Coverage(
+    int agent,
+    long markedEndMs,
+    long offUntilMs,
+    long sealedSeq,
+    @Nullable Fix anchor,
+    RangeSet received,
+    long heldEndMs,
+    long heldSeq,
+    long strayedSeq,
+    Missing.@Nullable Cause fault) {
+  private static final int ANCHORED = 1;
+  private static final int RECEIVED = 2;
+  private static final int UNUSUAL = 4;
+  private static final int FAULTY = 8;
+
+  /** What is known of an agent from the roster alone. */
+  public static Coverage initial(Mission mission, int agent) {
+    long startMs = mission.startOf(mission.firstWindow());
+    Fix start = mission.agents().get(agent).start();
+    return new Coverage(agent, startMs, 0, 0, start, new RangeSet(), 0, 0, 0, null);
+  }
+
+  /** The time before which the agent can have no unsealed event. */
+  public long sealedThroughMs() {
+    return strayedSeq > sealedSeq ? markedEndMs : Math.max(markedEndMs, offUntilMs);
+  }
+
+  /** The same, given that some replica has seen the agent stray at that event. */
+  public Coverage strayedAt(long seq) {
+    return seq <= Math.max(strayedSeq, sealedSeq)
+        ? this
+        : new Coverage(
+            agent,
+            markedEndMs,
+            offUntilMs,
+            sealedSeq,
+            anchor,
+            received,
+            heldEndMs,
+            heldSeq,
+            seq,
+            fault);
+  }
+
+  public boolean strayed() {
+    return strayedSeq > sealedSeq;
+  }
+
+  /** What must still arrive before the agent is sealed through the given time. */
+  public List<Missing> missingThrough(long endMs) {
+    boolean marked = heldEndMs >= endMs;
+    long knownSeq = marked ? heldSeq : Math.max(sealedSeq, Math.max(heldSeq, received.max()));
+    RangeSet gaps = RangeSet.of(sealedSeq + 1, knownSeq).minus(received);
+    Missing.Cause waiting = gaps.isEmpty() ? Missing.Cause.SILENT : Missing.Cause.REPLAYING;
+    Missing.Cause cause = fault != null ? fault : strayed() ? Missing.Cause.STRAYED : waiting;
+    List<Missing> missing = new ArrayList<>();
+    for (int i = 0; i < gaps.rangeCount(); i++) {
+      missing.add(new Missing(agent, gaps.first(i), gaps.last(i), sealedThroughMs(), cause));
+    }
+    if (!marked || missing.isEmpty()) {
+      long next = Math.max(knownSeq, received.max()) + 1;
+      missing.add(new Missing(agent, next, Missing.OPEN, sealedThroughMs(), cause));
+    }
+    return missing;
+  }
+
+  public void write(ByteWriter out) {
+    boolean unusual = (offUntilMs | heldEndMs | heldSeq | strayedSeq) != 0;
+    out.u8(
+            (anchor != null ? ANCHORED : 0)
+                | (received.isEmpty() ? 0 : RECEIVED)
+                | (unusual ? UNUSUAL : 0)
+                | (fault != null ? FAULTY : 0))
+        .varint(agent)
+        .varint(markedEndMs / 1000)
+        .varint(sealedSeq);
+    if (anchor != null) {
+      out.signed(anchor.timeMs() - markedEndMs).int32(anchor.latE7()).int32(anchor.lonE7());
+    }
+    if (!received.isEmpty()) {
+      received.write(out);
+    }
+    if (unusual) {
+      out.varint(offUntilMs).varint(heldEndMs).varint(heldSeq).varint(strayedSeq);
+    }
+    if (fault != null) {
+      out.choice(fault);
+    }
+  }
+
+  public static Coverage read(ByteReader in) {
+    int parts = in.u8();
+    int agent = in.index();
+    long markedEndMs = in.varint() * 1000;
+    long sealedSeq = in.varint();
+    Fix anchor =
+        (parts & ANCHORED) != 0 ? new Fix(markedEndMs + in.signed(), in.int32(), in.int32()) : null;
+    RangeSet received = (parts & RECEIVED) != 0 ? RangeSet.read(in) : new RangeSet();
+    boolean unusual = (parts & UNUSUAL) != 0;
+    return new Coverage(
+        agent,
+        markedEndMs,
+        unusual ? in.varint() : 0,
+        sealedSeq,
+        anchor,
+        received,
+        unusual ? in.varint() : 0,
+        unusual ? in.varint() : 0,
+        unusual ? in.varint() : 0,
+        (parts & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null);
+  }
+}

@@ -1,0 +1,43 @@
+package jigsaw.core.report;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A span in which an agent may have made pieces for a rule at places that nobody knows.
+ *
+ * @param seq the event that began the doubt
+ * @param throughMs the span's last instant
+ * @param anchor the agent's last fix before the span, if any
+ */
+public record Doubt(
+    int rule,
+    int agent,
+    long seq,
+    Missing.Cause cause,
+    long fromMs,
+    long throughMs,
+    @Nullable Fix anchor) {
+
+  public void write(ByteWriter out) {
+    out.varint(rule)
+        .varint(agent)
+        .varint(seq)
+        .choice(cause)
+        .varint(fromMs)
+        .varint(throughMs - fromMs);
+    Fix.write(anchor, out);
+  }
+
+  public static Doubt read(ByteReader in) {
+    int rule = in.index();
+    int agent = in.index();
+    long seq = in.varint();
+    Missing.Cause cause = in.choice(Missing.Cause.values());
+    long fromMs = in.varint();
+    return new Doubt(rule, agent, seq, cause, fromMs, fromMs + in.varint(), Fix.read(in));
+  }
+}

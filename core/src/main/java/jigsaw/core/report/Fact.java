@@ -1,0 +1,25 @@
+package jigsaw.core.report;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/** A piece of one place's partial state. Facts merge in any order, any number of times. */
+public interface Fact {
+  int rule();
+
+  int place();
+
+  /** Tells apart the facts of one rule and place that cannot be merged into one. */
+  long key();
+
+  /** One fact that says as much as this and another of the same rule, place and key. */
+  Fact merge(Fact other);
+
+  /** Writes all but the rule and the place. */
+  void write(ByteWriter out);
+
+  /** Reads what {@link Fact#write} wrote. */
+  interface Reader {
+    Fact readFact(int rule, int place, ByteReader in);
+  }
+}

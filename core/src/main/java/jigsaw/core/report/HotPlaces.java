@@ -1,0 +1,42 @@
+package jigsaw.core.report;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * Places near their limit, whose pieces should travel at once. A hint: it changes no verdict.
+ *
+ * @param keys each is a {@link #key}
+ */
+public record HotPlaces(Set<Long> keys) {
+  public static final HotPlaces NONE = new HotPlaces(Set.of());
+
+  public static long key(int rule, int place) {
+    return (long) rule << 32 | place;
+  }
+
+  public boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  public boolean contains(int rule, int place) {
+    return !keys.isEmpty() && keys.contains(key(rule, place));
+  }
+
+  public HotPlaces union(HotPlaces other) {
+    Set<Long> both = new HashSet<>(keys);
+    both.addAll(other.keys);
+    return new HotPlaces(both);
+  }
+
+  public void write(ByteWriter out) {
+    out.list(new TreeSet<>(keys), (key, to) -> to.varint(key >> 32).varint(key.intValue()));
+  }
+
+  public static HotPlaces read(ByteReader in) {
+    return new HotPlaces(new HashSet<>(in.list(from -> key(from.index(), from.index()))));
+  }
+}

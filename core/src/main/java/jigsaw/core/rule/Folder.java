@@ -1,0 +1,43 @@
+package jigsaw.core.rule;
+
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one squad's durable events into facts for one rule. It sees each event once, in any order.
+ */
+public interface Folder {
+  /** Folds new events; their neighbours in the log are given if they were folded earlier. */
+  void fold(EventBatch batch, @Nullable Event before, @Nullable Event after);
+
+  /** A marker proves that the agent had no event after this one and before the given time. */
+  default void stayed(int agent, Event last, long untilMs) {}
+
+  /** Answers an inquiry; only a rule whose {@link PlaceState} raises inquiries gets one. */
+  default Testimony testify(Inquiry inquiry, FoldedEvents folded) {
+    throw new MalformedException("rule " + inquiry.rule() + " raises no inquiries");
+  }
+
+  /** No more events before this time will come. */
+  default void forgetBefore(long timeMs) {}
+
+  default void write(ByteWriter out) {}
+
+  default void restore(ByteReader in) {}
+
+  /** The events that the squad has folded. */
+  interface FoldedEvents {
+    RangeSet of(int agent);
+
+    /** At least the folded events with times in {@code [fromMs, toMs)}, each once. */
+    void scan(long fromMs, long toMs, Consumer<EventBatch> batches);
+  }
+}

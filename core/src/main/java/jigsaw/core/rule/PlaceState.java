@@ -1,0 +1,54 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** All squads' partial state for one rule and place, and what it proves. */
+public interface PlaceState {
+  /** Merges the fact, and tells {@code changed} the times whose windows it may have broken. */
+  void merge(Fact fact, Span changed);
+
+  /** Whether merging the fact would add nothing. */
+  boolean knows(Fact fact);
+
+  /** What proves the rule broken in the window, or null if nothing does. */
+  @Nullable Finding judge(long window);
+
+  /**
+   * False only if the suspects, within their limits, cannot break the rule in {@code [fromMs,
+   * toMs)}.
+   */
+  boolean atRisk(long fromMs, long toMs, List<Suspect> suspects);
+
+  /** Whether the next few pieces could break the rule. */
+  boolean nearLimit(long nowMs);
+
+  /** No window that starts before this time will be judged again. */
+  void forgetBefore(long timeMs);
+
+  void write(ByteWriter out);
+
+  void restore(ByteReader in);
+
+  /** Takes a span of time, both ends included. */
+  interface Span {
+    void accept(long fromMs, long throughMs);
+  }
+
+  /** An agent that may have made unseen pieces from the given time on. */
+  record Suspect(int agent, long sinceMs) {}
+
+  /** The rule is broken. */
+  sealed interface Finding {}
+
+  /** These events prove it. */
+  record Proved(List<EventRange> events) implements Finding {}
+
+  /** The totals prove it; the squads must name events that add up to the place's limit. */
+  record Counted(Inquiry inquiry) implements Finding {}
+}

@@ -1,0 +1,92 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import jigsaw.core.geo.Box;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/** Where an agent can have been, by its limits. Distances are rounded outwards. Thread-safe. */
+public final class Reach {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final double OUTWARD_FACTOR = 1.01;
+  private static final double OUTWARD_M = 5;
+
+  private record Approach(int rule, int place, int area, double rangeM) {}
+
+  private final Mission mission;
+  private final List<Shape> areas;
+  private final Map<Approach, Optional<Shape>> approaches = new ConcurrentHashMap<>();
+
+  public Reach(Mission mission) {
+    this.mission = mission;
+    this.areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
+  }
+
+  public Shape area(int area) {
+    return areas.get(area);
+  }
+
+  /** Holds every place, of any rule, for which the agent can have made a piece by then. */
+  public Box box(AgentSpec agent, @Nullable Fix anchor, long byMs) {
+    return anchor == null ? Box.EVERYWHERE : box(agent, anchor, agent.sensorRangeM(), byMs);
+  }
+
+  /**
+   * The first time at which the agent can have made a piece for the place: 0 if at once, and {@link
+   * #NEVER} if not by {@code byMs}.
+   */
+  public long earliestMs(AgentSpec agent, @Nullable Fix anchor, Rule rule, int place, long byMs) {
+    Shape target = rule.places().shape(place);
+    double rangeM = rule.rangeM(agent);
+    if (anchor != null && !box(agent, anchor, rangeM, byMs).intersects(target.box())) {
+      return NEVER;
+    }
+    if (agent.area() != AgentSpec.NO_AREA) {
+      target = approach(new Approach(rule.index(), place, agent.area(), rangeM), target);
+      rangeM = 0;
+    }
+    if (target == null) {
+      return NEVER;
+    }
+    if (anchor == null) {
+      return 0;
+    }
+    double distanceM = target.distanceM(anchor.latE7(), anchor.lonE7());
+    double travelM = (distanceM - OUTWARD_M) / OUTWARD_FACTOR - mission.positionErrorM() - rangeM;
+    if (travelM <= 0) {
+      return 0;
+    }
+    double arrivalMs = anchor.timeMs() + 1000 * travelM / agent.maxSpeedMps();
+    return arrivalMs <= (double) byMs ? (long) arrivalMs : NEVER;
+  }
+
+  /** How far apart two honest fixes can be. */
+  public double allowanceM(AgentSpec agent, long apartMs) {
+    return agent.maxSpeedMps() * (double) apartMs / 1000 + mission.positionErrorM();
+  }
+
+  private Box box(AgentSpec agent, Fix anchor, double rangeM, long byMs) {
+    double radiusM = allowanceM(agent, Math.max(0, byMs - anchor.timeMs())) + rangeM;
+    return Box.around(anchor.latE7(), anchor.lonE7(), radiusM * OUTWARD_FACTOR + OUTWARD_M);
+  }
+
+  /** The part of an area from which a piece for the place can be made, or null. */
+  private @Nullable Shape approach(Approach approach, Shape place) {
+    Shape area = areas.get(approach.area());
+    double errorM = mission.positionErrorM();
+    if (!area.box().grown(errorM + approach.rangeM() + 1).intersects(place.box())) {
+      return null;
+    }
+    return approaches
+        .computeIfAbsent(
+            approach, _ -> Optional.ofNullable(area.overlap(errorM, place, approach.rangeM())))
+        .orElse(null);
+  }
+}

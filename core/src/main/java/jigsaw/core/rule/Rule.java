@@ -1,0 +1,82 @@
+package jigsaw.core.rule;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.geo.Places;
+import jigsaw.core.log.Event;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+
+/**
+ * One rule of a mission, for all three tiers: the agent's {@link Watch}, the squad's {@link Folder}
+ * and the shard's {@link PlaceState}. Immutable and thread-safe.
+ */
+public abstract class Rule {
+  private final Mission mission;
+  private final int index;
+  private final RuleSpec spec;
+  private final Places places;
+
+  protected Rule(Mission mission, int index) {
+    this.mission = mission;
+    this.index = index;
+    this.spec = mission.rules().get(index);
+    this.places = new Places(spec.places());
+  }
+
+  public final Mission mission() {
+    return mission;
+  }
+
+  public final int index() {
+    return index;
+  }
+
+  public final RuleSpec spec() {
+    return spec;
+  }
+
+  public final Places places() {
+    return places;
+  }
+
+  public final long limit(int place) {
+    return spec.places().get(place).limit();
+  }
+
+  /** Whether an agent with these limits can make a piece at all. */
+  public abstract boolean concerns(AgentSpec agent);
+
+  /** From how far the agent can make a piece for a place. */
+  public double rangeM(AgentSpec agent) {
+    return 0;
+  }
+
+  /** The place that the event names, and so counts for wherever it happened, if any. */
+  public int[] placeNamedBy(Event event) {
+    return Places.NONE;
+  }
+
+  /** Whether merely being somewhere is a piece. */
+  public boolean countsPresence() {
+    return false;
+  }
+
+  /** Whether this event, which has no fix, is a piece for a place that nobody knows. */
+  public boolean needsFix(Event event) {
+    return false;
+  }
+
+  /** The last instant whose window a piece at the given time can change. */
+  public abstract long lastAffectedMs(long pieceMs);
+
+  public abstract Watch newWatch(AgentSpec agent);
+
+  public abstract Folder newFolder(int squad, FoldSink sink);
+
+  public abstract PlaceState newPlaceState(int place);
+
+  public abstract Fact readFact(int place, ByteReader in);
+}

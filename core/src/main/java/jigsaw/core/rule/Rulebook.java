@@ -1,0 +1,62 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.Fact;
+import jigsaw.core.rule.budget.BudgetRule;
+import jigsaw.core.rule.collection.CollectionRule;
+import jigsaw.core.rule.occupancy.OccupancyRule;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+
+/** A mission made ready to evaluate. Immutable and thread-safe. */
+public final class Rulebook implements Fact.Reader {
+  private final Mission mission;
+  private final Roster roster;
+  private final Reach reach;
+  private final List<Rule> rules;
+
+  public Rulebook(Mission mission) {
+    this.mission = mission;
+    this.roster = new Roster(mission);
+    this.reach = new Reach(mission);
+    this.rules =
+        IntStream.range(0, mission.rules().size()).mapToObj(i -> compile(mission, i)).toList();
+  }
+
+  public Mission mission() {
+    return mission;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Reach reach() {
+    return reach;
+  }
+
+  public List<Rule> rules() {
+    return rules;
+  }
+
+  @Override
+  public Fact readFact(int rule, int place, ByteReader in) {
+    if (rule >= rules.size() || place >= rules.get(rule).places().count()) {
+      throw new MalformedException("the mission has no place " + place + " in rule " + rule);
+    }
+    return rules.get(rule).readFact(place, in);
+  }
+
+  private static Rule compile(Mission mission, int index) {
+    String type = mission.rules().get(index).type();
+    return switch (type) {
+      case "collection" -> new CollectionRule(mission, index);
+      case "budget" -> new BudgetRule(mission, index);
+      case "occupancy" -> new OccupancyRule(mission, index);
+      default -> throw new MalformedException("unknown rule type " + type);
+    };
+  }
+}

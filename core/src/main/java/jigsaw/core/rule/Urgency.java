@@ -1,0 +1,11 @@
+package jigsaw.core.rule;
+
+/** How soon an event should leave its agent. It never changes what the event means. */
+public enum Urgency {
+  /** It cannot complete a violation. */
+  LATER,
+  /** It could be a piece. */
+  SOON,
+  /** It changes what the agent's partial state could prove. */
+  NOW
+}

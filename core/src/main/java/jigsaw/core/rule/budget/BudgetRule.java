@@ -1,0 +1,90 @@
+package jigsaw.core.rule.budget;
+
+import java.util.Arrays;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.geo.Places;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+
+/** Broken when the emissions in a zone within the lookback reach its budget. */
+public final class BudgetRule extends Rule {
+  /** An emission of this share of a budget is urgent by itself. */
+  private static final int LARGE_SHARE_DIVISOR = 50;
+
+  public BudgetRule(Mission mission, int index) {
+    super(mission, index);
+  }
+
+  @Override
+  public boolean concerns(AgentSpec agent) {
+    return agent.maxEmit() > 0;
+  }
+
+  @Override
+  public boolean needsFix(Event event) {
+    return emits(event);
+  }
+
+  @Override
+  public long lastAffectedMs(long pieceMs) {
+    return pieceMs / 1000 * 1000 + spec().withinMs() - 1;
+  }
+
+  @Override
+  public Watch newWatch(AgentSpec agent) {
+    return new Watch() {
+      private int[] lastZones = Places.NONE;
+
+      @Override
+      public Urgency observe(Event event, boolean hot) {
+        int[] zones = zonesOf(event);
+        if (zones.length == 0) {
+          return Urgency.LATER;
+        }
+        // No hint has come yet for a zone that the agent has just entered.
+        boolean urgent = hot || !Arrays.equals(zones, lastZones);
+        lastZones = zones;
+        for (int zone : zones) {
+          urgent |= event.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
+        }
+        return urgent ? Urgency.NOW : Urgency.SOON;
+      }
+    };
+  }
+
+  @Override
+  public Folder newFolder(int squad, FoldSink sink) {
+    return new EmissionFolder(this, squad, sink);
+  }
+
+  @Override
+  public PlaceState newPlaceState(int place) {
+    return new ZoneState(this, place);
+  }
+
+  @Override
+  public Fact readFact(int place, ByteReader in) {
+    return new SquadTotal(index(), place, in.index(), in.varint(), in.varint());
+  }
+
+  long lookbackSeconds() {
+    return spec().withinMs() / 1000;
+  }
+
+  int[] zonesOf(Event event) {
+    return emits(event) ? places().holding(event) : Places.NONE;
+  }
+
+  private static boolean emits(Event event) {
+    return event.type() == EventType.EMIT && event.value() > 0;
+  }
+}

@@ -1,0 +1,82 @@
+package jigsaw.core.rule.budget;
+
+import java.util.Arrays;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Folder;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up one squad's emissions, and names the events behind its totals when asked. */
+final class EmissionFolder implements Folder {
+  /** Inquiries that look back further than this, or come this late, are answered from disk. */
+  private static final long MOST_LOOKBACK_SECONDS = 300;
+
+  private static final long LATENESS_SECONDS = 30;
+
+  private final BudgetRule rule;
+  private final int squad;
+  private final FoldSink sink;
+  private final Tallies tallies = new Tallies();
+  private long latestSecond;
+
+  EmissionFolder(BudgetRule rule, int squad, FoldSink sink) {
+    this.rule = rule;
+    this.squad = squad;
+    this.sink = sink;
+  }
+
+  @Override
+  public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
+    for (Event event : batch.events()) {
+      for (int zone : rule.zonesOf(event)) {
+        long second = event.timeMs() / 1000;
+        latestSecond = Math.max(latestSecond, second);
+        long total = tallies.add(zone, batch.agent(), event);
+        sink.fact(new SquadTotal(rule.index(), zone, squad, second, total));
+      }
+    }
+  }
+
+  @Override
+  public Testimony testify(Inquiry inquiry, FoldedEvents folded) {
+    if (tallies.knowsEventsFrom(inquiry.fromMs() / 1000)) {
+      return tallies.testify(inquiry, squad, folded);
+    }
+    Tallies reread = new Tallies();
+    folded.scan(
+        inquiry.fromMs(),
+        inquiry.toMs(),
+        batch -> {
+          for (Event event : batch.events()) {
+            if (Arrays.binarySearch(rule.zonesOf(event), inquiry.place()) >= 0) {
+              reread.add(inquiry.place(), batch.agent(), event);
+            }
+          }
+        });
+    return reread.testify(inquiry, squad, folded);
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
+    long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
+    tallies.forgetEventsBefore(latestSecond - keptSeconds);
+    tallies.forgetBefore(timeMs / 1000);
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    tallies.write(out.varint(latestSecond));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    latestSecond = in.varint();
+    tallies.restore(in);
+    tallies.forgetEventsBefore(latestSecond + 1);
+  }
+}

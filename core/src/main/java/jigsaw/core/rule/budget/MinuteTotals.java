@@ -1,0 +1,81 @@
+package jigsaw.core.rule.budget;
+
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.rule.Amounts;
+
+/** One zone's emissions during one minute: each squad's, and their sums. */
+final class MinuteTotals {
+  static final int SECONDS = 60;
+
+  private final NavigableMap<Integer, long[]> squads = new TreeMap<>();
+  private final long[] sums = new long[SECONDS];
+  private long sum;
+
+  long totalOf(int squad, int second) {
+    long[] totals = squads.get(squad);
+    return totals == null ? 0 : totals[second];
+  }
+
+  /** Takes the larger of the squad's totals, and says whether that is the new one. */
+  boolean raise(int squad, int second, long total) {
+    long[] totals = squads.computeIfAbsent(squad, _ -> new long[SECONDS]);
+    long gain = total - totals[second];
+    if (gain <= 0) {
+      return false;
+    }
+    totals[second] = total;
+    sums[second] = Amounts.plus(sums[second], gain);
+    sum = Amounts.plus(sum, gain);
+    return true;
+  }
+
+  /**
+   * The sum over {@code [from, to)}, counted from this minute's start; either may lie outside it.
+   */
+  long sum(long from, long to) {
+    return from <= 0 && to >= SECONDS ? sum : sum(sums, from, to);
+  }
+
+  void addSquadsEmitting(long from, long to, Set<Integer> emitting) {
+    squads.forEach(
+        (squad, totals) -> {
+          if (sum(totals, from, to) > 0) {
+            emitting.add(squad);
+          }
+        });
+  }
+
+  void write(ByteWriter out) {
+    out.varint(squads.size());
+    squads.forEach(
+        (squad, totals) -> {
+          out.varint(squad);
+          for (long total : totals) {
+            out.varint(total);
+          }
+        });
+  }
+
+  static MinuteTotals read(ByteReader in) {
+    MinuteTotals minute = new MinuteTotals();
+    for (int left = in.count(); left > 0; left--) {
+      int squad = in.index();
+      for (int second = 0; second < SECONDS; second++) {
+        minute.raise(squad, second, in.varint());
+      }
+    }
+    return minute;
+  }
+
+  private static long sum(long[] amounts, long from, long to) {
+    long sum = 0;
+    for (int second = Math.clamp(from, 0, SECONDS); second < Math.clamp(to, 0, SECONDS); second++) {
+      sum = Amounts.plus(sum, amounts[second]);
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,22 @@
+package jigsaw.core.rule.budget;
+
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+
+/** What one replica has seen its squad emit in a zone during one second. Never an increment. */
+record SquadTotal(int rule, int place, int squad, long second, long total) implements Fact {
+  @Override
+  public long key() {
+    return second << 24 | squad;
+  }
+
+  @Override
+  public Fact merge(Fact other) {
+    return ((SquadTotal) other).total > total ? other : this;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.varint(squad).varint(second).varint(total);
+  }
+}

@@ -1,0 +1,133 @@
+package jigsaw.core.rule.budget;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.verdict.EventRange;
+
+/** One squad's emissions by second and zone, and for recent seconds which events they were. */
+final class Tallies {
+  private static final int ZONE_BITS = 24;
+
+  private final NavigableMap<Long, Tally> tallies = new TreeMap<>();
+  private long eventsFromSecond = Long.MIN_VALUE;
+
+  private static final class Tally {
+    long total;
+
+    /** Triples of agent, first number and last number; one for each agent. */
+    long[] extents = {};
+
+    int used;
+
+    void include(int agent, long seq) {
+      int at = used - 3;
+      while (at >= 0 && extents[at] != agent) {
+        at -= 3;
+      }
+      if (at < 0) {
+        if (used == extents.length) {
+          extents = Arrays.copyOf(extents, 2 * used + 6);
+        }
+        extents[used++] = agent;
+        extents[used++] = seq;
+        extents[used++] = seq;
+      } else {
+        extents[at + 1] = Math.min(extents[at + 1], seq);
+        extents[at + 2] = Math.max(extents[at + 2], seq);
+      }
+    }
+  }
+
+  /** Counts the emit, and returns the zone's total for its second. */
+  long add(int zone, int agent, Event emit) {
+    long second = emit.timeMs() / 1000;
+    Tally tally = tallies.computeIfAbsent(key(second, zone), _ -> new Tally());
+    tally.total = Amounts.plus(tally.total, emit.value());
+    if (second >= eventsFromSecond) {
+      tally.include(agent, emit.seq());
+    }
+    return tally.total;
+  }
+
+  boolean knowsEventsFrom(long second) {
+    return second >= eventsFromSecond;
+  }
+
+  /**
+   * The total that the inquiry asks for, with each agent's folded events from its first emit to its
+   * last.
+   */
+  Testimony testify(Inquiry inquiry, int squad, Folder.FoldedEvents folded) {
+    long amount = 0;
+    Map<Integer, RangeSet> emits = new TreeMap<>();
+    for (Map.Entry<Long, Tally> entry :
+        tallies.subMap(key(inquiry.fromMs() / 1000, 0), key(inquiry.toMs() / 1000, 0)).entrySet()) {
+      if ((entry.getKey() & ((1 << ZONE_BITS) - 1)) == inquiry.place()) {
+        Tally tally = entry.getValue();
+        amount = Amounts.plus(amount, tally.total);
+        for (int at = 0; at < tally.used; at += 3) {
+          emits
+              .computeIfAbsent((int) tally.extents[at], _ -> new RangeSet())
+              .add(tally.extents[at + 1], tally.extents[at + 2]);
+        }
+      }
+    }
+    List<EventRange> events = new ArrayList<>();
+    emits.forEach(
+        (agent, extents) -> {
+          RangeSet durable = folded.of(agent).within(extents.first(0), extents.max());
+          for (int i = 0; i < durable.rangeCount(); i++) {
+            events.add(new EventRange(agent, durable.first(i), durable.last(i)));
+          }
+        });
+    return new Testimony(inquiry.rule(), inquiry.place(), inquiry.window(), squad, amount, events);
+  }
+
+  /** Keeps only the totals of earlier seconds. */
+  void forgetEventsBefore(long second) {
+    if (second > eventsFromSecond) {
+      for (Tally tally :
+          tallies
+              .subMap(key(Math.max(0, eventsFromSecond), 0), key(Math.max(0, second), 0))
+              .values()) {
+        tally.extents = new long[0];
+        tally.used = 0;
+      }
+      eventsFromSecond = second;
+    }
+  }
+
+  /** Drops earlier seconds, except those whose events are still known. */
+  void forgetBefore(long second) {
+    tallies.headMap(key(Math.max(0, Math.min(second, eventsFromSecond)), 0)).clear();
+  }
+
+  /** Writes the totals only: an inquiry after a restart reads the events from disk. */
+  void write(ByteWriter out) {
+    out.list(
+        tallies.entrySet(),
+        (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue().total));
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      tallies.computeIfAbsent(in.varint(), _ -> new Tally()).total = in.varint();
+    }
+  }
+
+  private static long key(long second, int zone) {
+    return second << ZONE_BITS | zone;
+  }
+}

@@ -1,0 +1,140 @@
+package jigsaw.core.rule.budget;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/** A zone's emissions by second: the largest total that each squad has reported, summed. */
+final class ZoneState implements PlaceState {
+  private static final long NO_SECOND = -1;
+  private static final int MINUTE = MinuteTotals.SECONDS;
+  private static final double NEAR_SHARE = 0.8;
+  private static final int BURST_SECONDS = 2;
+
+  private final BudgetRule rule;
+  private final Mission mission;
+  private final int zone;
+  private final long budget;
+  private final long lookbackSeconds;
+
+  /** Keyed by the minute's first second. */
+  private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
+
+  ZoneState(BudgetRule rule, int zone) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.zone = zone;
+    this.budget = rule.limit(zone);
+    this.lookbackSeconds = rule.lookbackSeconds();
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    SquadTotal total = (SquadTotal) fact;
+    MinuteTotals minute =
+        minutes.computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals());
+    if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
+      changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
+    }
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    SquadTotal total = (SquadTotal) fact;
+    MinuteTotals minute = minutes.get(minuteOf(total.second()));
+    return minute != null
+        && minute.totalOf(total.squad(), (int) (total.second() % MINUTE)) >= total.total();
+  }
+
+  @Override
+  public @Nullable Finding judge(long window) {
+    long to = firstSecondReaching(budget, mission.startOf(window), mission.endOf(window));
+    if (to == NO_SECOND) {
+      return null;
+    }
+    long from = to - lookbackSeconds;
+    Set<Integer> squads = new TreeSet<>();
+    minutes
+        .subMap(minuteOf(from), to)
+        .forEach((start, minute) -> minute.addSquadsEmitting(from - start, to - start, squads));
+    return new Counted(
+        new Inquiry(rule.index(), zone, window, from * 1000, to * 1000, List.copyOf(squads)));
+  }
+
+  @Override
+  public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
+    long windowsInLookback = Math.ceilDiv(rule.spec().withinMs() - 1000, mission.windowMs()) + 1;
+    long unseen = 0;
+    for (Suspect suspect : suspects) {
+      long windowsUnseen = mission.windowOf(toMs - 1) - mission.windowOf(suspect.sinceMs()) + 1;
+      long maxEmit = mission.agents().get(suspect.agent()).maxEmit();
+      unseen =
+          Amounts.plus(
+              unseen, Amounts.times(maxEmit, Math.clamp(windowsUnseen, 0, windowsInLookback)));
+    }
+    return unseen >= budget || firstSecondReaching(budget - unseen, fromMs, toMs) != NO_SECOND;
+  }
+
+  @Override
+  public boolean nearLimit(long nowMs) {
+    long next = nowMs / 1000 + 1;
+    double soon =
+        (double) sum(next - lookbackSeconds, next) + (double) sum(next - BURST_SECONDS, next);
+    return soon >= NEAR_SHARE * (double) budget;
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
+    minutes.headMap(minuteOf(timeMs / 1000 - lookbackSeconds)).clear();
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.list(minutes.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      minutes.put(in.varint(), MinuteTotals.read(in));
+    }
+  }
+
+  /** The first whole second in {@code (fromMs, toMs]} whose lookback holds at least the amount. */
+  private long firstSecondReaching(long amount, long fromMs, long toMs) {
+    long first = fromMs / 1000 + 1;
+    if (sum(first - lookbackSeconds, toMs / 1000) < amount) {
+      return NO_SECOND;
+    }
+    long last = Math.min(toMs / 1000, Math.max(first, minutes.lastKey() + MINUTE));
+    for (long second = first; second <= last; second++) {
+      if (sum(second - lookbackSeconds, second) >= amount) {
+        return second;
+      }
+    }
+    return NO_SECOND;
+  }
+
+  private long sum(long from, long to) {
+    long sum = 0;
+    for (Map.Entry<Long, MinuteTotals> entry : minutes.subMap(minuteOf(from), to).entrySet()) {
+      sum = Amounts.plus(sum, entry.getValue().sum(from - entry.getKey(), to - entry.getKey()));
+    }
+    return sum;
+  }
+
+  private static long minuteOf(long second) {
+    return second - Math.floorMod(second, MINUTE);
+  }
+}

@@ -1,0 +1,38 @@
+package jigsaw.core.rule.collection;
+
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+
+/**
+ * The first and the last collect of one kind for a site in one window. The lookback is at least a
+ * window long, so those between them prove nothing more.
+ */
+record Sightings(int rule, int place, int kind, long window, Sighting first, Sighting last)
+    implements Fact {
+  @Override
+  public long key() {
+    return window << 20 | kind;
+  }
+
+  @Override
+  public Fact merge(Fact fact) {
+    Sightings other = (Sightings) fact;
+    return new Sightings(
+        rule,
+        place,
+        kind,
+        window,
+        other.first.timeMs() < first.timeMs() ? other.first : first,
+        other.last.timeMs() > last.timeMs() ? other.last : last);
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    boolean two = !last.equals(first);
+    first.write(out.varint(kind));
+    out.bool(two);
+    if (two) {
+      last.write(out);
+    }
+  }
+}

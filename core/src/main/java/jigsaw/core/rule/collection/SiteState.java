@@ -1,0 +1,147 @@
+package jigsaw.core.rule.collection;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** A site's sightings of each kind, by time: at most two in a window. */
+final class SiteState implements PlaceState {
+  private static final long NO_INSTANT = -1;
+
+  private final CollectionRule rule;
+  private final Mission mission;
+  private final List<NavigableMap<Long, Sighting>> kinds = new ArrayList<>();
+
+  SiteState(CollectionRule rule) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    rule.spec().kinds().forEach(_ -> kinds.add(new TreeMap<>()));
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    Sightings sightings = (Sightings) fact;
+    add(kinds.get(sightings.kind()), sightings.first(), changed);
+    add(kinds.get(sightings.kind()), sightings.last(), changed);
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    Sightings sightings = (Sightings) fact;
+    NavigableMap<Long, Sighting> held = kinds.get(sightings.kind());
+    return brackets(held, sightings.first().timeMs()) && brackets(held, sightings.last().timeMs());
+  }
+
+  @Override
+  public @Nullable Finding judge(long window) {
+    long instantMs = firstInstantWithAll(kinds, mission.startOf(window), mission.endOf(window));
+    if (instantMs == NO_INSTANT) {
+      return null;
+    }
+    List<EventRange> events = new ArrayList<>();
+    for (NavigableMap<Long, Sighting> held : kinds) {
+      Sighting seen = Objects.requireNonNull(held.floorEntry(instantMs)).getValue();
+      events.add(new EventRange(seen.agent(), seen.seq(), seen.seq()));
+    }
+    return new Proved(EventRange.joined(events));
+  }
+
+  @Override
+  public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
+    Set<String> carried = new HashSet<>();
+    suspects.forEach(suspect -> carried.addAll(mission.agents().get(suspect.agent()).kinds()));
+    List<NavigableMap<Long, Sighting>> needed = new ArrayList<>();
+    for (int kind = 0; kind < kinds.size(); kind++) {
+      if (!carried.contains(rule.spec().kinds().get(kind))) {
+        needed.add(kinds.get(kind));
+      }
+    }
+    return firstInstantWithAll(needed, fromMs, toMs) != NO_INSTANT;
+  }
+
+  @Override
+  public boolean nearLimit(long nowMs) {
+    // An agent's first sighting is urgent anyway, so a hint would add nothing.
+    return false;
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
+    for (NavigableMap<Long, Sighting> held : kinds) {
+      Long latest = held.lowerKey(timeMs);
+      if (latest != null) {
+        held.headMap(latest, rule.lastAffectedMs(latest) < timeMs).clear();
+      }
+    }
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    kinds.forEach(held -> out.list(held.values(), Sighting::write));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    kinds.forEach(held -> in.list(Sighting::read).forEach(seen -> held.put(seen.timeMs(), seen)));
+  }
+
+  private void add(NavigableMap<Long, Sighting> held, Sighting seen, Span changed) {
+    long timeMs = seen.timeMs();
+    if (brackets(held, timeMs)) {
+      return;
+    }
+    Long earlier = held.lowerKey(timeMs);
+    Long later = held.higherKey(timeMs);
+    changed.accept(
+        earlier == null ? timeMs : Math.max(timeMs, rule.lastAffectedMs(earlier) + 1),
+        Math.min(rule.lastAffectedMs(timeMs), later == null ? Long.MAX_VALUE : later - 1));
+    held.put(timeMs, seen);
+    for (Long neighbour : new Long[] {earlier, later}) {
+      if (neighbour != null
+          && sameWindow(held.lowerKey(neighbour), timeMs)
+          && sameWindow(held.higherKey(neighbour), timeMs)) {
+        held.remove(neighbour);
+      }
+    }
+  }
+
+  /** Whether its window has a sighting at or before the time, and one at or after it. */
+  private boolean brackets(NavigableMap<Long, Sighting> held, long timeMs) {
+    return sameWindow(held.ceilingKey(timeMs), timeMs) && sameWindow(held.floorKey(timeMs), timeMs);
+  }
+
+  private boolean sameWindow(@Nullable Long heldMs, long timeMs) {
+    return heldMs != null && mission.windowOf(heldMs) == mission.windowOf(timeMs);
+  }
+
+  /** Leaps to the next sighting of whichever kind is lacking, until none is. */
+  private long firstInstantWithAll(
+      List<NavigableMap<Long, Sighting>> needed, long fromMs, long toMs) {
+    long instantMs = fromMs;
+    int covered = 0;
+    for (int kind = 0; covered < needed.size(); kind = (kind + 1) % needed.size()) {
+      Long latest = needed.get(kind).floorKey(instantMs);
+      if (latest == null || rule.lastAffectedMs(latest) < instantMs) {
+        Long next = needed.get(kind).higherKey(instantMs);
+        if (next == null || next >= toMs) {
+          return NO_INSTANT;
+        }
+        instantMs = next;
+        covered = 0;
+      }
+      covered++;
+    }
+    return instantMs;
+  }
+}

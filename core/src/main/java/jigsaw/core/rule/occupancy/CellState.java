@@ -1,0 +1,143 @@
+package jigsaw.core.rule.occupancy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** Every agent's proved stays in one cell. */
+final class CellState implements PlaceState {
+  private final Mission mission;
+  private final long atMost;
+
+  /** Each agent's stays, in order of their ends. */
+  private final NavigableMap<Integer, List<Stay>> agents = new TreeMap<>();
+
+  private record Visit(int agent, Stay stay) {}
+
+  CellState(Mission mission, long atMost) {
+    this.mission = mission;
+    this.atMost = atMost;
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    Presence presence = (Presence) fact;
+    for (Stay stay : presence.stays()) {
+      List<Stay> held = agents.computeIfAbsent(presence.agent(), _ -> new ArrayList<>());
+      if (!covered(held, stay)) {
+        Stay.addTo(held, stay);
+        changed.accept(stay.fromMs(), stay.toMs() - 1);
+      }
+    }
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    Presence presence = (Presence) fact;
+    List<Stay> held = agents.get(presence.agent());
+    return held != null && presence.stays().stream().allMatch(stay -> covered(held, stay));
+  }
+
+  @Override
+  public @Nullable Finding judge(long window) {
+    List<Visit> crowd =
+        firstCrowd(atMost, mission.startOf(window), mission.endOf(window), Set.of());
+    if (crowd.isEmpty()) {
+      return null;
+    }
+    return new Proved(
+        EventRange.joined(
+            crowd.stream()
+                .map(
+                    visit ->
+                        new EventRange(
+                            visit.agent(), visit.stay().firstSeq(), visit.stay().lastSeq()))
+                .toList()));
+  }
+
+  @Override
+  public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
+    Set<Integer> unseen = suspects.stream().map(Suspect::agent).collect(Collectors.toSet());
+    return unseen.size() > atMost
+        || !firstCrowd(atMost - unseen.size(), fromMs, toMs, unseen).isEmpty();
+  }
+
+  @Override
+  public boolean nearLimit(long nowMs) {
+    // Once too many were last seen inside, only their next events are needed for a proof.
+    return agents.size() > atMost
+        && agents.values().stream().filter(stays -> stays.getLast().open()).count() > atMost;
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
+    agents.values().forEach(stays -> stays.removeIf(stay -> stay.toMs() < timeMs));
+    agents.values().removeIf(List::isEmpty);
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.list(
+        agents.entrySet(),
+        (entry, to) -> to.varint(entry.getKey()).list(entry.getValue(), Stay::write));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      agents.put(in.index(), in.list(Stay::read));
+    }
+  }
+
+  private static boolean covered(List<Stay> held, Stay stay) {
+    for (int i = held.size() - 1; i >= 0 && held.get(i).toMs() >= stay.toMs(); i--) {
+      if (held.get(i).covers(stay)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The visits at the first instant with more than {@code room} agents inside, or none. */
+  private List<Visit> firstCrowd(long room, long fromMs, long toMs, Set<Integer> ignored) {
+    if (agents.size() <= room) {
+      return List.of();
+    }
+    List<Visit> visits = new ArrayList<>();
+    agents.forEach(
+        (agent, stays) -> {
+          for (int i = stays.size() - 1; i >= 0 && stays.get(i).toMs() > fromMs; i--) {
+            if (stays.get(i).fromMs() < toMs && !ignored.contains(agent)) {
+              visits.add(new Visit(agent, stays.get(i)));
+            }
+          }
+        });
+    visits.sort(Comparator.comparingLong(visit -> visit.stay().fromMs()));
+    Map<Integer, Visit> inside = new TreeMap<>();
+    for (Visit visit : visits) {
+      inside.merge(
+          visit.agent(),
+          visit,
+          (held, next) -> next.stay().toMs() > held.stay().toMs() ? next : held);
+      if (inside.size() > room) {
+        inside.values().removeIf(earlier -> earlier.stay().toMs() <= visit.stay().fromMs());
+        if (inside.size() > room) {
+          return List.copyOf(inside.values());
+        }
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,70 @@
+package jigsaw.core.rule.occupancy;
+
+import java.util.Arrays;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.geo.Places;
+import jigsaw.core.log.Event;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+
+/** Broken when a cell holds more agents at one instant than it may. */
+public final class OccupancyRule extends Rule {
+  public OccupancyRule(Mission mission, int index) {
+    super(mission, index);
+  }
+
+  @Override
+  public boolean concerns(AgentSpec agent) {
+    return true;
+  }
+
+  @Override
+  public boolean countsPresence() {
+    return true;
+  }
+
+  @Override
+  public long lastAffectedMs(long pieceMs) {
+    return pieceMs;
+  }
+
+  @Override
+  public Watch newWatch(AgentSpec agent) {
+    return new Watch() {
+      private int[] lastCells = Places.NONE;
+
+      @Override
+      public Urgency observe(Event event, boolean hot) {
+        int[] cells = places().holding(event);
+        boolean moved = !Arrays.equals(cells, lastCells);
+        lastCells = cells;
+        if (moved) {
+          return Urgency.NOW;
+        }
+        return cells.length == 0 ? Urgency.LATER : hot ? Urgency.NOW : Urgency.SOON;
+      }
+    };
+  }
+
+  @Override
+  public Folder newFolder(int squad, FoldSink sink) {
+    return new StayFolder(this, sink);
+  }
+
+  @Override
+  public PlaceState newPlaceState(int place) {
+    return new CellState(mission(), limit(place));
+  }
+
+  @Override
+  public Fact readFact(int place, ByteReader in) {
+    return new Presence(index(), place, in.index(), in.list(Stay::read));
+  }
+}

@@ -1,0 +1,26 @@
+package jigsaw.core.rule.occupancy;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+
+/** Some of one agent's stays in one cell, in order of their ends. */
+record Presence(int rule, int place, int agent, List<Stay> stays) implements Fact {
+  @Override
+  public long key() {
+    return agent;
+  }
+
+  @Override
+  public Fact merge(Fact other) {
+    List<Stay> merged = new ArrayList<>(stays);
+    ((Presence) other).stays.forEach(stay -> Stay.addTo(merged, stay));
+    return new Presence(rule, place, agent, merged);
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.varint(agent).list(stays, Stay::write);
+  }
+}

@@ -1,0 +1,39 @@
+package jigsaw.judge;
+
+import java.util.List;
+
+/**
+ * How promptly the first reader learned the verdicts.
+ *
+ * @param decidable the verdicts that an ideal monitor decides within 2 s of their window's end
+ * @param decided those of them that the reader had by then
+ */
+public record Timing(List<Wait> waits, long decidable, long decided) {
+  public static final long PROMPT_MS = 2000;
+  static final Timing NONE = new Timing(List.of(), 0, 0);
+
+  /** What a wait was for. */
+  public enum Kind {
+    /** A Violation, from the moment that enough evidence could first have arrived. */
+    LIVE,
+    /** A Violation that a jam held back, from the link's return. */
+    LATE_VIOLATION,
+    /** A Clear that a jam held back beyond 2 s, from the return of its last blocker. */
+    LATE_CLEAR
+  }
+
+  /**
+   * One verdict's wait.
+   *
+   * @param opensBreach it is a Violation, and the window before it is not broken
+   */
+  public record Wait(
+      Kind kind, int rule, int place, long window, boolean opensBreach, long fromMs, double ms) {}
+
+  static Timing sum(List<Timing> parts) {
+    return new Timing(
+        parts.stream().flatMap(part -> part.waits.stream()).toList(),
+        parts.stream().mapToLong(Timing::decidable).sum(),
+        parts.stream().mapToLong(Timing::decided).sum());
+  }
+}

@@ -1,0 +1,35 @@
+package jigsaw.judge.oracle;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import jigsaw.core.verdict.EventRange;
+
+/** The part of the agents' evidence that a proof may use. */
+public interface Held {
+  Held EVERYTHING = (agent, seq) -> true;
+
+  boolean event(int agent, int seq);
+
+  default boolean marker(int agent, long window) {
+    return true;
+  }
+
+  default boolean sealed(int agent, long window) {
+    return true;
+  }
+
+  /** The events that a record names, with all the agents' markers. */
+  static Held named(List<EventRange> ranges) {
+    Map<Integer, List<EventRange>> byAgent =
+        ranges.stream().collect(Collectors.groupingBy(EventRange::agent));
+    return (agent, seq) -> {
+      for (EventRange range : byAgent.getOrDefault(agent, List.of())) {
+        if (range.first() <= seq && seq <= range.last()) {
+          return true;
+        }
+      }
+      return false;
+    };
+  }
+}

@@ -1,0 +1,86 @@
+package jigsaw.judge.oracle;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contract, applied to a whole trace at once. It shares no rule or geometry code with the
+ * product. It is immutable, and any thread may ask it.
+ */
+public final class Oracle {
+  private final Trace trace;
+  private final Markers markers;
+  private final List<Rule> rules;
+  private final List<Shape> areas;
+  private final List<List<Limits.Breach>> breaches;
+  private final List<Pieces> pieces;
+  private final List<Blockers> blockers;
+
+  /** The trace must not grow afterwards. */
+  public Oracle(Trace trace) {
+    this.trace = trace;
+    markers = new Markers(trace);
+    rules = trace.mission().rules().stream().map(Rule::new).toList();
+    areas = trace.mission().areas().stream().map(area -> new Shape(area.shape())).toList();
+    breaches =
+        IntStream.range(0, trace.mission().agents().size())
+            .parallel()
+            .mapToObj(agent -> breachesIn(agent, trace.log(agent).events()))
+            .toList();
+    pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
+    blockers = rules.stream().map(rule -> new Blockers(this, rule)).toList();
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Mission mission() {
+    return trace.mission();
+  }
+
+  public Markers markers() {
+    return markers;
+  }
+
+  public int windowCount() {
+    return (int) (markers.lastWindow() - markers.firstWindow() + 1);
+  }
+
+  public Rule rule(int rule) {
+    return rules.get(rule);
+  }
+
+  public Pieces pieces(int rule) {
+    return pieces.get(rule);
+  }
+
+  public Blockers blockers(int rule) {
+    return blockers.get(rule);
+  }
+
+  /** The windows that the whole trace proves broken. Bit 0 is the mission's first window. */
+  public BitSet broken(int rule, int place) {
+    return pieces(rule).broken(place, markers.firstWindow(), markers.lastWindow(), Held.EVERYTHING);
+  }
+
+  /** Every breach of the agent's limits in its whole log. */
+  public List<Limits.Breach> breaches(int agent) {
+    return breaches.get(agent);
+  }
+
+  /** The breaches that some of an agent's events, in order, prove on their own. */
+  public List<Limits.Breach> breachesIn(int agent, List<Event> events) {
+    return new Limits(mission(), mission().agents().get(agent), rules, areaOf(agent)).check(events);
+  }
+
+  public @Nullable Shape areaOf(int agent) {
+    int area = mission().agents().get(agent).area();
+    return area == AgentSpec.NO_AREA ? null : areas.get(area);
+  }
+}

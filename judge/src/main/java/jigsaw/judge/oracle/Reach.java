@@ -1,0 +1,100 @@
+package jigsaw.judge.oracle;
+
+import java.util.Collections;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.RuleSpec;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+
+/**
+ * Whether an agent's limits let it affect a place. The contract allows rounding outwards, so a
+ * monitor must block where {@link #surely} holds and may block only where {@link #possibly} does.
+ */
+final class Reach {
+  private static final double ROUNDING_SHARE = 1.02;
+  private static final double ROUNDING_M = 10;
+  private static final double MEASURING_M = 0.05;
+
+  private final Oracle oracle;
+  private final Rule rule;
+  private final double errorM;
+
+  Reach(Oracle oracle, Rule rule) {
+    this.oracle = oracle;
+    this.rule = rule;
+    errorM = oracle.mission().positionErrorM();
+  }
+
+  boolean everywhere() {
+    return rule.spec().scope() == RuleSpec.Scope.FLEET;
+  }
+
+  /** Whether the agent can make a piece for this rule at all. */
+  boolean able(int agent) {
+    AgentSpec spec = oracle.mission().agents().get(agent);
+    return switch (rule.type()) {
+      case COLLECTION -> !Collections.disjoint(spec.kinds(), rule.spec().kinds());
+      case BUDGET -> spec.maxEmit() > 0;
+      case OCCUPANCY -> true;
+    };
+  }
+
+  /**
+   * True only with a witness: a point of the disc and the area from which the place is in range.
+   */
+  boolean surely(int agent, @Nullable Fix anchor, long byMs, int place) {
+    if (everywhere() || !able(agent)) {
+      return everywhere();
+    }
+    Shape shape = rule.shape(place);
+    Shape area = oracle.areaOf(agent);
+    double rangeM = rangeM(agent);
+    if (anchor == null) {
+      return area == null || area.within(errorM + rangeM - MEASURING_M, shape);
+    }
+    double radiusM = (radiusM(agent, anchor, byMs) + rangeM) * 0.9999 - MEASURING_M;
+    if (!shape.within(radiusM, anchor.latE7(), anchor.lonE7())) {
+      return false;
+    }
+    if (area == null) {
+      return true;
+    }
+    Coordinate target = shape.nearest(anchor.latE7(), anchor.lonE7());
+    double metres = shape.metresFrom(anchor.latE7(), anchor.lonE7());
+    double share = metres <= rangeM ? 0 : 1 - rangeM / metres;
+    return area.within(
+        Math.max(0, errorM - MEASURING_M),
+        Math.round(anchor.latE7() + share * (target.y - anchor.latE7())),
+        Math.round(anchor.lonE7() + share * (target.x - anchor.lonE7())));
+  }
+
+  /** The place is within the rounded disc and, tested apart from that, the rounded area. */
+  boolean possibly(int agent, @Nullable Fix anchor, long byMs, int place) {
+    if (everywhere() || !able(agent)) {
+      return everywhere();
+    }
+    Shape shape = rule.shape(place);
+    Shape area = oracle.areaOf(agent);
+    double rangeM = rangeM(agent);
+    return (anchor == null
+            || shape.within(
+                rounded(radiusM(agent, anchor, byMs) + rangeM), anchor.latE7(), anchor.lonE7()))
+        && (area == null || area.within(rounded(errorM + rangeM), shape));
+  }
+
+  private double radiusM(int agent, Fix anchor, long byMs) {
+    double seconds = (double) Math.max(0, byMs - anchor.timeMs()) / 1000;
+    return oracle.mission().agents().get(agent).maxSpeedMps() * seconds + errorM;
+  }
+
+  private double rangeM(int agent) {
+    return rule.type() == Rule.Type.COLLECTION
+        ? oracle.mission().agents().get(agent).sensorRangeM()
+        : 0;
+  }
+
+  private static double rounded(double metres) {
+    return metres * ROUNDING_SHARE + ROUNDING_M + MEASURING_M;
+  }
+}

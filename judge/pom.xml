@@ -19,6 +19,13 @@
       <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-files</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>net.sf.geographiclib</groupId>
+      <artifactId>GeographicLib-Java</artifactId>
+      <version>2.1</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -21,7 +21,7 @@ final class RecordCheck {
   }
 
   void check(Verdict verdict, double seenMs) {
-    long atMs = (long) Math.min(seenMs, (double) (Arrivals.NEVER / 2));
+    long atMs = Math.min((long) seenMs, Arrivals.IN_THE_END);
     int[] offsets = subject.offsets(verdict);
     if (offsets.length == 0) {
       return;

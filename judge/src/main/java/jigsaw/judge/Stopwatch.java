@@ -31,9 +31,10 @@ final class Stopwatch {
     double[] seenMs = new double[subject.oracle().windowCount()];
     Arrays.fill(seenMs, Double.POSITIVE_INFINITY);
     for (Run.Seen seen : feed) {
-      if (seen.verdict().answer() != Answer.UNKNOWN) {
-        Arrays.stream(subject.offsets(seen.verdict()))
-            .forEach(i -> seenMs[i] = Math.min(seenMs[i], seen.atMs()));
+      for (int i : subject.offsets(seen.verdict())) {
+        if (seen.verdict().answer() == (broken.get(i) ? Answer.VIOLATION : Answer.CLEAR)) {
+          seenMs[i] = Math.min(seenMs[i], seen.atMs());
+        }
       }
     }
     long decidable = 0;

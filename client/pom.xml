@@ -25,5 +25,10 @@
       <artifactId>jigsaw-net</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-mission</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

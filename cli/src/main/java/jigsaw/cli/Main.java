@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One to a line, in the order that help lists them.
+      ClusterCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +93,19 @@ public final class ClusterFolder extends SettingsFolder {
       byIndex.add(secret);
     }
     return byIndex;
+  }
+
+  /** Whether this is the cluster's mission, but for the keys that the cluster made. */
+  public boolean runs(Mission stated) {
+    List<AgentSpec> keyed = mission().agents();
+    List<AgentSpec> agents = new ArrayList<>(stated.agents());
+    for (int agent = 0; agent < Math.min(agents.size(), keyed.size()); agent++) {
+      if (agents.get(agent).key().isEmpty()) {
+        agents.set(agent, agents.get(agent).withKey(keyed.get(agent).key()));
+      }
+    }
+    return Arrays.equals(
+        MissionCodec.encode(stated.withAgents(agents)), MissionCodec.encode(mission()));
   }
 
   public NodeFolder node(int node) {

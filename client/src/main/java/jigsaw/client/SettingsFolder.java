@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
@@ -76,10 +75,8 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     Path file = path.resolve(name);
     try {
       return parse.apply(Files.readAllBytes(file));
-    } catch (NoSuchFileException e) {
-      throw new InputException(file.toString(), 0, "no such file");
     } catch (IOException e) {
-      throw new InputException(file.toString(), 0, "cannot be read: " + e);
+      throw InputException.of(file.toString(), e);
     } catch (MalformedException e) {
       throw new InputException(file.toString(), 0, e.getMessage() + "; is the file damaged?");
     }

@@ -80,6 +80,9 @@ final class Dial implements Link.Handler {
           if (outcome.isSuccess()) {
             // Only now, so that redialling a dead node costs no TLS engine.
             channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls, channel));
+            if (!abandoned) {
+              loop.run(handler::onReached);
+            }
           } else {
             attempt.breakOff();
           }

@@ -1,0 +1,95 @@
+package jigsaw.client;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.InputException;
+import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.wire.Placement;
+
+/** Names a new cluster's nodes n1, n2, ... and gives each three ports: agents, peers and HTTP. */
+public final class Layout {
+  public static final int MIN_NODES = 3;
+  public static final int DEFAULT_STRIPES = 2;
+
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int PORTS_PER_NODE = 3;
+  private static final int MAX_PORT = 65_535;
+
+  // Below the range from which Linux picks the ports of outgoing connections.
+  private static final int FIRST_PICKED_PORT = 20_000;
+  private static final int LAST_PICKED_PORT = 29_000;
+  private static final int PICKS = 100;
+
+  /** Where one node runs. Copies go to different sites where there are enough. */
+  public record Machine(String host, String site) {}
+
+  private Layout() {}
+
+  /** Nodes on one host take successive ports from {@code basePort}. */
+  public static Placement of(Mission mission, List<Machine> machines, int basePort, int stripes) {
+    if (machines.size() < MIN_NODES) {
+      throw new InputException(
+          "nodes", 0, "a cluster needs at least " + MIN_NODES + ", not " + machines.size());
+    }
+    if (stripes < 1) {
+      throw new InputException("--stripes", 0, "must be at least 1");
+    }
+    List<Placement.Node> nodes = new ArrayList<>();
+    Map<String, Integer> nodesOnHost = new HashMap<>();
+    for (Machine machine : machines) {
+      int port = basePort + PORTS_PER_NODE * (nodesOnHost.merge(machine.host, 1, Integer::sum) - 1);
+      if (port < 1 || port > MAX_PORT - PORTS_PER_NODE + 1) {
+        throw new InputException("--base-port", 0, "ports must lie between 1 and " + MAX_PORT);
+      }
+      String name = "n" + (nodes.size() + 1);
+      nodes.add(new Placement.Node(name, machine.site, machine.host, port, port + 1, port + 2));
+    }
+    return PlacementPlanner.plan(mission, nodes, stripes);
+  }
+
+  /** All on loopback. A base port of 0 picks ports that are free. */
+  public static Placement local(Mission mission, int nodes, int basePort, int stripes) {
+    List<Machine> machines =
+        Collections.nCopies(Math.max(nodes, 0), new Machine(LOOPBACK, "local"));
+    int portCount = nodes * PORTS_PER_NODE;
+    Placement placement =
+        of(mission, machines, basePort == 0 ? pickBasePort(portCount) : basePort, stripes);
+    firstTaken(placement.nodes().getFirst().agentPort(), portCount)
+        .ifPresent(
+            port -> {
+              throw new InputException("--base-port", 0, "port " + port + " is in use");
+            });
+    return placement;
+  }
+
+  private static int pickBasePort(int portCount) {
+    return ThreadLocalRandom.current()
+        .ints(PICKS, FIRST_PICKED_PORT / 10, LAST_PICKED_PORT / 10)
+        .map(tens -> tens * 10)
+        .filter(base -> firstTaken(base, portCount).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> new InputException("--base-port", 0, "found no free ports; give one"));
+  }
+
+  private static OptionalInt firstTaken(int basePort, int portCount) {
+    return IntStream.range(basePort, basePort + portCount).filter(Layout::isTaken).findFirst();
+  }
+
+  private static boolean isTaken(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(LOOPBACK))) {
+      return false;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package jigsaw.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.wire.Placement;
+
+/**
+ * A cluster of node processes on this machine. They run this process's class path, which must hold
+ * the {@code cli} module, and they outlive this process until {@link #down}.
+ */
+public final class LocalCluster {
+  private static final Duration UP_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ClusterFolder folder;
+  private final List<LocalNode> nodes;
+
+  public LocalCluster(ClusterFolder folder) {
+    this.folder = folder;
+    nodes =
+        IntStream.range(0, folder.placement().nodes().size())
+            .mapToObj(node -> new LocalNode(folder.node(node)))
+            .toList();
+  }
+
+  /** Writes a new cluster's folder and starts nothing. A base port of 0 picks free ports. */
+  public static LocalCluster create(Path dir, Mission mission, int nodes, int basePort) {
+    Placement placement = Layout.local(mission, nodes, basePort, Layout.DEFAULT_STRIPES);
+    return new LocalCluster(ClusterFolder.create(dir, mission, placement));
+  }
+
+  public static LocalCluster open(Path dir) {
+    return new LocalCluster(ClusterFolder.open(dir));
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /**
+   * Starts the nodes that are down, and returns when all serve.
+   *
+   * @throws UnreachableException if one stops, or naming what is awaited after 60 s
+   */
+  public void up() {
+    nodes.forEach(LocalNode::forgetLaunch);
+    nodes.forEach(LocalNode::ensureLaunched);
+    List<String> awaited = new ArrayList<>();
+    try (HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(folder.trust().sslContext())
+            .connectTimeout(PROBE_TIMEOUT)
+            .build()) {
+      Polling.until(
+          UP_PATIENCE,
+          () -> {
+            awaited.clear();
+            // Again each time: a node killed just before this call may only now have gone.
+            nodes.forEach(LocalNode::ensureLaunched);
+            folder.placement().nodes().forEach(node -> awaited.addAll(awaitedBy(node, http)));
+            return awaited.isEmpty();
+          });
+    }
+    if (!awaited.isEmpty()) {
+      throw new UnreachableException(
+          "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"
+              .formatted(UP_PATIENCE.toSeconds(), String.join("\n  ", awaited)));
+    }
+  }
+
+  /** Stops every node, and returns when they are gone. */
+  public void down() {
+    nodes.parallelStream().forEach(node -> node.stop(false));
+  }
+
+  /** Kills the node as a crash would, and returns when it is gone. */
+  public void kill(int node) {
+    nodes.get(node).stop(true);
+  }
+
+  /** Starts the node if it is down. On return it has a pid, but may not yet serve. */
+  public void start(int node) {
+    nodes.get(node).start();
+  }
+
+  /** The node's JVM, if it is running. */
+  public OptionalLong pid(int node) {
+    return nodes.get(node).pid();
+  }
+
+  private List<String> awaitedBy(Placement.Node node, HttpClient http) {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("https://" + node.host() + ":" + node.httpPort() + "/v1/health"))
+            .header("Authorization", "Bearer " + folder.readToken())
+            .timeout(PROBE_TIMEOUT)
+            .build();
+    try {
+      HttpResponse<String> health =
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+      if (health.statusCode() == 200) {
+        return List.of();
+      }
+      String causes = health.body().isBlank() ? "HTTP " + health.statusCode() : health.body();
+      return causes.lines().map(cause -> node.name() + ": " + cause).toList();
+    } catch (CompletionException e) {
+      return List.of(node.name() + ": no answer on port " + node.httpPort() + ": " + e.getCause());
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package jigsaw.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.InputException;
+import jigsaw.wire.keys.SigningKey;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterFolderTest {
+  private static final AgentSpec AGENT =
+      new AgentSpec("d-1", "s", "r", null, 20, List.of(), 0, 5, AgentSpec.NO_AREA, "");
+  private static final Mission MISSION =
+      new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, List.of(AGENT), List.of(), List.of());
+
+  @TempDir private Path temp;
+
+  @Test
+  void aMovedFolderHoldsMatchingKeys() throws IOException {
+    create(MISSION);
+    ClusterFolder moved = ClusterFolder.open(Files.move(temp.resolve("c"), temp.resolve("moved")));
+
+    assertThat(SigningKey.fromBase64(moved.agentSecrets().getFirst()).publicBase64())
+        .isEqualTo(moved.node(2).mission().agents().getFirst().key());
+    assertThat(moved.node(2).index()).isEqualTo(2);
+    assertThat(moved.node(2).readToken()).isEqualTo(moved.readToken());
+    assertThat(moved.adminToken()).isNotEqualTo(moved.readToken());
+    assertThat(moved.node(2).bindHost()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void secretsAreForTheOwnerAlone() throws IOException {
+    try (Stream<Path> files = Files.walk(create(MISSION).path())) {
+      List<Path> secrets =
+          files.filter(file -> file.toString().matches(".*\\.(key|keys|token)")).toList();
+      assertThat(secrets).hasSize(4 + 3 * 3);
+      for (Path secret : secrets) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+            .isEqualTo("rw-------");
+      }
+    }
+  }
+
+  @Test
+  void aRostersOwnKeyIsKeptAndItsSecretIsAskedFor() {
+    String key = SigningKey.generate(new SecureRandom()).publicBase64();
+    ClusterFolder folder = create(MISSION.withAgents(List.of(AGENT.withKey(key))));
+
+    assertThat(folder.mission().agents().getFirst().key()).isEqualTo(key);
+    assertThatThrownBy(folder::agentSecrets).hasMessageContaining("no private key for d-1");
+  }
+
+  @Test
+  void onlyTheSameMissionCountsAsRunning() {
+    ClusterFolder folder = create(MISSION);
+
+    assertThat(folder.runs(MISSION)).isTrue();
+    assertThat(folder.runs(folder.mission())).isTrue();
+    assertThat(folder.runs(MISSION.withAgents(List.of(AGENT.withKey("other"))))).isFalse();
+    assertThat(folder.runs(MISSION.withAgents(List.of(AGENT, AGENT)))).isFalse();
+  }
+
+  @Test
+  void aDamagedFileIsNamed() throws IOException {
+    Path dir = create(MISSION).path();
+    Files.writeString(dir.resolve("ca.pem"), "rubbish");
+
+    assertThatThrownBy(() -> ClusterFolder.open(dir).trust())
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("ca.pem: not a PEM certificate");
+  }
+
+  @Test
+  void aStalePidFileStopsNoProcess() throws Exception {
+    ClusterFolder folder = create(MISSION);
+    Process bystander = new ProcessBuilder("sleep", "60").start();
+    try {
+      Files.createFile(folder.node(0).path().resolve("lock"));
+      Files.writeString(folder.node(0).path().resolve("pid"), bystander.pid() + "\n");
+
+      new LocalCluster(folder).down();
+
+      assertThat(bystander.isAlive()).isTrue();
+      assertThat(folder.node(0).path().resolve("pid")).doesNotExist();
+    } finally {
+      bystander.destroy();
+    }
+  }
+
+  private ClusterFolder create(Mission mission) {
+    return LocalCluster.create(temp.resolve("c"), mission, 3, 0).folder();
+  }
+}

@@ -1,7 +1,10 @@
 package jigsaw.squad;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A snapshot of the squads that one node holds and of their agents.
@@ -13,4 +16,18 @@ public record TierStatus(
     List<AgentStatus> agents,
     List<SquadStatus> squads,
     boolean diskFull,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters) {
+  TierStatus plus(TierStatus other) {
+    Map<String, Long> sums = new TreeMap<>(counters);
+    other.counters.forEach((name, total) -> sums.merge(name, total, Long::sum));
+    return new TierStatus(
+        Stream.concat(agents.stream(), other.agents.stream())
+            .sorted(Comparator.comparingInt(AgentStatus::agent))
+            .toList(),
+        Stream.concat(squads.stream(), other.squads.stream())
+            .sorted(Comparator.comparingInt(SquadStatus::squad))
+            .toList(),
+        diskFull || other.diskFull,
+        sums);
+  }
+}

@@ -1,0 +1,62 @@
+package jigsaw.squad;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.log.RangeSet;
+
+/** What this replica knows of one agent's logs, beyond what the store holds. */
+final class AgentReplica {
+  /** How far a peer may trail and still count as a copy. */
+  private static final int TRAILING_EVENTS = 1024;
+
+  private static final int TRAILING_WINDOWS = 2;
+
+  final int index;
+  final SquadReplica squad;
+
+  /** Stored here, known to be synced on two machines, and folded. */
+  Holdings durable = Holdings.none();
+
+  /** Stored here, not known to be durable, and waiting to be offered from the disk. */
+  Holdings unconfirmed = Holdings.none();
+
+  /** Offers of what was {@link #unconfirmed} that have no answer yet. */
+  int offersFromDisk;
+
+  /** What each peer's present run says is durable there. Never a reason to acknowledge. */
+  final Map<Peer, Holdings> durableAt = new LinkedHashMap<>(4);
+
+  /** Numbers known to have two accounts, with 0 for a marker. The lowest is always among them. */
+  final RangeSet disputes = new RangeSet();
+
+  /** Whether two accounts have met here, so that stored content may have been superseded. */
+  boolean contested;
+
+  /** Whether the peers have yet to hear of a change. */
+  boolean summaryDue;
+
+  long lastHeardMs;
+  long clockOffsetMs;
+  final Map<Problem.Cause, Problem> problems = new TreeMap<>();
+
+  AgentReplica(int index, SquadReplica squad) {
+    this.index = index;
+    this.squad = squad;
+  }
+
+  /** Whether {@link #durable} has all that this replica could have vouched for before a restart. */
+  boolean isConfirmed() {
+    return offersFromDisk == 0 && unconfirmed.isEmpty();
+  }
+
+  boolean isCurrentAt(Peer peer) {
+    Holdings theirs = durableAt.get(peer);
+    if (theirs == null) {
+      return false;
+    }
+    Holdings lacking = durable.minus(theirs);
+    return lacking.events().size() <= TRAILING_EVENTS
+        && lacking.windows().size() <= TRAILING_WINDOWS;
+  }
+}

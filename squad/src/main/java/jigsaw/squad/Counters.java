@@ -1,0 +1,45 @@
+package jigsaw.squad;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One stripe's totals since the node started. */
+final class Counters {
+  /** Each is published under its name in lower case. */
+  enum Name {
+    BYTES_FROM_AGENTS,
+    BYTES_TO_PEERS,
+    BYTES_TO_MISSION_TIER,
+    BATCHES_FROM_AGENTS,
+    URGENT_BATCHES_FROM_AGENTS,
+    EVENTS_FROM_AGENTS,
+    EVENTS_DURABLE,
+    EVENTS_REPAIRED,
+    EVENTS_OFFERED_FROM_DISK,
+    OFFERS_REPEATED,
+    OFFERS_DROPPED,
+    LINKS_REFUSED,
+    REPORTS,
+    CHECKPOINTS,
+    CHECKPOINT_BYTES
+  }
+
+  private final long[] totals = new long[Name.values().length];
+
+  void add(Name name, long amount) {
+    totals[name.ordinal()] += amount;
+  }
+
+  long get(Name name) {
+    return totals[name.ordinal()];
+  }
+
+  Map<String, Long> snapshot() {
+    Map<String, Long> byName = new TreeMap<>();
+    for (Name name : Name.values()) {
+      byName.put(name.name().toLowerCase(Locale.ROOT), get(name));
+    }
+    return byName;
+  }
+}

@@ -1,0 +1,67 @@
+package jigsaw.squad;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+
+/** Serves pages of durable events that never skip an acknowledged one. */
+final class EvidenceReader {
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final Reconciler reconciler;
+
+  EvidenceReader(StripeContext stripe, StoredLogs logs, Replicas replicas, Reconciler reconciler) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.reconciler = reconciler;
+  }
+
+  void read(int index, long fromSeq, Consumer<EvidencePage> answer) {
+    AgentReplica agent = replicas.agent(index);
+    if (agent == null) {
+      answer.accept(new EvidencePage.Unavailable("this node holds no replica of the agent's squad"));
+    } else if (!agent.squad.reconciled || agent.durable.events().contains(fromSeq)) {
+      readLater(agent, fromSeq, answer);
+    } else {
+      // Only the peers can tell a real gap, or the log's end, from this replica's lag.
+      reconciler.awaitAcknowledged(
+          agent,
+          caughtUp -> {
+            if (caughtUp) {
+              readLater(agent, agent.durable.events().nextPresent(fromSeq), answer);
+            } else {
+              answer.accept(new EvidencePage.Unavailable("it cannot catch up with its peers"));
+            }
+          });
+    }
+  }
+
+  private void readLater(AgentReplica agent, long fromSeq, Consumer<EvidencePage> answer) {
+    stripe
+        .scheduler()
+        .defer(
+            Priority.BULK,
+            () -> {
+              EvidencePage page = page(agent, fromSeq);
+              answer.accept(page);
+              return page instanceof EvidencePage.Events(List<Event> events) ? events.size() : 0;
+            });
+  }
+
+  private EvidencePage page(AgentReplica agent, long fromSeq) {
+    if (!agent.squad.reconciled || agent.squad.dropped) {
+      return new EvidencePage.Unavailable("it has not yet reconciled with its peers");
+    }
+    if (fromSeq == Long.MAX_VALUE) {
+      return new EvidencePage.Events(List.of());
+    }
+    long throughSeq = agent.durable.events().nextAbsent(fromSeq) - 1;
+    return logs.read(agent.index, Log.EVENTS, fromSeq, throughSeq)
+            instanceof Parcel.OfEvents(EventBatch batch)
+        ? new EvidencePage.Events(List.copyOf(batch.events()))
+        : new EvidencePage.Unavailable("its copy of event " + fromSeq + " cannot be read");
+  }
+}

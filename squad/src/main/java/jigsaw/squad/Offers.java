@@ -1,0 +1,215 @@
+package jigsaw.squad;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending half of replication: sync first, then offer the content to both peers. The first
+ * receipt makes it durable. Nothing waits for the second peer, which repairs itself if it is slow.
+ */
+final class Offers {
+  /** Hears what becomes of one parcel. */
+  interface Outcome {
+    /** This part is synced here and on a peer, and is folded. */
+    default void durable(Parcel part) {}
+
+    /** These numbers have another account, here or on the peers. */
+    default void contradicted(Log log, RangeSet numbers) {}
+
+    /** The last call. Unless answered, some of the parcel is neither durable nor contradicted. */
+    void finished(boolean answered);
+  }
+
+  private static final long LIVE_PATIENCE_MS = 100;
+  private static final long REPLAY_PATIENCE_MS = 600;
+
+  /** After this an offer frees its memory, and is made from the disk when a peer is back. */
+  private static final long EXPIRY_MS = 4000;
+
+  private static final class Pending {
+    final AgentReplica agent;
+    final Priority priority;
+    final PeerMessage.Offer offer;
+    final Outcome outcome;
+    final long offeredMs;
+    long repeatAtMs;
+
+    /** What every peer that has answered has refused. */
+    RangeSet open;
+
+    @Nullable Peer refusedBy;
+
+    Pending(
+        AgentReplica agent, Priority priority, PeerMessage.Offer offer, Outcome outcome, long ms) {
+      this.agent = agent;
+      this.priority = priority;
+      this.offer = offer;
+      this.outcome = outcome;
+      this.offeredMs = ms;
+      this.repeatAtMs = ms + (priority == Priority.LIVE ? LIVE_PATIENCE_MS : REPLAY_PATIENCE_MS);
+      this.open = offer.parcel().numbers();
+    }
+  }
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private long nextId;
+
+  Offers(StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.channels = channels;
+    this.nextId = stripe.random().nextLong();
+  }
+
+  /**
+   * Stores and replicates an agent's parcel. A repeat takes the same path, so it is acknowledged on
+   * a fresh receipt for its content and never on the memory of what a peer once held.
+   */
+  void submit(
+      AgentReplica agent, Parcel parcel, Priority priority, boolean urgent, Outcome outcome) {
+    RangeSet differing = replicas.admit(agent, parcel);
+    if (differing == null) {
+      outcome.finished(false);
+      return;
+    }
+    if (!differing.isEmpty()) {
+      outcome.contradicted(parcel.log(), differing);
+    }
+    RangeSet agreed = parcel.numbers().minus(differing);
+    if (agreed.isEmpty()) {
+      outcome.finished(true);
+    } else {
+      logs.whenSynced(
+          priority, urgent, () -> offerAgreed(agent, parcel, agreed, priority, urgent, outcome));
+    }
+  }
+
+  private void offerAgreed(
+      AgentReplica agent,
+      Parcel parcel,
+      RangeSet agreed,
+      Priority priority,
+      boolean urgent,
+      Outcome outcome) {
+    if (agreed.rangeCount() == 1) {
+      offer(agent, parcel.slice(agreed.first(0), agreed.last(0)), priority, urgent, outcome);
+    } else {
+      Outcome joint = new JointOutcome(outcome, agreed.rangeCount());
+      parcel.only(agreed).forEach(run -> offer(agent, run, priority, urgent, joint));
+    }
+  }
+
+  /** Offers content that is synced here. The caller bounds how much is unfinished. */
+  void offer(
+      AgentReplica agent, Parcel parcel, Priority priority, boolean urgent, Outcome outcome) {
+    PeerMessage.Offer offer = new PeerMessage.Offer(nextId++, urgent, parcel);
+    pending.put(offer.id(), new Pending(agent, priority, offer, outcome, stripe.nowMs()));
+    channels.send(agent.squad.peers, priority, offer);
+  }
+
+  void onReceipt(Peer peer, PeerMessage.Receipt receipt) {
+    Pending entry = pending.get(receipt.id());
+    if (entry == null || peer.equals(entry.refusedBy) || !entry.agent.squad.peers.contains(peer)) {
+      return;
+    }
+    RangeSet confirmed = entry.open.minus(receipt.refused());
+    entry.open = entry.open.minus(confirmed);
+    boolean last = entry.open.isEmpty() || entry.refusedBy != null;
+    entry.refusedBy = peer;
+    if (last) {
+      pending.remove(receipt.id());
+    }
+    conclude(entry, confirmed, last);
+  }
+
+  private void conclude(Pending entry, RangeSet confirmed, boolean last) {
+    stripe
+        .scheduler()
+        .run(
+            entry.priority,
+            () -> {
+              boolean settled = true;
+              for (Parcel run : entry.offer.parcel().only(confirmed)) {
+                settled &= settle(entry, run);
+              }
+              if (last) {
+                if (!entry.open.isEmpty()) {
+                  entry.outcome.contradicted(entry.offer.parcel().log(), entry.open);
+                }
+                entry.outcome.finished(settled);
+              }
+              return (int) confirmed.size();
+            });
+  }
+
+  private boolean settle(Pending entry, Parcel run) {
+    RangeSet superseded = replicas.settle(entry.agent, run, entry.offer.urgent());
+    if (superseded == null) {
+      return false;
+    }
+    run.without(superseded).forEach(entry.outcome::durable);
+    if (!superseded.isEmpty()) {
+      entry.outcome.contradicted(run.log(), superseded);
+    }
+    return true;
+  }
+
+  /** Repeats the offers that have no answer, at doubling intervals, and expires the oldest. */
+  void tick() {
+    long nowMs = stripe.nowMs();
+    List<Pending> due = pending.values().stream().filter(e -> e.repeatAtMs <= nowMs).toList();
+    for (Pending entry : due) {
+      long ageMs = nowMs - entry.offeredMs;
+      if (entry.refusedBy != null && entry.agent.squad.peersHeard(nowMs) < 2) {
+        pending.remove(entry.offer.id());
+        conclude(entry, new RangeSet(), true);
+      } else if (ageMs >= EXPIRY_MS) {
+        pending.remove(entry.offer.id());
+        entry.agent.unconfirmed.add(entry.offer.parcel());
+        entry.outcome.finished(false);
+      } else {
+        entry.repeatAtMs = Math.min(nowMs + ageMs, entry.offeredMs + EXPIRY_MS);
+        stripe.count(Counters.Name.OFFERS_REPEATED, 1);
+        channels.send(entry.agent.squad.peers, entry.priority, entry.offer);
+      }
+    }
+  }
+
+  /** Finishes once all the parts that a conflict has cut a parcel into have finished. */
+  private static final class JointOutcome implements Outcome {
+    private final Outcome whole;
+    private int unfinished;
+    private boolean allAnswered = true;
+
+    JointOutcome(Outcome whole, int parts) {
+      this.whole = whole;
+      this.unfinished = parts;
+    }
+
+    @Override
+    public void durable(Parcel part) {
+      whole.durable(part);
+    }
+
+    @Override
+    public void contradicted(Log log, RangeSet numbers) {
+      whole.contradicted(log, numbers);
+    }
+
+    @Override
+    public void finished(boolean answered) {
+      allAnswered &= answered;
+      if (--unfinished == 0) {
+        whole.finished(allAnswered);
+      }
+    }
+  }
+}

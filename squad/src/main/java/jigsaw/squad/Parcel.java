@@ -1,0 +1,139 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+
+/** The unit of replication: consecutive entries of one of an agent's logs. */
+sealed interface Parcel {
+  /** The most events that are handled in one step, so that no step holds up the loop. */
+  int STEP_EVENTS = 1024;
+
+  int agent();
+
+  Log log();
+
+  long first();
+
+  long last();
+
+  /** The entries with these numbers, which must lie within the parcel. */
+  Parcel slice(long from, long through);
+
+  void write(ByteWriter out);
+
+  /** About how much memory it takes. */
+  long heapBytes();
+
+  default int count() {
+    return (int) (last() - first() + 1);
+  }
+
+  default RangeSet numbers() {
+    return RangeSet.of(first(), last());
+  }
+
+  /** The runs with these numbers, which must lie within the parcel. */
+  default List<Parcel> only(RangeSet numbers) {
+    List<Parcel> runs = new ArrayList<>(numbers.rangeCount());
+    for (int i = 0; i < numbers.rangeCount(); i++) {
+      runs.add(slice(numbers.first(i), numbers.last(i)));
+    }
+    return runs;
+  }
+
+  default List<Parcel> without(RangeSet numbers) {
+    return numbers.isEmpty() ? List.of(this) : only(numbers().minus(numbers));
+  }
+
+  static Parcel read(ByteReader in) {
+    int agent = in.index();
+    return Log.read(in) == Log.EVENTS
+        ? new OfEvents(EventBatch.read(agent, in))
+        : new OfMarker(Marker.read(agent, in));
+  }
+
+  record OfEvents(EventBatch batch) implements Parcel {
+    @Override
+    public int agent() {
+      return batch.agent();
+    }
+
+    @Override
+    public Log log() {
+      return Log.EVENTS;
+    }
+
+    @Override
+    public long first() {
+      return batch.firstSeq();
+    }
+
+    @Override
+    public long last() {
+      return batch.lastSeq();
+    }
+
+    @Override
+    public Parcel slice(long from, long through) {
+      return new OfEvents(batch.slice(from, through));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      batch.write(out.varint(agent()).choice(log()));
+    }
+
+    @Override
+    public long heapBytes() {
+      long bytes = 128;
+      for (Event event : batch.events()) {
+        bytes += 64 + event.label().length() + event.site().length() + event.extra().length();
+      }
+      return bytes;
+    }
+  }
+
+  /** A marker whose signature a replica has checked. */
+  record OfMarker(Marker marker) implements Parcel {
+    @Override
+    public int agent() {
+      return marker.agent();
+    }
+
+    @Override
+    public Log log() {
+      return Log.MARKERS;
+    }
+
+    @Override
+    public long first() {
+      return marker.window();
+    }
+
+    @Override
+    public long last() {
+      return marker.window();
+    }
+
+    @Override
+    public Parcel slice(long from, long through) {
+      return this;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      marker.write(out.varint(agent()).choice(log()));
+    }
+
+    @Override
+    public long heapBytes() {
+      return 256;
+    }
+  }
+}

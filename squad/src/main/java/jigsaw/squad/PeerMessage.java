@@ -1,0 +1,115 @@
+package jigsaw.squad;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+
+/**
+ * What the replicas of a squad say to each other. An id is chosen at random, so no answer meant for
+ * an earlier run of a node matches a question of the present one.
+ */
+sealed interface PeerMessage {
+  void write(ByteWriter out);
+
+  static PeerMessage read(ByteReader in) {
+    return switch (in.index(8)) {
+      case 0 -> new Offer(in.int64(), in.bool(), Parcel.read(in));
+      case 1 -> new Receipt(in.int64(), RangeSet.read(in));
+      case 2 -> Summary.readBody(in);
+      case 3 -> new Fetch(in.int64(), in.list(Want::read));
+      case 4 -> new Supply(in.int64(), in.list(Parcel::read));
+      case 5 -> new RollCall(in.int64(), in.list(ByteReader::index));
+      case 6 -> new Roll(in.int64(), in.bool(), in.list(Summary::readBody));
+      default -> new Proof(Parcel.read(in));
+    };
+  }
+
+  /** The sender has synced this content. */
+  record Offer(long id, boolean urgent, Parcel parcel) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      parcel.write(out.u8(0).int64(id).bool(urgent));
+    }
+  }
+
+  /** The sender has synced the offered content, but has another account of the refused numbers. */
+  record Receipt(long id, RangeSet refused) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      refused.write(out.u8(1).int64(id));
+    }
+  }
+
+  /** All that the sender holds and knows to be durable of one agent, and its known disputes. */
+  record Summary(int agent, Holdings durable, RangeSet disputes) implements PeerMessage {
+    static Summary of(AgentReplica agent) {
+      return new Summary(agent.index, agent.durable, agent.disputes);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      writeBody(out.u8(2));
+    }
+
+    private void writeBody(ByteWriter out) {
+      durable.write(out.varint(agent));
+      disputes.write(out);
+    }
+
+    private static Summary readBody(ByteReader in) {
+      return new Summary(in.index(), Holdings.read(in), RangeSet.read(in));
+    }
+  }
+
+  /** Entries of one agent that the sender of a {@link Fetch} lacks. */
+  record Want(int agent, Holdings entries) {
+    private void write(ByteWriter out) {
+      entries.write(out.varint(agent));
+    }
+
+    private static Want read(ByteReader in) {
+      return new Want(in.index(), Holdings.read(in));
+    }
+  }
+
+  /** Asks for one {@link Supply}. */
+  record Fetch(long id, List<Want> wants) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(3).int64(id).list(wants, Want::write);
+    }
+  }
+
+  /** Durable content: as much of what was wanted as fits one answer. */
+  record Supply(long id, List<Parcel> parcels) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(4).int64(id).list(parcels, Parcel::write);
+    }
+  }
+
+  /** Asks for a {@link Roll} of these agents of one squad. */
+  record RollCall(long id, List<Integer> agents) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(5).int64(id).list(agents, (agent, to) -> to.varint(agent));
+    }
+  }
+
+  /** Summaries that include everything on the sender's disk that it has ever vouched for. */
+  record Roll(long id, boolean reconciled, List<Summary> summaries) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(6).int64(id).bool(reconciled).list(summaries, Summary::writeBody);
+    }
+  }
+
+  /** An account that contradicts the one that the sender stores. */
+  record Proof(Parcel other) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      other.write(out.u8(7));
+    }
+  }
+}

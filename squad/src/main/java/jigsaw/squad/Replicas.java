@@ -1,0 +1,251 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The squads of one stripe, and the two steps that all evidence takes: it is <i>admitted</i> to the
+ * store, and <i>settled</i> once the same content is synced on two machines.
+ */
+final class Replicas {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+  private static final long PROBLEM_LOG_INTERVAL_MS = 60_000;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Reports reports;
+  private final PeerChannels channels;
+  private final Map<Integer, SquadReplica> squads = new TreeMap<>();
+  private final @Nullable AgentReplica[] agents;
+  private final Deque<AgentReplica> changed = new ArrayDeque<>();
+  private long parcelsFolded;
+
+  Replicas(StripeContext stripe, StoredLogs logs, Reports reports, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.reports = reports;
+    this.channels = channels;
+    this.agents = new AgentReplica[stripe.mission().agents().size()];
+  }
+
+  Collection<SquadReplica> squads() {
+    return squads.values();
+  }
+
+  @Nullable SquadReplica squad(int index) {
+    return squads.get(index);
+  }
+
+  /** The agent's replica, or null if this stripe has none. */
+  @Nullable AgentReplica agent(int index) {
+    return index >= 0 && index < agents.length ? agents[index] : null;
+  }
+
+  /** The agent's replica, or null unless both this stripe and the peer have one. */
+  @Nullable AgentReplica sharedWith(Peer peer, int index) {
+    AgentReplica agent = agent(index);
+    return agent != null && agent.squad.peers.contains(peer) ? agent : null;
+  }
+
+  long parcelsFolded() {
+    return parcelsFolded;
+  }
+
+  /** Takes an agent whose durable ranges or disputes have changed, or null. */
+  @Nullable AgentReplica pollChanged() {
+    AgentReplica agent = changed.poll();
+    if (agent != null) {
+      agent.summaryDue = false;
+    }
+    return agent;
+  }
+
+  void noteChange(AgentReplica agent) {
+    if (!agent.summaryDue) {
+      agent.summaryDue = true;
+      changed.add(agent);
+    }
+  }
+
+  /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
+  SquadReplica add(int index, byte @Nullable [] checkpoint) {
+    SquadReplica squad =
+        new SquadReplica(index, new SquadFold(stripe.rulebook(), index, logs.store(), reports));
+    for (int member : stripe.rulebook().roster().members(index)) {
+      AgentReplica agent = new AgentReplica(member, squad);
+      agents[member] = agent;
+      squad.agents.add(agent);
+    }
+    if (checkpoint != null) {
+      squad.restore(new ByteReader(checkpoint));
+    }
+    for (AgentReplica agent : squad.agents) {
+      Holdings held = logs.held(agent.index);
+      agent.durable = agent.durable.sharedWith(held);
+      agent.unconfirmed = held.minus(agent.durable);
+      logs.proofs(agent.index).forEach(proof -> dispute(agent, disputedNumber(proof)));
+    }
+    squads.put(index, squad);
+    squad.fold.reportAllCoverage();
+    return squad;
+  }
+
+  void drop(SquadReplica squad) {
+    squad.dropped = true;
+    squads.remove(squad.index);
+    squad.agents.forEach(agent -> agents[agent.index] = null);
+  }
+
+  /**
+   * Stores what is new in the parcel, and keeps as proof what contradicts the store.
+   *
+   * @return the numbers that were contradicted, or null if nothing could be done now
+   */
+  @Nullable RangeSet admit(AgentReplica agent, Parcel parcel) {
+    RangeSet differing = logs.differing(parcel);
+    if (differing != null) {
+      if (!differing.isEmpty()) {
+        keepAsProof(agent, parcel.slice(differing.first(0), differing.last(0)));
+      }
+      logs.append(parcel);
+    }
+    return differing;
+  }
+
+  /** Stores a parcel that is durable elsewhere, in place of any account here that is not. */
+  boolean adopt(AgentReplica agent, Parcel durable) {
+    RangeSet differing = logs.differing(durable);
+    if (differing == null) {
+      return false;
+    }
+    if (!differing.isEmpty()) {
+      Parcel ours = logs.read(agent.index, durable.log(), differing.first(0), differing.last(0));
+      if (ours == null) {
+        return false;
+      }
+      keepAsProof(agent, ours);
+      durable.only(differing.minus(agent.durable.of(durable.log()))).forEach(logs::supersede);
+    }
+    logs.append(durable);
+    return true;
+  }
+
+  /** Keeps a peer's proof of two accounts, if it contradicts what is stored here too. */
+  void witness(AgentReplica agent, Parcel proof) {
+    RangeSet differing = logs.differing(proof);
+    if (differing != null && !differing.isEmpty()) {
+      keepAsProof(agent, proof.slice(differing.first(0), differing.last(0)));
+    }
+  }
+
+  /**
+   * Records and folds a parcel that was admitted and synced here, and is synced on a peer.
+   *
+   * @return the numbers that are not durable after all, as the store has another account of them;
+   *     or null if nothing was settled because the store cannot tell
+   */
+  @Nullable RangeSet settle(AgentReplica agent, Parcel parcel, boolean urgent) {
+    RangeSet held = logs.held(agent.index, parcel.log());
+    if (agent.squad.dropped || !held.containsAll(parcel.first(), parcel.last())) {
+      return null;
+    }
+    RangeSet differing = agent.contested ? logs.differing(parcel) : new RangeSet();
+    if (differing != null) {
+      reports.setUrgent(urgent);
+      for (Parcel run : parcel.without(differing)) {
+        fold(agent, run);
+      }
+      reports.setUrgent(false);
+    }
+    return differing;
+  }
+
+  private void fold(AgentReplica agent, Parcel parcel) {
+    RangeSet durable = agent.durable.of(parcel.log());
+    if (durable.containsAll(parcel.first(), parcel.last())) {
+      return;
+    }
+    switch (parcel) {
+      case Parcel.OfEvents(EventBatch batch) -> {
+        long known = durable.within(parcel.first(), parcel.last()).size();
+        stripe.count(Counters.Name.EVENTS_DURABLE, parcel.count() - known);
+        agent.squad.fold.fold(batch);
+      }
+      case Parcel.OfMarker(Marker marker) -> agent.squad.fold.fold(marker);
+    }
+    agent.durable.add(parcel);
+    parcelsFolded++;
+    agent.squad.foldChanged = true;
+    noteChange(agent);
+  }
+
+  private void keepAsProof(AgentReplica agent, Parcel other) {
+    agent.contested = true;
+    logs.keepAsProof(other);
+    logs.whenSynced(
+        Priority.LIVE,
+        true,
+        () -> {
+          if (dispute(agent, disputedNumber(other))) {
+            channels.send(agent.squad.peers, Priority.LIVE, new PeerMessage.Proof(other));
+          }
+        });
+  }
+
+  private static long disputedNumber(Parcel proof) {
+    return proof.log() == Log.EVENTS ? proof.first() : 0;
+  }
+
+  /** Raises {@code limits} for two accounts of a number, or 0 for a marker; true if it is news. */
+  boolean dispute(AgentReplica agent, long seq) {
+    agent.contested = true;
+    if (agent.squad.dropped || agent.disputes.nextPresent(Math.min(seq, 1)) <= seq) {
+      return false;
+    }
+    agent.disputes.add(seq, seq);
+    agent.squad.fold.twoAccounts(agent.index, seq);
+    noteChange(agent);
+    String subject = seq == 0 ? "a window's marker" : "event " + seq;
+    noteProblem(agent, Problem.Cause.CONFLICT, "it gave two accounts of " + subject);
+    return true;
+  }
+
+  void noteProblem(AgentReplica agent, Problem.Cause cause, String detail) {
+    long wallMs = stripe.loop().wallMs();
+    Problem before = agent.problems.put(cause, new Problem(cause, detail, wallMs));
+    if (before == null || wallMs - before.atMs() > PROBLEM_LOG_INTERVAL_MS) {
+      LOG.warn("agent {}: {}", stripe.mission().agents().get(agent.index).name(), detail);
+    }
+  }
+
+  /** Lets each fold that has had input re-read what a closed gap now lets it seal. */
+  void catchUp() {
+    for (SquadReplica squad : squads.values()) {
+      if (squad.foldChanged && !squad.catchingUp) {
+        squad.catchingUp = true;
+        stripe.scheduler().defer(Priority.REPLAY, () -> catchUp(squad));
+      }
+    }
+  }
+
+  private int catchUp(SquadReplica squad) {
+    squad.foldChanged = false;
+    squad.catchingUp = !squad.dropped && squad.fold.catchUp(Parcel.STEP_EVENTS);
+    if (!squad.catchingUp) {
+      return 0;
+    }
+    stripe.scheduler().defer(Priority.REPLAY, () -> catchUp(squad));
+    return Parcel.STEP_EVENTS;
+  }
+}

@@ -1,0 +1,188 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Outbox;
+import jigsaw.core.report.Report;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+
+/**
+ * This stripe's ordered stream of reports to one shard. A report is kept until the shard has
+ * committed it. While the window is full, state waits and coalesces in the outboxes.
+ */
+final class ReportStream {
+  private static final int REPORT_ITEMS = 2048;
+  private static final int WINDOW_REPORTS = 128;
+  private static final long WINDOW_BYTES = 2 << 20;
+  private static final long FIRST_PATIENCE_MS = 200;
+  private static final long LAST_PATIENCE_MS = 800;
+  private static final long TERM_MEMORY_MS = 3000;
+
+  private record Sent(long number, Report report, byte[] message) {}
+
+  /** What leaves at the end of the present task. It never holds coverage. */
+  final Outbox urgent = new Outbox();
+
+  /** What leaves with the next batch, and only once {@link #urgent} is empty. */
+  final Outbox lazy = new Outbox();
+
+  private final StripeContext stripe;
+  private final String topic;
+  private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+  private long unacknowledgedBytes;
+  private List<Integer> members;
+  private int leader;
+  private long term;
+  private long termHeardMs;
+  private long stream;
+  private long replaces = ToShard.NO_STREAM;
+  private long nextNumber = 1;
+  private long patienceMs = FIRST_PATIENCE_MS;
+  private long resendAtMs;
+  private boolean batchDue;
+
+  ReportStream(StripeContext stripe, int shard, List<Integer> members) {
+    this.stripe = stripe;
+    this.topic = ToShard.topic(shard);
+    this.members = members;
+    this.leader = members.getFirst();
+    this.stream = newStream();
+  }
+
+  private long newStream() {
+    return stripe.random().nextLong() | 1;
+  }
+
+  void setMembers(List<Integer> newMembers) {
+    members = newMembers;
+  }
+
+  void sendBatch() {
+    batchDue = true;
+    send();
+  }
+
+  /** Sends what is due, as far as the window allows. */
+  void send() {
+    while (unacknowledged.size() < WINDOW_REPORTS && unacknowledgedBytes < WINDOW_BYTES) {
+      if (!urgent.isEmpty()) {
+        sendNext(urgent, true);
+      } else if (batchDue && !lazy.isEmpty()) {
+        sendNext(lazy, false);
+      } else {
+        batchDue = false;
+        return;
+      }
+    }
+  }
+
+  private void sendNext(Outbox outbox, boolean commitAtOnce) {
+    int items = REPORT_ITEMS;
+    Report report = outbox.take(items);
+    byte[] body = encode(report);
+    while (body.length > ToShard.MAX_BODY_BYTES && items > 1) {
+      outbox.addAll(report);
+      items /= 2;
+      report = outbox.take(items);
+      body = encode(report);
+    }
+    int version = stripe.mission().version();
+    byte[] message =
+        new ToShard.Numbered(
+                stripe.index(), stream, replaces, nextNumber, version, commitAtOnce, body)
+            .toBytes();
+    if (unacknowledged.isEmpty()) {
+      resendAtMs = stripe.nowMs() + patienceMs;
+    }
+    unacknowledged.add(new Sent(nextNumber++, report, message));
+    unacknowledgedBytes += message.length;
+    stripe.count(Counters.Name.REPORTS, 1);
+    transmit(leader, message);
+  }
+
+  private static byte[] encode(Report report) {
+    ByteWriter out = new ByteWriter(256);
+    report.write(out);
+    return out.toBytes();
+  }
+
+  void transmit(int node, byte[] message) {
+    if (stripe.peers().send(node, topic, message)) {
+      stripe.count(Counters.Name.BYTES_TO_MISSION_TIER, message.length);
+    }
+  }
+
+  void onAck(FromShard.Ack ack) {
+    if (ack.stream() != stream) {
+      return;
+    }
+    while (!unacknowledged.isEmpty() && unacknowledged.getFirst().number() <= ack.through()) {
+      unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
+      patienceMs = FIRST_PATIENCE_MS;
+      resendAtMs = stripe.nowMs() + patienceMs;
+    }
+    send();
+  }
+
+  void onLeader(FromShard.Leader news) {
+    long nowMs = stripe.nowMs();
+    if (news.node() == FromShard.Leader.NOBODY
+        || (news.term() < term && nowMs - termHeardMs < TERM_MEMORY_MS)) {
+      return;
+    }
+    termHeardMs = nowMs;
+    if (news.term() != term || news.node() != leader) {
+      term = news.term();
+      leader = news.node();
+      patienceMs = FIRST_PATIENCE_MS;
+      resend();
+    }
+  }
+
+  /** Opens a new stream if the shard has refused this one; then all coverage must be sent anew. */
+  boolean reopen(FromShard.UnknownStream refusal) {
+    if (refusal.stream() != stream) {
+      return false;
+    }
+    List<Report> unsent = uncommitted();
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
+    unsent.forEach(lazy::addAll);
+    stream = newStream();
+    replaces = refusal.held();
+    nextNumber = 1;
+    return true;
+  }
+
+  /** All partial state that is not known to be committed. Coverage is left to the folds. */
+  List<Report> uncommitted() {
+    return Stream.concat(
+            unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
+        .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
+        .filter(report -> !report.isEmpty())
+        .toList();
+  }
+
+  void tick() {
+    if (unacknowledged.isEmpty() || stripe.nowMs() < resendAtMs) {
+      return;
+    }
+    patienceMs = Math.min(2 * patienceMs, LAST_PATIENCE_MS);
+    resend();
+    // A member that does not lead answers with the one that does.
+    for (int member : members) {
+      if (member != leader) {
+        transmit(member, unacknowledged.getFirst().message());
+      }
+    }
+  }
+
+  private void resend() {
+    resendAtMs = stripe.nowMs() + patienceMs;
+    unacknowledged.forEach(sent -> transmit(leader, sent.message()));
+  }
+}

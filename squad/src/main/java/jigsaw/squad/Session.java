@@ -1,0 +1,126 @@
+package jigsaw.squad;
+
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.host.Link;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+
+/** One link of an agent that has proved its key: its credit, and what it has yet to be told. */
+final class Session {
+  /** By lane, how far an agent may be ahead of what has been dealt with. Equal for all agents. */
+  private static final int[] WINDOW_BYTES = {16 << 10, 32 << 10};
+
+  /** An agent may begin a frame of this size with one byte of credit. */
+  private static final int OVERSHOOT_BYTES = 32 << 10;
+
+  /** An agent that leaves this much unread has stopped reading. */
+  private static final long UNREAD_BYTES = 256 << 10;
+
+  final AgentReplica agent;
+  private final StripeContext stripe;
+  private final Link link;
+  private final long[] receivedBytes = new long[2];
+  private final long[] releasedBytes = new long[2];
+  private final long[] grantedBytes = new long[2];
+  private Holdings unacknowledged = Holdings.none();
+  private long hotRules;
+  private long lastFrameMs;
+  private boolean open = true;
+
+  Session(StripeContext stripe, AgentReplica agent, Link link) {
+    this.stripe = stripe;
+    this.agent = agent;
+    this.link = link;
+    heard();
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void heard() {
+    lastFrameMs = stripe.nowMs();
+    agent.lastHeardMs = stripe.loop().wallMs();
+  }
+
+  long silentForMs() {
+    return stripe.nowMs() - lastFrameMs;
+  }
+
+  void welcome() {
+    send(new ToAgent.Welcome(stripe.loop().wallMs(), grant()));
+  }
+
+  /** Counts a frame against its lane's credit; false if there was none for it. */
+  boolean spend(Lane lane, int bytes) {
+    int index = lane.ordinal();
+    boolean covered = receivedBytes[index] < grantedBytes[index] && bytes <= OVERSHOOT_BYTES;
+    receivedBytes[index] += bytes;
+    return covered;
+  }
+
+  /** Frees a frame's credit; true if the agent may soon run out unless it is told. */
+  boolean release(Lane lane, int bytes) {
+    int index = lane.ordinal();
+    releasedBytes[index] += bytes;
+    return grantedBytes[index] - receivedBytes[index] < WINDOW_BYTES[index] / 2;
+  }
+
+  private Credit grant() {
+    for (int lane = 0; lane < grantedBytes.length; lane++) {
+      grantedBytes[lane] = releasedBytes[lane] + WINDOW_BYTES[lane];
+    }
+    return new Credit(grantedBytes[Lane.LIVE.ordinal()], grantedBytes[Lane.REPLAY.ordinal()]);
+  }
+
+  void noteDurable(Parcel parcel) {
+    unacknowledged.add(parcel);
+  }
+
+  void acknowledge() {
+    send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
+    unacknowledged = Holdings.none();
+  }
+
+  void reject(ToAgent.Reject.Cause cause, Log log, RangeSet numbers) {
+    Holdings rejected = Holdings.none();
+    rejected.of(log).addAll(numbers);
+    send(new ToAgent.Reject(cause, rejected.events(), rejected.windows(), stripe.loop().wallMs()));
+  }
+
+  /** Tells an agent that uses this link which rules are near their limit where it is. */
+  void hint(HotPlaces hot) {
+    if (receivedBytes[Lane.LIVE.ordinal()] > 0 && !agent.squad.dropped) {
+      long rules = agent.squad.fold.hotRules(agent.index, hot);
+      if (rules != hotRules) {
+        hotRules = rules;
+        send(new ToAgent.Hint(rules));
+      }
+    }
+  }
+
+  void send(ToAgent message) {
+    if (link.queuedBytes() > UNREAD_BYTES) {
+      close();
+    } else if (open) {
+      link.send(message.encode());
+    }
+  }
+
+  void refuse(ToAgent.Refused.Cause cause, String detail) {
+    if (open) {
+      stripe.count(Counters.Name.LINKS_REFUSED, 1);
+      send(new ToAgent.Refused(cause, detail));
+      close();
+    }
+  }
+
+  void close() {
+    if (open) {
+      open = false;
+      link.close();
+    }
+  }
+}

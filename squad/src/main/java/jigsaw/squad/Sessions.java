@@ -1,0 +1,209 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import jigsaw.host.Link;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.agent.ToAgent.Refused;
+import org.jspecify.annotations.Nullable;
+
+/** Admits agents' links to one stripe, and passes their frames to the two lanes. */
+final class Sessions {
+  /** An agent needs one; a second covers a link whose end this node has not noticed. */
+  private static final int LINKS_PER_AGENT = 2;
+
+  private static final int MOST_UNCHECKED_HELLOS = 8192;
+  private static final long IDLE_MS = 30_000;
+  private static final int HINTS_PER_STEP = 256;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final Reports reports;
+  private final Signatures signatures;
+  private final Acknowledgements acknowledgements;
+  private final Intake live;
+  private final Intake replay;
+  private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
+  private final SequencedSet<Session> unhinted = new LinkedHashSet<>();
+  private int uncheckedHellos;
+
+  Sessions(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      Reports reports,
+      Offers offers,
+      Signatures signatures) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.reports = reports;
+    this.signatures = signatures;
+    this.acknowledgements = new Acknowledgements(stripe.loop(), reports);
+    this.live = new Intake(stripe, Lane.LIVE, replicas, offers, signatures, acknowledgements);
+    this.replay = new Intake(stripe, Lane.REPLAY, replicas, offers, signatures, acknowledgements);
+  }
+
+  Link.Handler accept(Link link, FromAgent.Hello hello) {
+    Caller caller = new Caller(link);
+    int index = stripe.rulebook().roster().agentNamed(hello.agent());
+    AgentReplica agent = replicas.agent(index);
+    String mission = stripe.mission().name();
+    if (agent != null && uncheckedHellos < MOST_UNCHECKED_HELLOS) {
+      uncheckedHellos++;
+      signatures.check(index, hello, link.binding(), signed -> caller.admit(agent, hello, signed));
+    } else if (agent != null) {
+      caller.refuse(Refused.Cause.BUSY, "too many agents are connecting at once");
+    } else if (!hello.mission().equals(mission)) {
+      caller.refuse(Refused.Cause.WRONG_MISSION, "this cluster monitors another mission");
+    } else if (index < 0) {
+      caller.refuse(Refused.Cause.UNKNOWN_AGENT, "the roster has no agent of that name");
+    } else {
+      caller.refuse(Refused.Cause.WRONG_NODE, "this node holds no replica of the agent's squad");
+    }
+    return caller;
+  }
+
+  boolean isConnected(AgentReplica agent) {
+    Deque<Session> sessions = byAgent.get(agent);
+    return sessions != null && sessions.stream().anyMatch(Session::isOpen);
+  }
+
+  boolean isBusyWithReplay() {
+    return replay.isBusy();
+  }
+
+  void tick() {
+    acknowledgements.tick();
+  }
+
+  /** Closes the links that are silent, or whose squad has moved away. */
+  void sweep() {
+    for (Deque<Session> sessions : byAgent.values()) {
+      for (Session session : sessions) {
+        if (session.agent.squad.dropped) {
+          session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
+        } else if (session.silentForMs() > IDLE_MS) {
+          session.close();
+        }
+      }
+      sessions.removeIf(session -> !session.isOpen());
+    }
+    byAgent.values().removeIf(Deque::isEmpty);
+  }
+
+  /** Tells the agents whom a change of hot places concerns. */
+  void hintAll() {
+    if (unhinted.isEmpty()) {
+      stripe.scheduler().defer(Priority.LIVE, this::hintSome);
+    }
+    byAgent.values().forEach(unhinted::addAll);
+  }
+
+  private int hintSome() {
+    for (int i = 0; i < HINTS_PER_STEP && !unhinted.isEmpty(); i++) {
+      unhinted.removeFirst().hint(reports.hotPlaces());
+    }
+    if (!unhinted.isEmpty()) {
+      stripe.scheduler().defer(Priority.LIVE, this::hintSome);
+    }
+    return HINTS_PER_STEP;
+  }
+
+  private void receive(Session session, byte[] frame) {
+    session.heard();
+    stripe.count(Counters.Name.BYTES_FROM_AGENTS, frame.length);
+    int tag = frame.length == 0 ? 0 : frame[0];
+    Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
+    if (tag == FromAgent.PING) {
+      session.send(new ToAgent.Pong());
+    } else if (tag < FromAgent.EVENTS) {
+      breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
+    } else if (!session.spend(lane, frame.length)) {
+      breach(session, "a frame of " + frame.length + " bytes goes beyond its credit");
+    } else if (logs.isFull()) {
+      session.refuse(Refused.Cause.BUSY, "this node's disk is full");
+    } else {
+      (lane == Lane.LIVE ? live : replay).take(session, frame);
+    }
+  }
+
+  private void breach(Session session, String detail) {
+    replicas.noteProblem(session.agent, Problem.Cause.MALFORMED, detail);
+    session.refuse(Refused.Cause.PROTOCOL, detail);
+  }
+
+  /** Hears one link, before and after it has a session. */
+  private final class Caller implements Link.Handler {
+    private final Link link;
+    private @Nullable Session session;
+    private boolean closed;
+
+    Caller(Link link) {
+      this.link = link;
+    }
+
+    void admit(AgentReplica agent, FromAgent.Hello hello, boolean signed) {
+      uncheckedHellos--;
+      if (!signed) {
+        String detail = "a link in its name was not signed with its roster key";
+        replicas.noteProblem(agent, Problem.Cause.BAD_SIGNATURE, detail);
+        refuse(Refused.Cause.BAD_SIGNATURE, "the roster has another key for this agent");
+      } else if (!hello.mission().equals(stripe.mission().name())) {
+        replicas.noteProblem(agent, Problem.Cause.OTHER_MISSION, "it called for another mission");
+        refuse(Refused.Cause.WRONG_MISSION, "this cluster monitors another mission");
+      } else if (logs.isFull()) {
+        refuse(Refused.Cause.BUSY, "this node's disk is full");
+      } else if (agent.squad.peersHeard(stripe.nowMs()) == 0) {
+        refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
+      } else if (!closed) {
+        agent.clockOffsetMs = hello.wallMs() - stripe.loop().wallMs();
+        open(new Session(stripe, agent, link));
+      }
+    }
+
+    private void open(Session opened) {
+      session = opened;
+      Deque<Session> sessions = byAgent.computeIfAbsent(opened.agent, agent -> new ArrayDeque<>(4));
+      sessions.removeIf(earlier -> !earlier.isOpen());
+      if (sessions.size() == LINKS_PER_AGENT) {
+        sessions.removeFirst().close();
+      }
+      sessions.add(opened);
+      opened.welcome();
+    }
+
+    void refuse(Refused.Cause cause, String detail) {
+      if (!closed) {
+        closed = true;
+        stripe.count(Counters.Name.LINKS_REFUSED, 1);
+        link.send(new Refused(cause, detail).encode());
+        link.close();
+      }
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      if (session == null) {
+        refuse(Refused.Cause.PROTOCOL, "a frame came before the welcome");
+      } else if (session.isOpen()) {
+        receive(session, frame);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      closed = true;
+      if (session != null) {
+        session.close();
+      }
+    }
+  }
+}

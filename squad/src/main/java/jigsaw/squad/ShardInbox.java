@@ -1,0 +1,87 @@
+package jigsaw.squad;
+
+import java.util.HashSet;
+import java.util.Set;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.host.Peers;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+
+/** Acts on what the mission tier sends to one stripe. */
+final class ShardInbox implements Peers.Receiver {
+  private static final int MOST_UNANSWERED = 4096;
+
+  private record Question(int node, int shard, Inquiry inquiry, int squad) {}
+
+  private final StripeContext stripe;
+  private final Reports reports;
+  private final Replicas replicas;
+  private final Runnable hotPlacesChanged;
+  private final Set<Question> unanswered = new HashSet<>();
+
+  ShardInbox(StripeContext stripe, Reports reports, Replicas replicas, Runnable hotPlacesChanged) {
+    this.stripe = stripe;
+    this.reports = reports;
+    this.replicas = replicas;
+    this.hotPlacesChanged = hotPlacesChanged;
+  }
+
+  @Override
+  public void receive(int node, long incarnation, byte[] bytes) {
+    FromShard message = FromShard.read(bytes);
+    if (message.shard() >= reports.streams().size()) {
+      throw new MalformedException("node " + node + " speaks for no known shard");
+    }
+    ReportStream stream = reports.streams().get(message.shard());
+    int version = stripe.mission().version();
+    switch (message) {
+      case FromShard.Ack ack -> stream.onAck(ack);
+      case FromShard.Leader news -> stream.onLeader(news);
+      case FromShard.UnknownStream refusal -> {
+        if (stream.reopen(refusal)) {
+          replicas.squads().forEach(squad -> squad.fold.reportAllCoverage());
+          stream.sendBatch();
+        }
+      }
+      case FromShard.Ask ask -> {
+        if (ask.missionVersion() == version) {
+          onInquiry(node, ask.shard(), Inquiry.read(new ByteReader(ask.inquiry())));
+        }
+      }
+      case FromShard.Hot hot -> {
+        if (hot.missionVersion() == version
+            && reports.setHotPlaces(hot.shard(), HotPlaces.read(new ByteReader(hot.places())))) {
+          hotPlacesChanged.run();
+        }
+      }
+    }
+  }
+
+  private void onInquiry(int node, int shard, Inquiry inquiry) {
+    for (int squad : inquiry.squads()) {
+      Question question = new Question(node, shard, inquiry, squad);
+      if (replicas.squad(squad) != null
+          && unanswered.size() < MOST_UNANSWERED
+          && unanswered.add(question)) {
+        stripe.scheduler().defer(Priority.LIVE, () -> answer(question));
+      }
+    }
+  }
+
+  private int answer(Question question) {
+    unanswered.remove(question);
+    SquadReplica squad = replicas.squad(question.squad());
+    if (squad != null) {
+      ByteWriter testimony = new ByteWriter();
+      squad.fold.testify(question.inquiry()).write(testimony);
+      ToShard answer =
+          new ToShard.Answer(stripe.index(), stripe.mission().version(), testimony.toBytes());
+      reports.streams().get(question.shard()).transmit(question.node(), answer.toBytes());
+    }
+    return Parcel.STEP_EVENTS;
+  }
+}

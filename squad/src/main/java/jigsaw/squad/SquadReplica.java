@@ -1,0 +1,65 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.fold.SquadFold;
+
+/** This node's replica of one squad. */
+final class SquadReplica {
+  final int index;
+  final SquadFold fold;
+  final List<AgentReplica> agents = new ArrayList<>();
+
+  /** The squad's other replicas. */
+  List<Peer> peers = List.of();
+
+  /** Whether this replica has caught up with all its peers since it started or lost anything. */
+  boolean reconciled;
+
+  /** Counts attempts to reconcile, of which only the latest can succeed. */
+  int reconcileAttempt;
+
+  /** Whether the placement has moved the squad away, so that work still queued is void. */
+  boolean dropped;
+
+  /** Whether the fold has had input since it was last asked to catch up. */
+  boolean foldChanged = true;
+
+  boolean catchingUp;
+
+  SquadReplica(int index, SquadFold fold) {
+    this.index = index;
+    this.fold = fold;
+  }
+
+  int peersHeard(long nowMs) {
+    int heard = 0;
+    for (Peer peer : peers) {
+      heard += peer.isHeard(nowMs) ? 1 : 0;
+    }
+    return heard;
+  }
+
+  SquadStatus status(long nowMs) {
+    int copies = reconciled ? 1 : 0;
+    for (Peer peer : peers) {
+      if (peer.isHeard(nowMs) && agents.stream().allMatch(agent -> agent.isCurrentAt(peer))) {
+        copies++;
+      }
+    }
+    return new SquadStatus(index, reconciled, copies);
+  }
+
+  /** Writes the partial state together with the exact ranges that it was folded from. */
+  void write(ByteWriter out) {
+    agents.forEach(agent -> agent.durable.write(out));
+    fold.write(out);
+  }
+
+  void restore(ByteReader in) {
+    agents.forEach(agent -> agent.durable = Holdings.read(in));
+    fold.restore(in);
+  }
+}

@@ -1,0 +1,137 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.store.Conflict;
+import jigsaw.store.EvidenceStore;
+import org.jspecify.annotations.Nullable;
+
+/** The evidence store, seen as two logs of parcels for each agent. */
+final class StoredLogs {
+  /** Left free for checkpoints, compaction and the mission tier's logs. */
+  static final long RESERVE_BYTES = 256L << 20;
+
+  private static final RangeSet NO_DIFFERENCE = new RangeSet();
+
+  private final EvidenceStore store;
+
+  StoredLogs(EvidenceStore store) {
+    this.store = store;
+  }
+
+  EvidenceStore store() {
+    return store;
+  }
+
+  boolean isFull() {
+    return store.freeBytes() < RESERVE_BYTES;
+  }
+
+  /** Live sets: do not change them. */
+  Holdings held(int agent) {
+    return new Holdings(store.heldEvents(agent), store.heldWindows(agent));
+  }
+
+  RangeSet held(int agent, Log log) {
+    return log == Log.EVENTS ? store.heldEvents(agent) : store.heldWindows(agent);
+  }
+
+  /** Some entries from {@code from} on, or null if that one cannot be read. */
+  @Nullable Parcel read(int agent, Log log, long from, long through) {
+    if (log == Log.MARKERS) {
+      Marker marker = store.marker(agent, from);
+      return marker == null ? null : new Parcel.OfMarker(marker);
+    }
+    EventBatch batch = store.read(agent, from, Math.min(through, from + Parcel.STEP_EVENTS - 1));
+    return batch == null ? null : new Parcel.OfEvents(batch);
+  }
+
+  /**
+   * The numbers under which other content is stored. Do not change the set.
+   *
+   * @return null if what is stored cannot be read now
+   */
+  @Nullable RangeSet differing(Parcel parcel) {
+    RangeSet held = held(parcel.agent(), parcel.log());
+    long next = held.nextPresent(parcel.first());
+    if (next > parcel.last()) {
+      return NO_DIFFERENCE;
+    }
+    RangeSet differing = new RangeSet();
+    while (next <= parcel.last()) {
+      Parcel stored = read(parcel.agent(), parcel.log(), next, parcel.last());
+      if (stored == null) {
+        return null;
+      }
+      compare(stored, parcel.slice(stored.first(), stored.last()), differing);
+      next = held.nextPresent(stored.last() + 1);
+    }
+    return differing;
+  }
+
+  private static void compare(Parcel stored, Parcel other, RangeSet differing) {
+    switch (stored) {
+      case Parcel.OfEvents(EventBatch batch) -> {
+        List<Event> others = ((Parcel.OfEvents) other).batch().events();
+        for (int i = 0; i < others.size(); i++) {
+          Event event = batch.events().get(i);
+          if (!event.equals(others.get(i))) {
+            differing.add(event.seq(), event.seq());
+          }
+        }
+      }
+      case Parcel.OfMarker(Marker marker) -> {
+        if (!marker.sameAccount(((Parcel.OfMarker) other).marker())) {
+          differing.add(marker.window(), marker.window());
+        }
+      }
+    }
+  }
+
+  /** Stores the entries whose numbers are not held. */
+  void append(Parcel parcel) {
+    switch (parcel) {
+      case Parcel.OfEvents(EventBatch batch) -> store.append(batch);
+      case Parcel.OfMarker(Marker marker) -> store.append(marker);
+    }
+  }
+
+  void supersede(Parcel durable) {
+    switch (durable) {
+      case Parcel.OfEvents(EventBatch batch) -> store.supersede(batch);
+      case Parcel.OfMarker(Marker marker) -> store.supersede(marker);
+    }
+  }
+
+  void keepAsProof(Parcel other) {
+    switch (other) {
+      case Parcel.OfEvents(EventBatch batch) -> store.keepConflict(batch);
+      case Parcel.OfMarker(Marker marker) -> store.keepConflict(marker);
+    }
+  }
+
+  List<Parcel> proofs(int agent) {
+    List<Parcel> proofs = new ArrayList<>();
+    for (Conflict conflict : store.conflicts(agent)) {
+      proofs.add(
+          switch (conflict) {
+            case Conflict.OfEvents(EventBatch batch) -> new Parcel.OfEvents(batch);
+            case Conflict.OfMarker(Marker marker) -> new Parcel.OfMarker(marker);
+          });
+    }
+    return proofs;
+  }
+
+  /** Calls back once all that is appended so far is synced; what is not urgent shares its sync. */
+  void whenSynced(Priority priority, boolean urgent, Runnable synced) {
+    if (urgent) {
+      store.sync(synced);
+    } else {
+      store.syncWithin(priority == Priority.LIVE ? 20_000 : 2_000, synced);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import jigsaw.core.log.RangeSet;
+import jigsaw.host.Disk;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.store.EvidenceStore;
+import jigsaw.wire.Placement;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.report.FromShard;
+
+/** Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it. */
+final class Stripe implements PeerChannels.Listener {
+  private static final long TICK_MICROS = 25_000;
+  private static final int TICKS_PER_SUMMARY = 2;
+
+  /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */
+  private static final int TICKS_PER_REPORT = 6;
+
+  private static final int TICKS_PER_OVERDUE_CHECK = 10;
+  private static final int TICKS_PER_SWEEP = 40;
+
+  private final StripeContext context;
+  private final StoredLogs logs;
+  private final PeerChannels channels;
+  private final Reports reports;
+  private final Replicas replicas;
+  private final Offers offers;
+  private final Receipts receipts;
+  private final Reoffers reoffers;
+  private final Repair liveRepair;
+  private final Repair bulkRepair;
+  private final Supplies supplies;
+  private final Summaries summaries;
+  private final Reconciler reconciler;
+  private final EvidenceReader evidence;
+  private final Sessions sessions;
+  private final Checkpointer checkpointer;
+  private long ticks;
+
+  Stripe(
+      StripeContext context,
+      EvidenceStore store,
+      Signatures signatures,
+      Disk checkpointDisk,
+      Loop checkpointWorker,
+      Placement placement) {
+    this.context = context;
+    logs = new StoredLogs(store);
+    channels = new PeerChannels(context);
+    reports = new Reports(context, placement);
+    replicas = new Replicas(context, logs, reports, channels);
+    offers = new Offers(context, logs, replicas, channels);
+    receipts = new Receipts(context, logs, replicas, channels);
+    reoffers = new Reoffers(context, logs, replicas, offers);
+    liveRepair = new Repair(context, Priority.LIVE, logs, replicas, channels);
+    bulkRepair = new Repair(context, Priority.BULK, logs, replicas, channels);
+    supplies = new Supplies(context, logs, replicas, channels);
+    summaries = new Summaries(context, replicas, channels, List.of(liveRepair, bulkRepair));
+    reconciler = new Reconciler(context, replicas, channels, summaries);
+    evidence = new EvidenceReader(context, logs, replicas, reconciler);
+    sessions = new Sessions(context, logs, replicas, reports, offers, signatures);
+    checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
+  }
+
+  void start(Placement placement, Checkpoint checkpoint) {
+    for (int shard = 0; shard < checkpoint.uncommitted().size(); shard++) {
+      checkpoint.uncommitted().get(shard).forEach(reports.streams().get(shard).lazy::addAll);
+    }
+    place(placement, checkpoint);
+    logs.store().onDamage(this::onDamage);
+    channels.listen(this);
+    ShardInbox inbox = new ShardInbox(context, reports, replicas, sessions::hintAll);
+    context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
+    tick();
+  }
+
+  void apply(Placement placement) {
+    reports.apply(placement);
+    place(placement, Checkpoint.NONE);
+    sessions.sweep();
+  }
+
+  private void place(Placement placement, Checkpoint checkpoint) {
+    int self = context.peers().self();
+    Set<Integer> peerNodes = new HashSet<>();
+    for (int index = 0; index < placement.squadReplicas().size(); index++) {
+      List<Integer> nodes = placement.squadReplicas().get(index);
+      SquadReplica squad = replicas.squad(index);
+      if (placement.stripeOf(index) == context.index() && nodes.contains(self)) {
+        peerNodes.addAll(nodes);
+        setPeers(
+            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index)),
+            nodes.stream().filter(node -> node != self).map(channels::peer).toList());
+      } else if (squad != null) {
+        replicas.drop(squad);
+      }
+    }
+    channels.retainOnly(peerNodes);
+  }
+
+  private void setPeers(SquadReplica squad, List<Peer> peers) {
+    if (!peers.equals(squad.peers)) {
+      squad.peers = peers;
+      squad.agents.forEach(agent -> agent.durableAt.keySet().retainAll(peers));
+      reconciler.reconcile(squad);
+    }
+  }
+
+  private void onDamage(int index, RangeSet events, RangeSet windows) {
+    AgentReplica agent = replicas.agent(index);
+    if (agent != null) {
+      agent.durable = agent.durable.minus(new Holdings(events, windows));
+      replicas.noteChange(agent);
+      summaries.review(agent);
+      reconciler.reconcile(agent.squad);
+    }
+  }
+
+  private void tick() {
+    context.loop().schedule(TICK_MICROS, this::tick);
+    if (ticks % TICKS_PER_SUMMARY == 0) {
+      summaries.sendRound();
+    }
+    sessions.tick();
+    offers.tick();
+    summaries.tick();
+    liveRepair.tick(false);
+    bulkRepair.tick(sessions.isBusyWithReplay() || receipts.isBusyWithReplay());
+    reconciler.tick();
+    replicas.catchUp();
+    checkpointer.tick();
+    reports.streams().forEach(ReportStream::tick);
+    if (ticks % TICKS_PER_OVERDUE_CHECK == 0) {
+      replicas.squads().forEach(squad -> squad.fold.reportOverdue(context.loop().wallMs()));
+    }
+    if (ticks % TICKS_PER_REPORT == 0) {
+      reports.streams().forEach(ReportStream::sendBatch);
+      reoffers.tick();
+    }
+    if (ticks % TICKS_PER_SWEEP == 0) {
+      sessions.sweep();
+    }
+    ticks++;
+  }
+
+  @Override
+  public void receive(Peer peer, Priority priority, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Offer offer -> receipts.onOffer(peer, priority, offer);
+      case PeerMessage.Receipt receipt -> offers.onReceipt(peer, receipt);
+      case PeerMessage.Summary summary -> summaries.onSummary(peer, summary);
+      case PeerMessage.Fetch fetch -> supplies.onFetch(peer, priority, fetch);
+      case PeerMessage.Supply supply ->
+          (priority == Priority.LIVE ? liveRepair : bulkRepair).onSupply(peer, supply);
+      case PeerMessage.RollCall call -> reconciler.onRollCall(peer, call);
+      case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
+      case PeerMessage.Proof proof -> {
+        AgentReplica agent = replicas.sharedWith(peer, proof.other().agent());
+        if (agent != null) {
+          replicas.witness(agent, proof.other());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void restarted(Peer peer) {
+    summaries.forget(peer);
+  }
+
+  Link.Handler accept(Link link, FromAgent.Hello hello) {
+    return sessions.accept(link, hello);
+  }
+
+  void readEvidence(int agent, long fromSeq, Consumer<EvidencePage> answer) {
+    evidence.read(agent, fromSeq, answer);
+  }
+
+  TierStatus status() {
+    List<AgentStatus> agents = new ArrayList<>();
+    List<SquadStatus> squads = new ArrayList<>();
+    for (SquadReplica squad : replicas.squads()) {
+      squads.add(squad.status(context.nowMs()));
+      for (AgentReplica agent : squad.agents) {
+        agents.add(
+            new AgentStatus(
+                agent.index,
+                sessions.isConnected(agent),
+                agent.lastHeardMs,
+                agent.clockOffsetMs,
+                List.copyOf(agent.problems.values())));
+      }
+    }
+    return new TierStatus(agents, squads, logs.isFull(), context.counters().snapshot());
+  }
+}

@@ -1,0 +1,98 @@
+package jigsaw.squad;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.List;
+
+/**
+ * Tells peers what is durable here, and notices what is durable there and stays missing here. A
+ * summary goes out after each change, and again in a slow sweep in case that one was lost.
+ */
+final class Summaries {
+  /** How long a gap may be put down to an offer that is still on its way. */
+  private static final long GRACE_MS = 50;
+
+  private static final int ROUNDS_PER_SWEEP = 40;
+
+  private record Suspicion(Holdings lacking, long sinceMs) {}
+
+  private final StripeContext stripe;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final List<Repair> repairs;
+  private final SequencedMap<AgentReplica, Suspicion> suspicions = new LinkedHashMap<>();
+  private int round;
+
+  Summaries(
+      StripeContext stripe,
+      Replicas replicas,
+      PeerChannels channels,
+      List<Repair> repairs) {
+    this.stripe = stripe;
+    this.replicas = replicas;
+    this.channels = channels;
+    this.repairs = repairs;
+  }
+
+  void sendRound() {
+    round = (round + 1) % ROUNDS_PER_SWEEP;
+    int position = 0;
+    for (SquadReplica squad : replicas.squads()) {
+      if (position++ % ROUNDS_PER_SWEEP == round) {
+        squad.agents.forEach(replicas::noteChange);
+      }
+    }
+    channels.heartbeat();
+    for (AgentReplica agent = replicas.pollChanged();
+        agent != null;
+        agent = replicas.pollChanged()) {
+      channels.send(agent.squad.peers, Priority.LIVE, PeerMessage.Summary.of(agent));
+    }
+  }
+
+  void onSummary(Peer peer, PeerMessage.Summary summary) {
+    AgentReplica agent = replicas.sharedWith(peer, summary.agent());
+    if (agent == null) {
+      return;
+    }
+    agent.durableAt.put(peer, summary.durable());
+    if (!summary.disputes().isEmpty()) {
+      replicas.dispute(agent, summary.disputes().first(0));
+      if (summary.disputes().max() > 0) {
+        replicas.dispute(agent, summary.disputes().nextPresent(1));
+      }
+    }
+    if (!agent.durable.containsAll(summary.durable())) {
+      review(agent);
+    }
+  }
+
+  void forget(Peer peer) {
+    replicas.squads().forEach(squad -> squad.agents.forEach(agent -> agent.durableAt.remove(peer)));
+  }
+
+  /** Starts to time whatever the agent's peers have and this replica lacks. */
+  void review(AgentReplica agent) {
+    if (agent.squad.dropped || suspicions.containsKey(agent)) {
+      return;
+    }
+    Holdings lacking = Holdings.none();
+    agent.durableAt.values().forEach(theirs -> lacking.addAll(theirs.minus(agent.durable)));
+    if (!lacking.isEmpty()) {
+      suspicions.put(agent, new Suspicion(lacking, stripe.nowMs()));
+    }
+  }
+
+  void tick() {
+    long graceEndMs = stripe.nowMs() - GRACE_MS;
+    while (!suspicions.isEmpty() && suspicions.firstEntry().getValue().sinceMs() <= graceEndMs) {
+      Map.Entry<AgentReplica, Suspicion> oldest = suspicions.pollFirstEntry();
+      AgentReplica agent = oldest.getKey();
+      if (!agent.durable.containsAll(oldest.getValue().lacking())) {
+        repairs.forEach(repair -> repair.add(agent, oldest.getValue().lacking()));
+      }
+      review(agent);
+    }
+  }
+}

@@ -134,8 +134,8 @@ final class Replicas {
       if (ours == null) {
         return false;
       }
-      keepAsProof(agent, ours);
       durable.only(differing.minus(agent.durable.of(durable.log()))).forEach(logs::supersede);
+      keepAsProof(agent, ours);
     }
     logs.append(durable);
     return true;

@@ -22,7 +22,8 @@ final class EvidenceReader {
   void read(int index, long fromSeq, Consumer<EvidencePage> answer) {
     AgentReplica agent = replicas.agent(index);
     if (agent == null) {
-      answer.accept(new EvidencePage.Unavailable("this node holds no replica of the agent's squad"));
+      answer.accept(
+          new EvidencePage.Unavailable("this node holds no replica of the agent's squad"));
     } else if (!agent.squad.reconciled || agent.durable.events().contains(fromSeq)) {
       readLater(agent, fromSeq, answer);
     } else {

@@ -202,7 +202,11 @@ final class Intake {
       String subject = log == Log.EVENTS ? "event " + first : "marker";
       noteProblem(
           Problem.Cause.FUTURE_DATED,
-          "its " + subject + " is dated " + aheadMs + " ms in the future, and waits until it is due");
+          "its "
+              + subject
+              + " is dated "
+              + aheadMs
+              + " ms in the future, and waits until it is due");
       session.reject(ToAgent.Reject.Cause.FUTURE_DATED, log, RangeSet.of(first, last));
     }
 

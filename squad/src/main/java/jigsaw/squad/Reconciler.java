@@ -39,7 +39,8 @@ final class Reconciler {
     boolean isPassed() {
       return (unanswered.isEmpty() || (squad.reconciled && heardReconciledPeer))
           && awaited.entrySet().stream()
-              .allMatch(e -> e.getKey().isConfirmed() && e.getKey().durable.containsAll(e.getValue()));
+              .allMatch(
+                  e -> e.getKey().isConfirmed() && e.getKey().durable.containsAll(e.getValue()));
     }
   }
 

@@ -83,8 +83,6 @@ final class Reoffers {
         };
     // What was just read may have superseded another account, and not be synced yet.
     logs.whenSynced(
-        Priority.REPLAY,
-        false,
-        () -> offers.offer(agent, parcel, Priority.REPLAY, false, outcome));
+        Priority.REPLAY, false, () -> offers.offer(agent, parcel, Priority.REPLAY, false, outcome));
   }
 }

@@ -73,8 +73,8 @@ final class Repair {
   /**
    * Gives up on unanswered requests, and makes new ones.
    *
-   * @param giveWay ask only now, and not again as answers come, because what is missing is likely to
-   *     be a replay that is still on its way
+   * @param giveWay ask only now, and not again as answers come, because what is missing is likely
+   *     to be a replay that is still on its way
    */
   void tick(boolean giveWay) {
     yielding = giveWay;

@@ -14,7 +14,9 @@ import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.report.FromShard;
 
-/** Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it. */
+/**
+ * Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it.
+ */
 final class Stripe implements PeerChannels.Listener {
   private static final long TICK_MICROS = 25_000;
   private static final int TICKS_PER_SUMMARY = 2;

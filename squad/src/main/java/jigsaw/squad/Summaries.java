@@ -1,9 +1,9 @@
 package jigsaw.squad;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.List;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A
@@ -24,11 +24,7 @@ final class Summaries {
   private final SequencedMap<AgentReplica, Suspicion> suspicions = new LinkedHashMap<>();
   private int round;
 
-  Summaries(
-      StripeContext stripe,
-      Replicas replicas,
-      PeerChannels channels,
-      List<Repair> repairs) {
+  Summaries(StripeContext stripe, Replicas replicas, PeerChannels channels, List<Repair> repairs) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;

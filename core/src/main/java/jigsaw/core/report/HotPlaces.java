@@ -33,7 +33,7 @@ public record HotPlaces(Set<Long> keys) {
   }
 
   public void write(ByteWriter out) {
-    out.list(new TreeSet<>(keys), (key, to) -> to.varint(key >> 32).varint(key.intValue()));
+    out.list(new TreeSet<>(keys), (key, to) -> to.varint(key >> 32).varint(key & 0xFFFFFFFFL));
   }
 
   public static HotPlaces read(ByteReader in) {

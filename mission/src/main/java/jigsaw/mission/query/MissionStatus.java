@@ -13,7 +13,7 @@ import jigsaw.core.verdict.Missing;
 public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard> shards) {
   /**
    * A rule's roll-up over every window that has ended, and any Violation in the present one. Counts
-   * are of place-windows; for limits only Violations are counted.
+   * are of place-windows; for limits, of agent-windows, which are Clear where sealed.
    *
    * @param lost how many of the unknown ones can never be decided
    * @param contradicted Clears that were proved wrong, which {@code clear} leaves out

@@ -1,0 +1,132 @@
+package jigsaw.mission;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.QueryService;
+import jigsaw.mission.shard.ShardMember;
+import jigsaw.wire.Placement;
+
+/**
+ * A node's part of the mission tier: its members of shards, if any, and the query service. It
+ * starts when it is made. Any thread may call it.
+ */
+public final class MissionTier {
+  private static final long RETIRE_CHECK_MICROS = 10_000_000;
+
+  private final Host host;
+  private final Peers peers;
+  private final Rulebook rules;
+  private final GroupSettings settings;
+  private final Loop loop;
+  private final QueryService queries;
+  private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
+  private volatile Placement placement;
+
+  /** {@code clusterId} is the same on every node of a cluster and differs between clusters. */
+  public MissionTier(Host host, Peers peers, Rulebook rules, Placement placement, long clusterId) {
+    this(host, peers, rules, placement, clusterId, GroupSettings.DEFAULT);
+  }
+
+  public MissionTier(
+      Host host,
+      Peers peers,
+      Rulebook rules,
+      Placement placement,
+      long clusterId,
+      GroupSettings settings) {
+    this.host = host;
+    this.peers = peers;
+    this.rules = rules;
+    this.settings = settings;
+    this.placement = placement;
+    loop = host.newWorker("queries");
+    queries =
+        new QueryService(
+            loop,
+            host.newWorker("roll-ups"),
+            peers,
+            rules.mission(),
+            () -> this.placement,
+            clusterId,
+            host.newRandom().nextLong());
+    join();
+  }
+
+  public MissionQueries queries() {
+    return queries;
+  }
+
+  /** What this node's members wait for, for a person. It is empty when they all serve. */
+  public List<String> awaited() {
+    return members.entrySet().stream()
+        .filter(member -> isPlaced(member.getKey()))
+        .map(member -> member.getValue().awaited())
+        .filter(text -> !text.isEmpty())
+        .toList();
+  }
+
+  /** This node's Raft members, for their status and for the operator's override of the gate. */
+  public List<Group> groups() {
+    return members.values().stream().map(ShardMember::group).toList();
+  }
+
+  /**
+   * Follows a newer placement: joins and leaves shards, and sends to the squads' new replicas.
+   *
+   * @throws IllegalArgumentException if it moves places between shards
+   */
+  public synchronized void apply(Placement next) {
+    if (next.version() <= placement.version()) {
+      return;
+    }
+    if (next.shardCount() != placement.shardCount()
+        || !next.shardOfPlace().equals(placement.shardOfPlace())) {
+      throw new IllegalArgumentException(
+          "placement " + next.version() + " moves places between shards");
+    }
+    placement = next;
+    members.forEach(
+        (shard, member) -> {
+          member.group().moveTo(next.shardMembers().get(shard));
+          if (!isPlaced(shard)) {
+            loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+          }
+        });
+    join();
+  }
+
+  private void join() {
+    for (int shard = 0; shard < placement.shardCount(); shard++) {
+      if (isPlaced(shard) && !members.containsKey(shard)) {
+        members.put(shard, new ShardMember(host, peers, rules, shard, () -> placement, settings));
+      }
+    }
+  }
+
+  /** A dropped member stays while it votes under a leader: the change may need its vote. */
+  private synchronized void retire(int shard) {
+    ShardMember member = members.get(shard);
+    if (member == null || isPlaced(shard)) {
+      return;
+    }
+    Group group = member.group();
+    if (group.leader() != Group.NO_LEADER && group.status().voters().contains(peers.self())) {
+      loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+    } else {
+      members.remove(shard);
+      member.close();
+    }
+  }
+
+  private boolean isPlaced(int shard) {
+    return placement.shardMembers().get(shard).contains(peers.self());
+  }
+}

@@ -1,0 +1,180 @@
+package jigsaw.mission.ledger;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Disk;
+
+/**
+ * A shard's records, in the order decided. The file's bytes depend only on the records appended, so
+ * every member has the same file and a replay after a restart rewrites it unchanged.
+ *
+ * <p>Call it on the shard's loop. A read that needs the disk is returned as a task for a worker; it
+ * sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
+ */
+public final class Ledger {
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int PAGE_BYTES = 128 << 10;
+  private static final int PAGE_RECORDS = 8192;
+  private static final int RECENT_BYTES = 1 << 20;
+  private static final int RECENT_BLOCKS = 1024;
+
+  private final LedgerFile file;
+  private final PositionIndex positions = new PositionIndex();
+  private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
+  private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
+  private long recentBytes;
+  private Extent extent = Extent.EMPTY;
+  private long records;
+
+  public Ledger(Disk disk) {
+    file = new LedgerFile(disk);
+  }
+
+  /** How many records the feed has. */
+  public long records() {
+    return records;
+  }
+
+  public long sizeBytes() {
+    return extent.bytes();
+  }
+
+  /** Writes without a sync: the Raft log can decide the records again until the next snapshot. */
+  public void append(List<Verdict> decided) {
+    if (decided.isEmpty()) {
+      return;
+    }
+    List<Block> blocks = new ArrayList<>();
+    Iterator<Verdict> next = decided.iterator();
+    while (next.hasNext()) {
+      RecordCodec packed = new RecordCodec();
+      while (next.hasNext() && packed.sizeBytes() < BLOCK_BYTES && packed.count() < PAGE_RECORDS) {
+        packed.add(next.next());
+      }
+      FeedBlock block = FeedBlock.of(records, packed);
+      positions.note(records, extent.bytes());
+      records = block.endPosition();
+      keepRecent(block);
+      extend(Block.at(extent.bytes(), block.payload()), blocks);
+    }
+    for (Verdict verdict : decided) {
+      if (verdict.settled()) {
+        PlaceHistory history =
+            histories.computeIfAbsent(
+                key(verdict.rule(), verdict.place()), key -> new PlaceHistory());
+        history.add(verdict);
+        if (history.isFull()) {
+          extend(history.spill(extent.bytes()), blocks);
+        }
+      }
+    }
+    file.write(blocks);
+  }
+
+  /**
+   * A page of the feed from the block that holds the position, or nothing if it is not in memory.
+   */
+  public List<FeedBlock> recentFrom(long position) {
+    Long first = recent.floorKey(position);
+    List<FeedBlock> page = new ArrayList<>();
+    if (first != null && position < records) {
+      long bytes = 0;
+      for (FeedBlock block : recent.tailMap(first, true).values()) {
+        page.add(block);
+        bytes += block.payload().length;
+        if (bytes >= PAGE_BYTES || block.endPosition() - position >= PAGE_RECORDS) {
+          break;
+        }
+      }
+    }
+    return page;
+  }
+
+  /** Reads a page of the feed from the block that holds the position, which must exist. */
+  public Supplier<List<FeedBlock>> feedFrom(long position) {
+    long startOffset = positions.offsetBefore(position);
+    long endOffset = extent.bytes();
+    return () -> {
+      List<FeedBlock> page = new ArrayList<>();
+      for (long offset = startOffset; page.isEmpty(); ) {
+        for (Block block : file.require(offset, PAGE_BYTES)) {
+          offset = block.end();
+          if (offset <= endOffset && FeedBlock.isOne(block.payload())) {
+            FeedBlock found = FeedBlock.parse(block.payload());
+            if (found.endPosition() > position && found.firstPosition() - position < PAGE_RECORDS) {
+              page.add(found);
+            }
+          }
+        }
+      }
+      return page;
+    };
+  }
+
+  /** Reads a place's settled records that reach past the time, each after those it replaces. */
+  public Supplier<List<Verdict>> settled(int rule, int place, long fromMs) {
+    PlaceHistory history = histories.get(key(rule, place));
+    if (history == null) {
+      return List::of;
+    }
+    PlaceHistory fixed = history.copy();
+    return () -> fixed.load(file, rule, place, fromMs);
+  }
+
+  /** Writes the part that belongs in a snapshot. Its size does not grow with the mission's age. */
+  public void write(ByteWriter out) {
+    positions.write(out.varint(records).varint(extent.bytes()).int64(extent.chain()));
+    out.list(
+        histories.entrySet(), (entry, to) -> entry.getValue().write(to.signed(entry.getKey())));
+  }
+
+  /** Takes a snapshot's part. The file may lack what it describes: see {@link LedgerRepair}. */
+  public void restore(ByteReader in) {
+    records = in.varint();
+    extent = new Extent(in.varint(), in.int64());
+    positions.restore(in);
+    histories.clear();
+    for (int left = in.count(); left > 0; left--) {
+      histories.put(in.signed(), PlaceHistory.read(in));
+    }
+    recent.clear();
+    recentBytes = 0;
+  }
+
+  /** Makes what is appended durable. Any thread may call this. */
+  public void sync() {
+    file.sync();
+  }
+
+  LedgerFile file() {
+    return file;
+  }
+
+  Extent extent() {
+    return extent;
+  }
+
+  private void extend(Block block, List<Block> blocks) {
+    blocks.add(block);
+    extent = extent.plus(block);
+  }
+
+  private void keepRecent(FeedBlock block) {
+    while (recentBytes > RECENT_BYTES || recent.size() >= RECENT_BLOCKS) {
+      recentBytes -= recent.pollFirstEntry().getValue().payload().length;
+    }
+    recent.put(block.firstPosition(), block);
+    recentBytes += block.payload().length;
+  }
+
+  private static long key(int rule, int place) {
+    return (long) rule << 32 | place;
+  }
+}

@@ -1,0 +1,195 @@
+package jigsaw.mission.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks a ledger's file from its start, and fetches from the other members whatever is missing or
+ * damaged. It also answers their requests, even while this member does not serve. Call it on the
+ * shard's loop; the work is done on the worker, a slice at a time.
+ */
+public final class LedgerRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
+  private static final int FORMAT = 1;
+  private static final int SLICE_BYTES = 1 << 20;
+  private static final long RETRY_MICROS = 300_000;
+
+  private final Ledger ledger;
+  private final LedgerFile file;
+  private final Peers peers;
+  private final String topic;
+  private final Loop worker;
+  private final Supplier<List<Integer>> others;
+  private volatile @Nullable Pass pass;
+
+  /** {@code others} gives the shard's other members, on any thread. */
+  public LedgerRepair(
+      Ledger ledger, Peers peers, int shard, Loop worker, Supplier<List<Integer>> others) {
+    this.ledger = ledger;
+    this.file = ledger.file();
+    this.peers = peers;
+    this.topic = "ledger/" + shard;
+    this.worker = worker;
+    this.others = others;
+    peers.listen(topic, worker, (node, incarnation, message) -> receive(node, message));
+  }
+
+  /**
+   * Makes the file complete and durable through the ledger's present end, in place of any check in
+   * progress. {@code complete} runs on the worker.
+   */
+  public void complete(Runnable complete) {
+    Extent target = ledger.extent();
+    worker.execute(() -> begin(target, complete));
+  }
+
+  /** Checks the file, unless a check is in progress. */
+  public void scrub() {
+    Extent target = ledger.extent();
+    worker.execute(
+        () -> {
+          if (pass == null) {
+            begin(target, () -> {});
+          }
+        });
+  }
+
+  /** How far a check in progress has come, for a person, or empty. Any thread may call this. */
+  public String progress() {
+    Pass now = pass;
+    return now == null
+        ? ""
+        : "its ledger, of which it has "
+            + now.checked.bytes()
+            + " of "
+            + now.target.bytes()
+            + " bytes";
+  }
+
+  private void begin(Extent target, Runnable complete) {
+    Pass started = new Pass(target, complete);
+    pass = started;
+    started.step();
+  }
+
+  private void receive(int node, byte[] message) {
+    ByteReader in = new ByteReader(message);
+    in.version(FORMAT, "a message about a ledger");
+    boolean request = in.bool();
+    long offset = in.varint();
+    if (offset < 0) {
+      throw new MalformedException("a ledger has no byte " + offset);
+    }
+    Pass now = pass;
+    if (request) {
+      ByteWriter out = header(false, offset);
+      file.read(offset, SLICE_BYTES).forEach(block -> block.write(out));
+      peers.send(node, topic, out.toBytes());
+    } else if (now != null) {
+      now.onFetched(node, offset, ByteBuffer.wrap(message, in.position(), in.remaining()));
+    }
+  }
+
+  private static ByteWriter header(boolean request, long offset) {
+    return new ByteWriter().u8(FORMAT).bool(request).varint(offset);
+  }
+
+  private final class Pass {
+    private final Extent target;
+    private final Runnable complete;
+    private volatile Extent checked = Extent.EMPTY;
+    private Loop.@Nullable Timer retry;
+    private boolean trustOwnFile = true;
+    private int source;
+    private long fetchedBytes;
+
+    Pass(Extent target, Runnable complete) {
+      this.target = target;
+      this.complete = complete;
+    }
+
+    void step() {
+      if (!equals(pass)) {
+        return;
+      }
+      if (checked.equals(target)) {
+        finish();
+        return;
+      }
+      if (checked.bytes() >= target.bytes()) {
+        LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+        checked = Extent.EMPTY;
+        trustOwnFile = false;
+        source++;
+      }
+      List<Block> own = trustOwnFile ? file.read(checked.bytes(), SLICE_BYTES) : List.of();
+      if (own.isEmpty()) {
+        fetch();
+      } else {
+        advance(wanted(own));
+      }
+    }
+
+    private void fetch() {
+      List<Integer> nodes = others.get();
+      if (!nodes.isEmpty()) {
+        peers.send(
+            nodes.get(source % nodes.size()), topic, header(true, checked.bytes()).toBytes());
+      }
+      retry =
+          worker.schedule(
+              RETRY_MICROS,
+              () -> {
+                retry = null;
+                source++;
+                step();
+              });
+    }
+
+    void onFetched(int node, long offset, ByteBuffer bytes) {
+      if (retry == null || offset != checked.bytes()) {
+        return;
+      }
+      List<Block> blocks = wanted(Block.parse(offset, bytes));
+      if (!blocks.isEmpty()) {
+        retry.cancel();
+        retry = null;
+        source = Math.max(0, others.get().indexOf(node));
+        file.write(blocks);
+        fetchedBytes += blocks.getLast().end() - offset;
+        advance(blocks);
+      }
+    }
+
+    private List<Block> wanted(List<Block> blocks) {
+      return blocks.stream().filter(block -> block.offset() < target.bytes()).toList();
+    }
+
+    private void advance(List<Block> blocks) {
+      Extent reached = checked;
+      for (Block block : blocks) {
+        reached = reached.plus(block);
+      }
+      checked = reached;
+      worker.execute(this::step);
+    }
+
+    private void finish() {
+      file.sync();
+      if (fetchedBytes > 0) {
+        LOG.info("{} is complete, with {} bytes fetched from peers", topic, fetchedBytes);
+      }
+      pass = null;
+      complete.run();
+    }
+  }
+}

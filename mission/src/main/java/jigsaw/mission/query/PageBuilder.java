@@ -1,0 +1,129 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.mission.ledger.RecordCodec;
+
+/**
+ * Builds one page of a scan in two stages. On the shard's loop it copies what is in memory, a few
+ * places at a time; on the worker it adds what is on disk.
+ */
+final class PageBuilder {
+  private static final int PAGE_PLACES = 8192;
+  private static final int PAGE_MISSING = 100_000;
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int SLICE_PLACES = 256;
+  private static final long SLICE_NANOS = 500_000;
+
+  private record Copy(Verdict.Subject span, List<Verdict> open, Supplier<List<Verdict>> settled) {}
+
+  private final Question.Scan scan;
+  private final Places places;
+  private final int shard;
+  private final List<Places.Place> chosen;
+  private final List<Copy> copies = new ArrayList<>();
+  private int copiedMissing;
+
+  PageBuilder(Question.Scan scan, Places places, int shard) {
+    this.scan = scan;
+    this.places = places;
+    this.shard = shard;
+    this.chosen = places.chosen(scan.selection(), shard);
+  }
+
+  /** Copies a slice of the page's places, and says whether more remain. */
+  boolean copySlice(ShardView state, Loop loop) {
+    long startNanos = loop.monotonicNanos();
+    for (int i = 0;
+        i < SLICE_PLACES && hasRoom() && loop.monotonicNanos() - startNanos < SLICE_NANOS;
+        i++) {
+      Places.Place place = chosen.get(nextIndex());
+      long fromMs =
+          Math.max(places.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
+      Verdict.Subject span = place.over(fromMs, places.toMs(scan.selection(), state.timeMs()));
+      List<Verdict> open =
+          places.isOwner(shard, place) ? open(state.decider(), span, state.timeMs()) : List.of();
+      open.forEach(record -> copiedMissing += record.missing().size());
+      copies.add(new Copy(span, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
+    }
+    return hasRoom();
+  }
+
+  /** Reads the ledger and writes the {@link ScanPage}. */
+  void write(ByteWriter out) {
+    RecordCodec page = new RecordCodec();
+    for (int i = 0; i < copies.size(); i++) {
+      long reachedMs = 0;
+      for (Verdict run : runsOf(copies.get(i))) {
+        if (page.sizeBytes() >= PAGE_BYTES && run.fromMs() >= reachedMs) {
+          ScanPage.write(page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
+          return;
+        }
+        reachedMs = Math.max(reachedMs, run.toMs());
+        page.add(
+            scan.detail() == Question.Detail.FOR_STATUS
+                ? run.over(run.fromMs(), run.toMs(), List.of())
+                : run);
+      }
+    }
+    ScanPage.write(
+        page, nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null, out);
+  }
+
+  private int nextIndex() {
+    return scan.from().index() + copies.size();
+  }
+
+  private boolean hasRoom() {
+    return copies.size() < PAGE_PLACES
+        && copiedMissing < PAGE_MISSING
+        && nextIndex() < chosen.size();
+  }
+
+  private List<Verdict> open(Decider decider, Verdict.Subject span, long nowMs) {
+    if (span.rule() != Verdict.LIMITS) {
+      boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
+      return allSettled ? List.of() : decider.open(span.rule(), span.place());
+    }
+    if (scan.detail() == Question.Detail.FULL) {
+      return List.of();
+    }
+    Mission mission = places.mission();
+    Coverage coverage = decider.coverageOf(span.place());
+
+    long clearToMs = mission.startOf(mission.windowOf(Math.min(coverage.sealedThroughMs(), nowMs)));
+    Places.Place agent = new Places.Place(Verdict.LIMITS, span.place());
+
+    return List.of(
+        Verdict.clear(agent.over(span.fromMs(), clearToMs), false),
+        Verdict.unknown(
+            agent.over(clearToMs, span.toMs()),
+            Evidence.INCOMPLETE,
+            coverage.missingThrough(span.toMs()),
+            true));
+  }
+
+  private static List<Verdict> runsOf(Copy copy) {
+    if (copy.span.fromMs() >= copy.span.toMs()) {
+      return List.of();
+    }
+    if (copy.span.rule() != Verdict.LIMITS) {
+      List<Verdict> records = new ArrayList<>(copy.open);
+      records.addAll(copy.settled.get());
+      return Runs.covering(copy.span, records);
+    }
+    List<Verdict> runs = Runs.ofLimits(copy.span, copy.settled.get());
+    runs.addAll(Runs.within(copy.span, copy.open));
+    runs.sort(Comparator.comparingLong(Verdict::fromMs));
+    return runs;
+  }
+}

@@ -1,0 +1,80 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+
+/** Reads the shards one after another. Whatever a shard does not answer is named as unavailable. */
+final class PagedScan implements VerdictScan {
+  /** Long enough for an election. */
+  static final long PATIENCE_MS = 3000;
+
+  private final Loop loop;
+  private final ShardCalls calls;
+  private final Places places;
+  private final Selection selection;
+  private final Question.Detail detail;
+  private int shard;
+  private ScanPage.Resume from = ScanPage.Resume.START;
+
+  PagedScan(
+      Loop loop, ShardCalls calls, Places places, Selection selection, Question.Detail detail) {
+    this.loop = loop;
+    this.calls = calls;
+    this.places = places;
+    this.selection = selection;
+    this.detail = detail;
+  }
+
+  @Override
+  public CompletableFuture<Page> next() {
+    CompletableFuture<Page> page = new CompletableFuture<>();
+    loop.execute(() -> fetch(page::complete));
+    return page;
+  }
+
+  /** As {@link #next}, on the loop. */
+  void fetch(Consumer<Page> reader) {
+    while (!isDone() && from.index() == 0 && places.chosen(selection, shard).isEmpty()) {
+      shard++;
+    }
+    if (isDone()) {
+      reader.accept(new Page(List.of(), List.of(), true));
+      return;
+    }
+    calls.ask(
+        shard,
+        new Question.Scan(selection, detail, from),
+        PATIENCE_MS,
+        ScanPage::read,
+        answer -> {
+          List<Verdict.Subject> unavailable = answer.isEmpty() ? restOfShard() : List.of();
+          Optional<ScanPage.Resume> next = answer.map(ScanPage::next);
+          from = next.orElse(ScanPage.Resume.START);
+          shard += next.isEmpty() ? 1 : 0;
+          reader.accept(
+              new Page(answer.map(ScanPage::verdicts).orElse(List.of()), unavailable, isDone()));
+        });
+  }
+
+  private boolean isDone() {
+    return shard == places.placement().shardCount();
+  }
+
+  private List<Verdict.Subject> restOfShard() {
+    List<Places.Place> chosen = places.chosen(selection, shard);
+    long toMs = places.toMs(selection, loop.wallMs());
+    List<Verdict.Subject> rest = new ArrayList<>();
+    for (int i = from.index(); i < chosen.size(); i++) {
+      long fromMs = Math.max(places.fromMs(selection), i == from.index() ? from.fromMs() : 0);
+      if (fromMs < toMs && places.isOwner(shard, chosen.get(i))) {
+        rest.add(chosen.get(i).over(fromMs, toMs));
+      }
+    }
+    return rest;
+  }
+}

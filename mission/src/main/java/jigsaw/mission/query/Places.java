@@ -1,0 +1,68 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.wire.Placement;
+
+/** Turns a selection into places and whole windows, the same way on every node. */
+record Places(Mission mission, Placement placement) {
+  /** A place of a rule, or for limits an agent. */
+  record Place(int rule, int place) {
+    Verdict.Subject over(long fromMs, long toMs) {
+      return new Verdict.Subject(rule, place, fromMs, toMs);
+    }
+  }
+
+  /**
+   * The shard's chosen places, by rule and place, with limits last. Every shard has every agent: it
+   * is the one that names those who contradict its Clears.
+   */
+  List<Place> chosen(Selection selection, int shard) {
+    List<Place> chosen = new ArrayList<>();
+    int ruleCount = mission.rules().size();
+    for (int turn = 0; turn <= ruleCount; turn++) {
+      int rule = turn == ruleCount ? Verdict.LIMITS : turn;
+      if (selection.rule() != Selection.EVERY_RULE && selection.rule() != rule) {
+        continue;
+      }
+      int count =
+          rule == Verdict.LIMITS
+              ? mission.agents().size()
+              : mission.rules().get(rule).places().size();
+      for (int place = 0; place < count; place++) {
+        if ((rule == Verdict.LIMITS || placement.shardOf(rule, place) == shard)
+            && (selection.place().isEmpty() || selection.place().equals(nameOf(rule, place)))) {
+          chosen.add(new Place(rule, place));
+        }
+      }
+    }
+    return chosen;
+  }
+
+  boolean isOwner(int shard, Place place) {
+    return placement.shardOf(place.rule, place.place) == shard;
+  }
+
+  /** The start of the first chosen window. */
+  long fromMs(Selection selection) {
+    return mission.startOf(
+        Math.max(mission.firstWindow(), mission.windowOf(Math.max(0, selection.fromMs()))));
+  }
+
+  /** The end of the last chosen window that has begun. */
+  long toMs(Selection selection, long nowMs) {
+    if (selection.toMs() <= Math.max(0, selection.fromMs())) {
+      return 0;
+    }
+    return mission.endOf(
+        Math.min(mission.lastWindow(), mission.windowOf(Math.min(nowMs, selection.toMs() - 1))));
+  }
+
+  private String nameOf(int rule, int place) {
+    return rule == Verdict.LIMITS
+        ? mission.agents().get(place).name()
+        : mission.rules().get(rule).places().get(place).name();
+  }
+}

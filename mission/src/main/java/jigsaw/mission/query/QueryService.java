@@ -1,0 +1,156 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
+
+/** Serves queries by asking each shard's members, of which this node may be one. */
+public final class QueryService implements MissionQueries {
+  private final Loop loop;
+  private final Loop worker;
+  private final Places places;
+  private final ShardCalls calls;
+  private final Cursor start;
+
+  /**
+   * Starts the service.
+   *
+   * @param loop carries the feed
+   * @param worker computes roll-ups and the status
+   * @param random tells this run of the node from others
+   */
+  public QueryService(
+      Loop loop,
+      Loop worker,
+      Peers peers,
+      Mission mission,
+      Supplier<Placement> placement,
+      long clusterId,
+      long random) {
+    this.loop = loop;
+    this.worker = worker;
+    this.places = new Places(mission, placement.get());
+    this.calls = new ShardCalls(loop, peers, placement, random);
+    this.start = Cursor.start(clusterId, placement.get().shardCount());
+  }
+
+  @Override
+  public Cursor start() {
+    return start;
+  }
+
+  @Override
+  public CompletableFuture<Cursor> now() {
+    CompletableFuture<Cursor> cursor = new CompletableFuture<>();
+    heads(
+        shards ->
+            shards.stream()
+                .filter(shard -> !shard.available())
+                .findFirst()
+                .ifPresentOrElse(
+                    away -> cursor.completeExceptionally(new UnavailableException(away.shard())),
+                    () ->
+                        cursor.complete(
+                            new Cursor(
+                                start.clusterId(),
+                                shards.stream().map(MissionStatus.Shard::records).toList()))));
+    return cursor;
+  }
+
+  @Override
+  public Feed feed(Cursor after) {
+    if (after.clusterId() != start.clusterId()
+        || after.positions().size() != start.positions().size()) {
+      throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
+    }
+    return new PulledFeed(loop, calls, after);
+  }
+
+  @Override
+  public VerdictScan verdicts(Selection selection) {
+    return new PagedScan(loop, calls, places, selection, Question.Detail.FULL);
+  }
+
+  @Override
+  public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
+    boolean ofAgents = Rollups.isOfAgents(level);
+    Selection chosen =
+        ofAgents
+            ? new Selection(Verdict.LIMITS, "", selection.fromMs(), selection.toMs())
+            : selection;
+    PagedScan scan =
+        new PagedScan(
+            loop,
+            calls,
+            places,
+            chosen,
+            ofAgents ? Question.Detail.WITH_SEALS : Question.Detail.FULL);
+    CompletableFuture<List<Rollup>> rollups = new CompletableFuture<>();
+    summarise(scan, new Rollups(places, level, chosen), rollups);
+    return rollups;
+  }
+
+  @Override
+  public CompletableFuture<MissionStatus> status() {
+    CompletableFuture<MissionStatus> status = new CompletableFuture<>();
+    heads(
+        shards ->
+            summarise(
+                new PagedScan(loop, calls, places, Selection.ALL, Question.Detail.FOR_STATUS),
+                new StatusTally(places.mission(), shards, loop.wallMs()),
+                status));
+    return status;
+  }
+
+  private <T> void summarise(PagedScan scan, Summary<T> summary, CompletableFuture<T> result) {
+    loop.execute(
+        () ->
+            scan.fetch(
+                page ->
+                    worker.execute(
+                        () -> {
+                          summary.add(page);
+                          if (page.last()) {
+                            T whole = summary.finish();
+                            loop.execute(() -> result.complete(whole));
+                          } else {
+                            summarise(scan, summary, result);
+                          }
+                        })));
+  }
+
+  private void heads(Consumer<List<MissionStatus.Shard>> all) {
+    Map<Integer, MissionStatus.Shard> heard = new TreeMap<>();
+    int shardCount = places.placement().shardCount();
+    loop.execute(
+        () ->
+            IntStream.range(0, shardCount)
+                .forEach(
+                    shard ->
+                        calls.ask(
+                            shard,
+                            new Question.Head(),
+                            PagedScan.PATIENCE_MS,
+                            in ->
+                                new MissionStatus.Shard(
+                                    shard, true, (int) in.signed(), in.varint(), in.varint()),
+                            answer -> {
+                              heard.put(
+                                  shard,
+                                  answer.orElse(new MissionStatus.Shard(shard, false, -1, 0, 0)));
+                              if (heard.size() == shardCount) {
+                                all.accept(List.copyOf(heard.values()));
+                              }
+                            })));
+  }
+}

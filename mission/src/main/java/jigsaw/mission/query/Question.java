@@ -1,0 +1,61 @@
+package jigsaw.mission.query;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * What a node's query service asks a shard's member. The message is the version, a call number and
+ * the question; the reply is the version, the call number, whether it is answered, and the answer.
+ */
+sealed interface Question {
+  int FORMAT = 1;
+  String REPLY_TOPIC = "shard-reply";
+
+  static String topic(int shard) {
+    return "shard-query/" + shard;
+  }
+
+  /** Asks for the leader, the shard's time and the feed's length. */
+  record Head() implements Question {}
+
+  /** Asks for the feed's blocks from a position. With none yet, the member holds the question. */
+  record Follow(long position) implements Question {
+    /** The member then answers with no blocks, which tells the asker that it is alive. */
+    static final long HOLD_MICROS = 200_000;
+  }
+
+  /** Asks for a {@link ScanPage}. */
+  record Scan(Selection selection, Detail detail, ScanPage.Resume from) implements Question {}
+
+  /** What a scan's records carry. */
+  enum Detail {
+    FULL,
+    /** Each agent's limits also get a Clear as far as it is sealed, and an Unknown after that. */
+    WITH_SEALS,
+    /** With seals, and without events. */
+    FOR_STATUS
+  }
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Head _ -> out.u8(0);
+      case Follow follow -> out.u8(1).signed(follow.position);
+      case Scan(Selection chosen, Detail detail, ScanPage.Resume from) -> {
+        out.u8(2).signed(chosen.rule()).text(chosen.place());
+        from.write(out.signed(chosen.fromMs()).signed(chosen.toMs()).choice(detail));
+      }
+    }
+  }
+
+  static Question read(ByteReader in) {
+    return switch (in.index(3)) {
+      case 0 -> new Head();
+      case 1 -> new Follow(Math.max(0, in.signed()));
+      default ->
+          new Scan(
+              new Selection((int) in.signed(), in.text(), in.signed(), in.signed()),
+              in.choice(Detail.values()),
+              ScanPage.Resume.read(in));
+    };
+  }
+}

@@ -1,0 +1,165 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * Rolls up the verdicts of one set of places. It counts them, and calls a window Clear only when
+ * every place has said so.
+ */
+final class RollupSweep {
+  private enum Count {
+    CLEAR,
+    SETTLED,
+    VIOLATION,
+    OPEN,
+    LOST,
+    AT_RISK,
+    CONTRADICTED,
+    UNAVAILABLE
+  }
+
+  private static final int COUNTS = Count.values().length;
+
+  private record Outcome(
+      Answer answer,
+      Evidence evidence,
+      boolean atRisk,
+      boolean contradicted,
+      boolean unavailable) {}
+
+  private static final class Run {
+    final Outcome outcome;
+    final List<EventRange> events = new ArrayList<>();
+    final Set<Missing> missing =
+        new TreeSet<>(
+            Comparator.comparingInt(Missing::agent)
+                .thenComparingLong(Missing::first)
+                .thenComparing(Missing::cause));
+    long toMs;
+
+    Run(Outcome outcome) {
+      this.outcome = outcome;
+    }
+  }
+
+  private final NavigableMap<Long, int[]> changes = new TreeMap<>();
+  private final List<Verdict> withDetail = new ArrayList<>();
+  private int places;
+
+  /** Adds a place that has a verdict for every window. */
+  void expectPlace() {
+    places++;
+  }
+
+  void add(Verdict verdict) {
+    Verdict.Subject about = verdict.subject();
+    count(about, Count.CLEAR, verdict.answer() == Answer.CLEAR && !verdict.contradicted());
+    count(about, Count.SETTLED, verdict.settled() && verdict.broke() == null);
+    count(about, Count.VIOLATION, verdict.answer() == Answer.VIOLATION);
+    count(about, Count.OPEN, !verdict.settled());
+    count(about, Count.LOST, verdict.evidence() == Evidence.LOST);
+    count(about, Count.AT_RISK, verdict.atRisk());
+    count(about, Count.CONTRADICTED, verdict.contradicted());
+    if (!verdict.events().isEmpty() || !verdict.missing().isEmpty()) {
+      withDetail.add(verdict);
+    }
+  }
+
+  void addUnavailable(Verdict.Subject about) {
+    count(about, Count.UNAVAILABLE, true);
+  }
+
+  List<Rollup> finish(Rollup.Level level, String name) {
+    NavigableMap<Long, Run> runs = sweep();
+    for (Verdict verdict : withDetail) {
+      long firstMs = Objects.requireNonNull(runs.floorKey(verdict.fromMs()));
+      for (Run run : runs.subMap(firstMs, verdict.toMs()).values()) {
+        run.events.addAll(verdict.events());
+        if (run.toMs <= verdict.toMs()) {
+          run.missing.addAll(Runs.missingBefore(verdict, run.toMs));
+        }
+      }
+    }
+    List<Rollup> rollups = new ArrayList<>();
+    runs.forEach(
+        (fromMs, run) ->
+            rollups.add(
+                new Rollup(
+                    level,
+                    name,
+                    fromMs,
+                    run.toMs,
+                    run.outcome.answer,
+                    run.outcome.evidence,
+                    EventRange.joined(run.events),
+                    List.copyOf(run.missing),
+                    run.outcome.atRisk,
+                    run.outcome.contradicted,
+                    run.outcome.unavailable)));
+    return rollups;
+  }
+
+  private NavigableMap<Long, Run> sweep() {
+    NavigableMap<Long, Run> runs = new TreeMap<>();
+    int[] counts = new int[COUNTS];
+    Run run = null;
+    for (Map.Entry<Long, int[]> change : changes.entrySet()) {
+      Arrays.setAll(counts, i -> counts[i] + change.getValue()[i]);
+      Long toMs = changes.higherKey(change.getKey());
+      // The limits rule alone has no places, and nothing to say between its Violations.
+      if (toMs == null || (places == 0 && Arrays.stream(counts).sum() == 0)) {
+        run = null;
+        continue;
+      }
+      Outcome outcome = outcomeOf(counts);
+      if (run == null || !run.outcome.equals(outcome)) {
+        run = new Run(outcome);
+        runs.put(change.getKey(), run);
+      }
+      run.toMs = toMs;
+    }
+    return runs;
+  }
+
+  private Outcome outcomeOf(int[] counts) {
+    Predicate<Count> any = count -> counts[count.ordinal()] > 0;
+    boolean unavailable = any.test(Count.UNAVAILABLE);
+    boolean unheard = unavailable || counts[Count.SETTLED.ordinal()] < places;
+    Answer answer = Answer.UNKNOWN;
+    if (any.test(Count.VIOLATION)) {
+      answer = Answer.VIOLATION;
+    } else if (!unavailable && counts[Count.CLEAR.ordinal()] == places) {
+      answer = Answer.CLEAR;
+    }
+    Evidence settled = any.test(Count.LOST) ? Evidence.LOST : Evidence.COMPLETE;
+    boolean contradicted = any.test(Count.CONTRADICTED);
+    boolean unaccounted = counts[Count.SETTLED.ordinal()] + counts[Count.OPEN.ordinal()] < places;
+    boolean atRisk =
+        answer == Answer.UNKNOWN
+            && (any.test(Count.AT_RISK) || unavailable || unaccounted || contradicted);
+    return new Outcome(
+        answer, unheard ? Evidence.INCOMPLETE : settled, atRisk, contradicted, unavailable);
+  }
+
+  private void count(Verdict.Subject about, Count count, boolean applies) {
+    if (applies) {
+      changes.computeIfAbsent(about.fromMs(), time -> new int[COUNTS])[count.ordinal()]++;
+      changes.computeIfAbsent(about.toMs(), time -> new int[COUNTS])[count.ordinal()]--;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.ledger.RecordCodec;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's verdicts for some places, and where the next page begins, if there is one. */
+record ScanPage(List<Verdict> verdicts, @Nullable Resume next) {
+  /** An index into {@link Places#chosen}, and a time before which that place is done. */
+  record Resume(int index, long fromMs) {
+    static final Resume START = new Resume(0, 0);
+
+    void write(ByteWriter out) {
+      out.varint(index).signed(fromMs);
+    }
+
+    static Resume read(ByteReader in) {
+      return new Resume(in.index(), in.signed());
+    }
+  }
+
+  static void write(RecordCodec verdicts, @Nullable Resume next, ByteWriter out) {
+    verdicts.writeTo(out);
+    out.bool(next != null);
+    if (next != null) {
+      next.write(out);
+    }
+  }
+
+  static ScanPage read(ByteReader in) {
+    return new ScanPage(RecordCodec.read(in), in.bool() ? Resume.read(in) : null);
+  }
+}

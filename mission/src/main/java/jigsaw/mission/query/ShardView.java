@@ -1,0 +1,13 @@
+package jigsaw.mission.query;
+
+import jigsaw.core.decide.Decider;
+import jigsaw.mission.ledger.Ledger;
+
+/** A member's committed state, to be read on the shard's loop and never changed. */
+public interface ShardView {
+  Decider decider();
+
+  Ledger ledger();
+
+  long timeMs();
+}

@@ -1,0 +1,121 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a scan of the whole mission into its status. */
+final class StatusTally implements Summary<MissionStatus> {
+  /** A window is counted once it has been over this long, when its markers should have come. */
+  private static final long GRACE_MS = 2000;
+
+  private static final class Counts {
+    long clear;
+    long violation;
+    long unknown;
+    long lost;
+    long contradicted;
+    long unavailable;
+
+    MissionStatus.Rule toRule(int rule) {
+      boolean allClear = clear > 0 && unknown + contradicted + unavailable == 0;
+      Answer answer = violation > 0 ? Answer.VIOLATION : allClear ? Answer.CLEAR : Answer.UNKNOWN;
+      return new MissionStatus.Rule(
+          rule, answer, clear, violation, unknown, lost, contradicted, unavailable);
+    }
+  }
+
+  private static final class Blocking {
+    final Map<Long, Missing> missing = new TreeMap<>();
+    Places.@Nullable Place lastPlace;
+    int places;
+  }
+
+  private final Mission mission;
+  private final List<MissionStatus.Shard> shards;
+  private final long endedMs;
+  private final Map<Integer, Counts> counts = new HashMap<>();
+  private final Map<Integer, Blocking> blocking = new TreeMap<>();
+
+  StatusTally(Mission mission, List<MissionStatus.Shard> shards, long wallMs) {
+    this.mission = mission;
+    this.shards = shards;
+    // A shard's time stands still between entries, so only the wall clock can tell the grace is
+    // over.
+    long nowMs =
+        shards.stream()
+            .filter(MissionStatus.Shard::available)
+            .mapToLong(MissionStatus.Shard::timeMs)
+            .max()
+            .orElse(wallMs);
+    boolean over = wallMs - GRACE_MS >= mission.endOf(mission.windowOf(nowMs) - 1);
+    this.endedMs = mission.startOf(mission.windowOf(over ? nowMs : nowMs - GRACE_MS));
+  }
+
+  @Override
+  public void add(VerdictScan.Page page) {
+    page.verdicts().forEach(this::add);
+    for (Verdict.Subject about : page.unavailable()) {
+      countsOf(about.rule()).unavailable += windows(about.fromMs(), about.toMs());
+    }
+  }
+
+  private void add(Verdict verdict) {
+    Counts rule = countsOf(verdict.rule());
+    long toMs = Math.min(verdict.toMs(), endedMs);
+    long ended = windows(verdict.fromMs(), toMs);
+    if (verdict.answer() == Answer.VIOLATION) {
+      rule.violation += windows(verdict.fromMs(), verdict.toMs());
+    } else if (verdict.contradicted()) {
+      rule.contradicted += windows(verdict.fromMs(), verdict.toMs());
+    } else if (verdict.answer() == Answer.CLEAR) {
+      rule.clear += ended;
+    } else {
+      rule.unknown += ended;
+      rule.lost += verdict.evidence() == Evidence.LOST ? ended : 0;
+    }
+    if (ended > 0 && !verdict.settled() && verdict.rule() != Verdict.LIMITS) {
+      Places.Place place = new Places.Place(verdict.rule(), verdict.place());
+      for (Missing missing : Runs.missingBefore(verdict, toMs)) {
+        Blocking agent = blocking.computeIfAbsent(missing.agent(), key -> new Blocking());
+        agent.missing.put(missing.first(), missing);
+        agent.places += place.equals(agent.lastPlace) ? 0 : 1;
+        agent.lastPlace = place;
+      }
+    }
+  }
+
+  @Override
+  public MissionStatus finish() {
+    List<MissionStatus.Rule> rules = new ArrayList<>();
+    for (int rule = 0; rule < mission.rules().size(); rule++) {
+      rules.add(countsOf(rule).toRule(rule));
+    }
+    List<MissionStatus.Blocker> blockers = new ArrayList<>();
+    blocking.forEach(
+        (agent, found) ->
+            blockers.add(
+                new MissionStatus.Blocker(
+                    agent, List.copyOf(found.missing.values()), found.places)));
+    blockers.sort(Comparator.comparingInt(MissionStatus.Blocker::places).reversed());
+    rules.add(countsOf(Verdict.LIMITS).toRule(Verdict.LIMITS));
+    return new MissionStatus(rules, blockers, shards);
+  }
+
+  private Counts countsOf(int rule) {
+    return counts.computeIfAbsent(rule, key -> new Counts());
+  }
+
+  private long windows(long fromMs, long toMs) {
+    return Math.max(0, toMs - fromMs) / mission.windowMs();
+  }
+}

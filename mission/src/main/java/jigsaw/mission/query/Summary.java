@@ -1,0 +1,8 @@
+package jigsaw.mission.query;
+
+/** Folds a scan's pages into one result, away from the loop that carries the feed. */
+interface Summary<T> {
+  void add(VerdictScan.Page page);
+
+  T finish();
+}

@@ -1,0 +1,53 @@
+package jigsaw.mission.shard;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Rulebook;
+
+/** One entry of a shard's log: its input since the last one, then a decision at this time. */
+record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
+  private static final int FORMAT = 1;
+
+  /**
+   * A report and its place in its stream.
+   *
+   * @param replaces matters only in report 1
+   */
+  record StreamReport(Source source, long stream, long replaces, long number, Report report) {
+    StreamReport with(Report other) {
+      return new StreamReport(source, stream, replaces, number, other);
+    }
+
+    private void write(ByteWriter out) {
+      source.write(out);
+      out.int64(stream).varint(number).varint(number == 1 ? replaces : 0);
+      report.write(out);
+    }
+
+    private static StreamReport read(Rulebook rules, ByteReader in) {
+      Source source = Source.read(in);
+      long stream = in.int64();
+      long number = in.varint();
+      return new StreamReport(source, stream, in.varint(), number, Report.read(rules, in));
+    }
+  }
+
+  byte[] toBytes() {
+    return new ByteWriter(512)
+        .u8(FORMAT)
+        .varint(timeMs)
+        .list(reports, StreamReport::write)
+        .list(testimonies, Testimony::write)
+        .toBytes();
+  }
+
+  static Entry read(Rulebook rules, byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    in.version(FORMAT, "an entry of a shard's log");
+    return new Entry(
+        in.varint(), in.list(from -> StreamReport.read(rules, from)), in.list(Testimony::read));
+  }
+}

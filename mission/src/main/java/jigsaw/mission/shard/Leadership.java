@@ -1,0 +1,218 @@
+package jigsaw.mission.shard;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import jigsaw.consensus.Group;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Loop;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
+
+/** One spell as a shard's leader: turns reports, testimonies and the time into log entries. */
+final class Leadership {
+  /** How long input that is not urgent waits for company. */
+  private static final long LINGER_MICROS = 30_000;
+
+  /** Input that arrives while this many entries commit shares the next one. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  private static final int ENTRY_BYTES = 512 << 10;
+  private static final int MAX_TESTIMONY_BYTES = 8 << 20;
+  private static final long MAX_SLEEP_MS = 100;
+
+  private record Witnessed(Testimony testimony, int bytes) {}
+
+  private final Group group;
+  private final Loop loop;
+  private final ShardState state;
+  private final ShardClock clock;
+  private final InputReader input;
+  private final Intake intake;
+  private final Briefings briefings;
+  private final Runnable onFailure;
+  private final long term;
+  private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
+  private final Deque<Witnessed> testimonies = new ArrayDeque<>();
+  private final List<Report> urgent = new ArrayList<>();
+  private long testimonyBytes;
+  private int entriesInFlight;
+  private long proposedTimeMs;
+  private boolean overdue;
+  private boolean considering;
+  private boolean ended;
+  private Loop.@Nullable Timer linger;
+  private Loop.@Nullable Timer alarm;
+  private long alarmForMs;
+
+  /** {@code onFailure} must {@link #end} this spell: what it has queued may no longer follow on. */
+  Leadership(
+      FromShard.Leader self,
+      Rulebook rules,
+      Group group,
+      ShardState state,
+      ShardClock clock,
+      Stripes stripes,
+      Runnable onFailure) {
+    this.group = group;
+    this.loop = group.loop();
+    this.state = state;
+    this.clock = clock;
+    this.onFailure = onFailure;
+    this.term = self.term();
+    this.input = new InputReader(rules);
+    this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
+    this.briefings =
+        new Briefings(self, rules.mission().version(), state, stripes, loop.monotonicNanos());
+    loop.execute(this::wake);
+  }
+
+  long term() {
+    return term;
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  void receive(int node, ToShard message) {
+    switch (message) {
+      case ToShard.Numbered sent ->
+          intake.offer(new Source(node, sent.stripe()), sent, loop.monotonicNanos());
+      case ToShard.Answer answer -> {
+        if (testimonyBytes < MAX_TESTIMONY_BYTES) {
+          testimonies.add(new Witnessed(input.testimony(answer), answer.testimony().length));
+          testimonyBytes += answer.testimony().length;
+          considerSoon();
+        }
+      }
+    }
+  }
+
+  private void enqueue(Intake.Waiting waiting) {
+    reports.add(waiting);
+    if (waiting.urgent()) {
+      urgent.add(waiting.report().report());
+      considerSoon();
+    }
+    if (linger == null) {
+      linger =
+          loop.schedule(
+              LINGER_MICROS,
+              () -> {
+                overdue = true;
+                consider();
+              });
+    }
+  }
+
+  /** Waits only for the messages that have already arrived. */
+  private void considerSoon() {
+    if (!considering) {
+      considering = true;
+      loop.execute(
+          () -> {
+            considering = false;
+            consider();
+          });
+    }
+  }
+
+  private void consider() {
+    while (!ended && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+      long nowMs = clock.nowMs();
+      boolean news = urgent.stream().anyMatch(this::isNews);
+      urgent.clear();
+      long dueMs = state.decider().nextDueMs();
+      boolean timeIsDue =
+          nowMs >= dueMs
+              && (entriesInFlight == 0 ? nowMs > state.timeMs() : proposedTimeMs < dueMs);
+      if (!news && !overdue && !timeIsDue && testimonies.isEmpty()) {
+        return;
+      }
+      propose(nowMs);
+    }
+  }
+
+  /** Three replicas report each fact, and only the first needs an entry of its own. */
+  private boolean isNews(Report report) {
+    if (report.facts().isEmpty() && report.breaches().isEmpty()) {
+      return !report.isEmpty();
+    }
+    Report rest = state.decider().withoutKnown(report);
+    return !rest.facts().isEmpty() || !rest.breaches().isEmpty();
+  }
+
+  private void propose(long nowMs) {
+    int bytes = 0;
+    List<Testimony> witnessed = new ArrayList<>();
+    while (!testimonies.isEmpty() && bytes < ENTRY_BYTES) {
+      Witnessed next = testimonies.remove();
+      witnessed.add(next.testimony);
+      bytes += next.bytes;
+    }
+    testimonyBytes -= bytes;
+    List<Intake.Waiting> taken = new ArrayList<>();
+    List<Entry.StreamReport> news = new ArrayList<>();
+    while (!reports.isEmpty() && bytes < ENTRY_BYTES) {
+      Intake.Waiting next = reports.remove();
+      taken.add(next);
+      news.add(next.report().with(state.decider().withoutKnown(next.report().report())));
+      bytes += next.bytes();
+    }
+    overdue = !reports.isEmpty();
+    if (linger != null) {
+      linger.cancel();
+      linger = null;
+    }
+    entriesInFlight++;
+    proposedTimeMs = nowMs;
+    group.propose(
+        new Entry(nowMs, news, witnessed).toBytes(), committed -> onOutcome(committed, taken));
+  }
+
+  private void onOutcome(boolean committed, List<Intake.Waiting> taken) {
+    if (ended) {
+      return;
+    }
+    if (!committed) {
+      onFailure.run();
+      return;
+    }
+    entriesInFlight--;
+    briefings.update(loop.monotonicNanos());
+    intake.onCommitted(taken);
+    consider();
+    if (state.decider().nextDueMs() < alarmForMs) {
+      setAlarm();
+    }
+  }
+
+  private void wake() {
+    if (!ended) {
+      briefings.update(loop.monotonicNanos());
+      consider();
+      setAlarm();
+    }
+  }
+
+  /** Wakes when the decider is due, and often enough for retries and for a clock that steps. */
+  private void setAlarm() {
+    if (alarm != null) {
+      alarm.cancel();
+    }
+    long nowMs = clock.nowMs();
+    long dueMs = state.decider().nextDueMs();
+    boolean awaitingCommit = dueMs <= nowMs && entriesInFlight > 0;
+    long sleepMs =
+        awaitingCommit || nowMs < state.timeMs()
+            ? MAX_SLEEP_MS
+            : Math.clamp(Math.max(dueMs, nowMs) - nowMs, 1, MAX_SLEEP_MS);
+    alarmForMs = nowMs + sleepMs;
+    alarm = loop.schedule(sleepMs * 1000, this::wake);
+  }
+}

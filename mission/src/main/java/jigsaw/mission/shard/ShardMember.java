@@ -1,0 +1,181 @@
+package jigsaw.mission.shard;
+
+import java.util.List;
+import java.util.function.Supplier;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.consensus.StateMachine;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.ledger.Ledger;
+import jigsaw.mission.ledger.LedgerRepair;
+import jigsaw.mission.query.QueryServer;
+import jigsaw.wire.Placement;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
+
+/** This node's member of one shard: the Raft state machine, and the parts around it. */
+public final class ShardMember implements StateMachine {
+  private static final long BEAT_MICROS = 500_000;
+  private static final long BEATS_PER_SCRUB = 7200;
+
+  private final int shard;
+  private final Rulebook rules;
+  private final Supplier<Placement> placement;
+  private final Group group;
+  private final Loop worker;
+  private final Stripes stripes;
+  private final ShardState state;
+  private final LedgerRepair repair;
+  private final ShardClock clock;
+  private final QueryServer queries;
+  private @Nullable Leadership leadership;
+  private long beats;
+  private volatile boolean closed;
+
+  /** Starts the member. {@code placement} gives the latest one, on any thread. */
+  public ShardMember(
+      Host host,
+      Peers peers,
+      Rulebook rules,
+      int shard,
+      Supplier<Placement> placement,
+      GroupSettings settings) {
+    this.shard = shard;
+    this.rules = rules;
+    this.placement = placement;
+    Placement first = placement.get();
+    Supplier<List<Integer>> others =
+        () ->
+            placement.get().shardMembers().get(shard).stream()
+                .filter(node -> node != peers.self())
+                .toList();
+    group = Group.open(host, peers, "shard-" + shard, first.shardMembers().get(shard), settings);
+    worker = host.newWorker("ledger-" + shard);
+    stripes = new Stripes(peers, placement);
+    Ledger ledger = new Ledger(host.disk("ledger-" + shard));
+    state =
+        new ShardState(
+            () -> new Decider(rules, (rule, place) -> first.shardOf(rule, place) == shard), ledger);
+    repair = new LedgerRepair(ledger, peers, shard, worker, others);
+    clock = new ShardClock(shard, group.loop(), peers, others);
+    queries = new QueryServer(shard, rules.mission(), first, peers, group, worker, state, repair);
+    peers.listen(
+        ToShard.topic(shard),
+        group.loop(),
+        (node, incarnation, message) -> receive(node, ToShard.read(message)));
+    group.loop().execute(this::beat);
+    group.start(this);
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  /** What keeps this member from serving, for a person, or empty. Any thread may call this. */
+  public String awaited() {
+    if (group.serving() && group.leader() != Group.NO_LEADER) {
+      return "";
+    }
+    String ledger = repair.progress();
+    String waitingFor = group.status().waitingFor();
+    return "shard "
+        + shard
+        + ": "
+        + (!ledger.isEmpty()
+            ? "it waits for " + ledger
+            : waitingFor.isEmpty() ? "it is starting" : waitingFor);
+  }
+
+  /** Stops for good. Any thread may call this. */
+  public void close() {
+    closed = true;
+    group.loop().execute(this::onRoleChange);
+    group.close();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) {
+    state.apply(Entry.read(rules, entry));
+    queries.onApplied();
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return state.snapshot();
+  }
+
+  @Override
+  public void sync(Runnable synced) {
+    worker.execute(
+        () -> {
+          state.ledger().sync();
+          synced.run();
+        });
+  }
+
+  @Override
+  public void restore(byte[] snapshot, Runnable complete) {
+    endLeadership();
+    state.restore(snapshot);
+    repair.complete(() -> group.loop().execute(complete));
+  }
+
+  @Override
+  public void onRoleChange() {
+    boolean leading = group.leading() && !closed;
+    long term = group.status().term();
+    if (leadership != null && (!leading || leadership.term() != term)) {
+      endLeadership();
+    }
+    if (leading && leadership == null) {
+      FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
+      leadership = new Leadership(self, rules, group, state, clock, stripes, this::endLeadership);
+    }
+  }
+
+  /** If this member still leads, the next report or beat begins a new spell. */
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+  }
+
+  private void receive(int node, ToShard message) {
+    if (message.stripe() >= placement.get().stripes()) {
+      throw new MalformedException("there is no stripe " + message.stripe());
+    }
+    if (leadership == null) {
+      onRoleChange();
+    }
+    if (leadership != null) {
+      leadership.receive(node, message);
+      return;
+    }
+    GroupStatus status = group.status();
+    boolean known = status.leader() != Group.NO_LEADER && status.leader() != stripes.peers().self();
+    stripes.send(
+        new Source(node, message.stripe()),
+        new FromShard.Leader(
+            shard, status.term(), known ? status.leader() : FromShard.Leader.NOBODY));
+  }
+
+  private void beat() {
+    if (closed) {
+      return;
+    }
+    clock.tellOthers();
+    onRoleChange();
+    if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
+      repair.scrub();
+    }
+    group.loop().schedule(BEAT_MICROS, this::beat);
+  }
+}

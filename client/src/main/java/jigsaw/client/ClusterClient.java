@@ -1,0 +1,95 @@
+package jigsaw.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * An operator's view of a cluster, through whichever nodes answer. Any thread may call it. Calls
+ * block, and throw {@link UnreachableException} or {@link RefusedException}.
+ */
+public final class ClusterClient {
+  private final Mission mission;
+  private final Roster roster;
+  private final Placement placement;
+  private final NodeRequests requests;
+  private final Failover failover;
+
+  public ClusterClient(ClusterFolder folder) {
+    this(folder.mission(), folder.placement(), folder.trust().sslContext(), folder.readToken());
+  }
+
+  public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
+    this.mission = mission;
+    this.roster = new Roster(mission);
+    this.placement = placement;
+    this.requests = new NodeRequests(placement.nodes(), trust, token);
+    this.failover = new Failover(requests);
+  }
+
+  /** The cursor before the feed's first record. */
+  public Cursor start() {
+    return cursor("start");
+  }
+
+  /** The cursor after every record that has been shown to anyone. */
+  public Cursor now() {
+    return cursor("now");
+  }
+
+  /**
+   * Follows the feed until the subscription is closed, through any failure. It returns at once. The
+   * listener gets each record once, one at a time, and holds the feed back while it runs.
+   */
+  public FeedSubscription watch(Cursor after, Consumer<FeedRecord> listener) {
+    FeedSubscription feed =
+        new FeedSubscription(requests, new VerdictJson(mission), after, listener);
+    feed.start();
+    return feed;
+  }
+
+  /**
+   * Gives the consumer the present verdicts, as JSON lines.
+   *
+   * @return false if some have the answer {@link VerdictQuery#UNAVAILABLE}
+   */
+  public boolean verdicts(VerdictQuery query, Consumer<String> lines) {
+    return new VerdictDownload(requests, query).run(failover, lines);
+  }
+
+  /** Gives the consumer an agent's durable events in order, each once, as trace lines. */
+  public void evidence(int agent, Consumer<String> lines) {
+    String name = mission.agents().get(agent).name();
+    String[] lastLine = {"{\"seq\":0}"};
+    failover.ask(
+        placement.squadReplicas().get(roster.squadOf(agent)),
+        node -> {
+          long next = Json.MAPPER.readTree(lastLine[0]).path("seq").asLong() + 1;
+          return requests.stream(
+              node,
+              NodeRequests.target("evidence", "agent", name, "from_seq", Long.toString(next)),
+              line -> {
+                lines.accept(line);
+                lastLine[0] = line;
+              });
+        });
+  }
+
+  /** The document that {@code jigsaw status --json} prints. */
+  public ObjectNode status() {
+    return new ClusterStatus(requests, roster).gather(failover);
+  }
+
+  private Cursor cursor(String at) {
+    String target = NodeRequests.target("cursor", "at", at);
+    return Cursor.parse(
+        failover.ask(List.of(), node -> requests.get(node, target)).path("cursor").asString());
+  }
+}

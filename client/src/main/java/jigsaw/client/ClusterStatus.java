@@ -1,0 +1,115 @@
+package jigsaw.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Joins the mission's status, which any node gives, with what each node says of itself. */
+final class ClusterStatus {
+  private static final int COPIES = 3;
+
+  private final NodeRequests requests;
+  private final Roster roster;
+  private @Nullable ObjectNode mission;
+
+  ClusterStatus(NodeRequests requests, Roster roster) {
+    this.requests = requests;
+    this.roster = roster;
+  }
+
+  ObjectNode gather(Failover failover) {
+    List<CompletableFuture<ObjectNode>> asked =
+        IntStream.range(0, requests.nodes().size())
+            .mapToObj(n -> CompletableFuture.supplyAsync(() -> node(n), Thread::startVirtualThread))
+            .toList();
+    try {
+      failover.ask(List.of(), this::fetchMission);
+    } catch (UnreachableException e) {
+      if (mission == null) {
+        throw e;
+      }
+    }
+    ObjectNode status = Objects.requireNonNull(mission);
+    List<ObjectNode> nodes = asked.stream().map(CompletableFuture::join).toList();
+    status.set("problems", takeProblems(nodes));
+    status.set("short_of_copies", takeShortages(nodes));
+    status.putArray("nodes").addAll(nodes);
+    return status;
+  }
+
+  private boolean fetchMission(int node) throws IOException {
+    ObjectNode answer = requests.get(node, NodeRequests.target("status"));
+    mission = answer;
+    if (answer.path("shards").valueStream().anyMatch(s -> !s.path("available").asBoolean())) {
+      throw new IOException("it cannot reach every shard");
+    }
+    return true;
+  }
+
+  private ObjectNode node(int node) {
+    try {
+      return requests.get(node, NodeRequests.target("node"));
+    } catch (IOException | RefusedException e) {
+      return Json.MAPPER
+          .createObjectNode()
+          .put("node", requests.nodes().get(node).name())
+          .put("state", "unreachable")
+          .put("reason", String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The latest problem of each agent and cause, whichever node saw it. */
+  private static ArrayNode takeProblems(List<ObjectNode> nodes) {
+    Map<String, JsonNode> latest = new TreeMap<>();
+    for (ObjectNode node : nodes) {
+      for (JsonNode problem : node.path("problems")) {
+        latest.merge(
+            problem.path("agent").asString() + " " + problem.path("cause").asString(),
+            problem,
+            (one, other) -> timeOf(one) >= timeOf(other) ? one : other);
+      }
+      node.remove("problems");
+    }
+    return Json.MAPPER.createArrayNode().addAll(latest.values());
+  }
+
+  /** A squad has no more copies than its best replica counts, nor than there are that answer. */
+  private ArrayNode takeShortages(List<ObjectNode> nodes) {
+    Map<String, List<Integer>> counts = new HashMap<>();
+    for (ObjectNode node : nodes) {
+      for (JsonNode squad : node.path("squads")) {
+        counts
+            .computeIfAbsent(squad.path("squad").asString(), name -> new ArrayList<>())
+            .add(squad.path("copies").asInt());
+      }
+      node.remove("squads");
+    }
+    ArrayNode shortages = Json.MAPPER.createArrayNode();
+    for (int squad = 0; squad < roster.squadCount(); squad++) {
+      List<Integer> counted = counts.getOrDefault(roster.squadName(squad), List.of());
+      int copies = counted.isEmpty() ? 0 : Math.min(counted.size(), Collections.max(counted));
+      if (copies < COPIES) {
+        shortages.addObject().put("squad", roster.squadName(squad)).put("copies", copies);
+      }
+    }
+    return shortages;
+  }
+
+  private static long timeOf(JsonNode problem) {
+    return Times.parse(problem.path("at").asString());
+  }
+}

@@ -1,0 +1,116 @@
+package jigsaw.client;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Puts a request to one node after another until one answers it. */
+final class Failover {
+  private static final long PAUSE_MS = 200;
+
+  /** Long enough for a new leader to be elected. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final int NOBODY = -1;
+
+  private final NodeRequests requests;
+
+  /** The node that answered last, which is tried first next time. */
+  private volatile int favourite = NOBODY;
+
+  /** One try at one node. */
+  interface Attempt<T> {
+    T at(int node) throws IOException;
+  }
+
+  Failover(NodeRequests requests) {
+    this.requests = requests;
+  }
+
+  /**
+   * The first answer from any node.
+   *
+   * @param likeliest nodes to try before the others
+   * @throws UnreachableException with each node's reason, if none answers
+   */
+  <T> T ask(List<Integer> likeliest, Attempt<T> attempt) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<String> reasons = new ArrayList<>();
+      for (int node : order(likeliest)) {
+        try {
+          T answer = attempt.at(node);
+          favourite = node;
+          return answer;
+        } catch (IOException e) {
+          favourite = NOBODY;
+          reasons.add(requests.describe(node, e));
+        }
+      }
+      if (System.nanoTime() - startNanos > PATIENCE.toNanos() || !pause()) {
+        Collections.sort(reasons);
+        throw new UnreachableException("no node can answer (" + String.join("; ", reasons) + ")");
+      }
+    }
+  }
+
+  /** Waits between tries. False if the thread was interrupted. */
+  static boolean pause() {
+    try {
+      Thread.sleep(PAUSE_MS);
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private Set<Integer> order(List<Integer> likeliest) {
+    List<Integer> all = IntStream.range(0, requests.nodes().size()).boxed().toList();
+    List<Integer> candidates = likeliest.isEmpty() ? all : likeliest;
+    int known = favourite;
+    int first = candidates.contains(known) ? known : quickestReady(candidates);
+    Set<Integer> order = new LinkedHashSet<>(List.of(first));
+    order.addAll(candidates);
+    order.addAll(all);
+    return order;
+  }
+
+  /** Asks all at once, so that a paused node costs no timeout. */
+  private int quickestReady(List<Integer> candidates) {
+    BlockingQueue<Integer> results = new LinkedBlockingQueue<>();
+    for (int node : candidates) {
+      Thread.startVirtualThread(() -> results.add(isReady(node) ? node : NOBODY));
+    }
+    try {
+      for (int left = candidates.size(); left > 0; left--) {
+        int node = results.take();
+        if (node != NOBODY) {
+          return node;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return candidates.getFirst();
+  }
+
+  private boolean isReady(int node) {
+    try {
+      requests.get(node, NodeRequests.target("health"));
+      return true;
+    } catch (IOException | RefusedException notReady) {
+      return false;
+    }
+  }
+}

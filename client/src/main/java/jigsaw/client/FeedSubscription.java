@@ -1,0 +1,125 @@
+package jigsaw.client;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Follows the feed on up to three nodes at once and passes each record on once, from whichever has
+ * it first. So the death of a node, or its silence, costs no time at all.
+ */
+public final class FeedSubscription implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedSubscription.class);
+  private static final int MAX_READERS = 3;
+
+  private final NodeRequests requests;
+  private final VerdictJson json;
+  private final Consumer<FeedRecord> listener;
+  private final int readers;
+  private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+  private final BitSet troubled = new BitSet();
+  private volatile Cursor delivered;
+
+  FeedSubscription(
+      NodeRequests requests, VerdictJson json, Cursor after, Consumer<FeedRecord> listener) {
+    this.requests = requests;
+    this.json = json;
+    this.listener = listener;
+    this.delivered = after;
+    this.readers = Math.min(MAX_READERS, requests.nodes().size());
+  }
+
+  void start() {
+    for (int i = 0; i < readers; i++) {
+      int reader = i;
+      Thread.ofPlatform().daemon().name("feed-" + reader).start(() -> follow(reader));
+    }
+  }
+
+  /** Resumes after every record that the listener has been given. */
+  public Cursor cursor() {
+    return delivered;
+  }
+
+  /** Completes when it is closed, or fails if the cluster refuses it or the listener throws. */
+  public CompletableFuture<@Nullable Void> ended() {
+    return ended;
+  }
+
+  /** The listener is not called again after this returns. */
+  @Override
+  public synchronized void close() {
+    ended.complete(null);
+  }
+
+  /** Reader r takes the nodes r, r + readers, ... in turn, so no two share a node. */
+  private void follow(int reader) {
+    int node = reader;
+    do {
+      try {
+        read(reader, node);
+      } catch (IOException e) {
+        noteHealth(reader, requests.describe(node, e));
+      } catch (RuntimeException e) {
+        ended.completeExceptionally(e);
+      }
+      node = node + readers < requests.nodes().size() ? node + readers : reader;
+    } while (!ended.isDone() && Failover.pause());
+  }
+
+  private void read(int reader, int node) throws IOException {
+    String target = NodeRequests.target("feed", "cursor", delivered.text());
+    try (BufferedReader lines = requests.open(node, target)) {
+      while (!ended.isDone()) {
+        String line = NodeRequests.nextLine(lines);
+        if (ControlLine.HEARTBEAT.matches(line)) {
+          JsonNode unheard = ControlLine.HEARTBEAT.content(line).path("unavailable_shards");
+          if (unheard.isEmpty()) {
+            noteHealth(reader, null);
+            continue;
+          }
+          String reason = "it cannot reach shards " + unheard;
+          if (requests.nodes().size() > readers) {
+            throw new IOException(reason);
+          }
+          noteHealth(reader, requests.nodes().get(node).name() + ": " + reason);
+        } else {
+          offer((ObjectNode) Json.MAPPER.readTree(line));
+        }
+      }
+    }
+  }
+
+  private synchronized void offer(ObjectNode record) {
+    Cursor cursor = Cursor.parse(record.path("cursor").asString());
+    if (!ended.isDone() && !delivered.covers(cursor)) {
+      // The node's own cursor may lag, in other shards, behind what other nodes have given.
+      Cursor merged = delivered.latest(cursor);
+      record.put("cursor", merged.text());
+      listener.accept(new FeedRecord(json.read(record).verdict(), merged, record.toString()));
+      delivered = merged;
+    }
+  }
+
+  /** Says so when no reader has the whole feed, since silence would pass for calm. */
+  private synchronized void noteHealth(int reader, @Nullable String trouble) {
+    boolean wasStalled = troubled.cardinality() == readers;
+    troubled.set(reader, trouble != null);
+    boolean stalled = troubled.cardinality() == readers;
+    if (stalled && !wasStalled && !ended.isDone()) {
+      LOG.warn("no node has the whole feed ({}); waiting, and nothing will be missed", trouble);
+    } else if (wasStalled && !stalled) {
+      LOG.warn("the feed has resumed");
+    }
+  }
+}

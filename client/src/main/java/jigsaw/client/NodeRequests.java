@@ -1,0 +1,158 @@
+package jigsaw.client;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import jigsaw.files.Json;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+import java.io.InputStream;
+import tools.jackson.core.JacksonException;
+import java.io.InputStreamReader;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.util.StringJoiner;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * Blocking requests to one node at a time. It uses the JDK's older client because only that one
+ * can time out in the middle of a body, which is how a paused node shows itself.
+ */
+final class NodeRequests {
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+  /** Every stream sends a heartbeat about once a second. */
+  private static final int SILENCE_TIMEOUT_MS = 4_000;
+
+  private final List<Placement.Node> nodes;
+  private final SSLSocketFactory sockets;
+  private final String token;
+
+  NodeRequests(List<Placement.Node> nodes, SSLContext trust, String token) {
+    this.nodes = nodes;
+    this.sockets = trust.getSocketFactory();
+    this.token = token;
+  }
+
+  /** A path under /v1 and its query, from names and values in turn. Empty values are left out. */
+  static String target(String path, String... parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (int i = 0; i < parameters.length; i += 2) {
+      if (!parameters[i + 1].isEmpty()) {
+        query.add(
+            parameters[i] + "=" + URLEncoder.encode(parameters[i + 1], StandardCharsets.UTF_8));
+      }
+    }
+    return "/v1/" + path + query;
+  }
+
+  List<Placement.Node> nodes() {
+    return nodes;
+  }
+
+  /** One JSON document, which the node may take some seconds to make. */
+  ObjectNode get(int node, String target) throws IOException {
+    try (BufferedReader body = open(node, target)) {
+      if (Json.MAPPER.readTree(body.readAllAsString()) instanceof ObjectNode object) {
+        return object;
+      }
+    } catch (JacksonException e) {
+      throw new IOException("its answer was cut short", e);
+    }
+    throw new IOException("its answer is not one JSON object");
+  }
+
+  /**
+   * Gives the consumer each record of a streamed answer.
+   *
+   * @return the content of the end line
+   * @throws IOException if the answer is not whole
+   */
+  JsonNode stream(int node, String target, Consumer<String> records) throws IOException {
+    try (BufferedReader lines = open(node, target)) {
+      for (String line = nextLine(lines); ; line = nextLine(lines)) {
+        if (ControlLine.END.matches(line)) {
+          // Reading on to the body's end lets the connection be used again.
+          lines.readLine();
+          return ControlLine.END.content(line);
+        }
+        if (!ControlLine.HEARTBEAT.matches(line)) {
+          records.accept(line);
+        }
+      }
+    }
+  }
+
+  /** The next line of a stream that has not yet ended. */
+  static String nextLine(BufferedReader lines) throws IOException {
+    String line = lines.readLine();
+    if (line == null) {
+      throw new IOException("its answer was cut short");
+    }
+    if (ControlLine.ERROR.matches(line)) {
+      throw new IOException(messageOf(line));
+    }
+    return line;
+  }
+
+  /**
+   * The body of a successful answer.
+   *
+   * @throws IOException if another node, or a later try, may do better
+   * @throws RefusedException if none will
+   */
+  BufferedReader open(int node, String target) throws IOException {
+    HttpsURLConnection http =
+        (HttpsURLConnection) address(node, target).toURL().openConnection(Proxy.NO_PROXY);
+    http.setSSLSocketFactory(sockets);
+    http.setInstanceFollowRedirects(false);
+    http.setConnectTimeout(CONNECT_TIMEOUT_MS);
+    http.setReadTimeout(SILENCE_TIMEOUT_MS);
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    int status = http.getResponseCode();
+    if (status == HttpsURLConnection.HTTP_OK) {
+      return new BufferedReader(
+          new InputStreamReader(http.getInputStream(), StandardCharsets.UTF_8));
+    }
+    try (InputStream error = http.getErrorStream()) {
+      String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
+      String message = ControlLine.ERROR.matches(body) ? messageOf(body) : "status " + status;
+      if (status < HttpsURLConnection.HTTP_INTERNAL_ERROR) {
+        throw new RefusedException(message);
+      }
+      throw new IOException(message);
+    }
+  }
+
+  /** Why a node gave no answer, for a person. */
+  String describe(int node, IOException failure) {
+    return nodes.get(node).name() + ": " + reason(failure);
+  }
+
+  static String reason(IOException failure) {
+    return Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
+  }
+
+  private URI address(int node, String target) throws IOException {
+    Placement.Node at = nodes.get(node);
+    try {
+      return new URI("https", null, at.host(), at.httpPort(), null, null, null).resolve(target);
+    } catch (URISyntaxException e) {
+      throw new IOException("its address is not valid: " + e.getMessage(), e);
+    }
+  }
+
+  private static String messageOf(String errorLine) {
+    return ControlLine.ERROR.content(errorLine).path("message").asString("an unexplained error");
+  }
+}

@@ -1,0 +1,89 @@
+package jigsaw.client;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+import java.io.BufferedWriter;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+
+/**
+ * Fetches one answer to a verdict query into a temporary file, and passes it on only when it is
+ * whole. So a node that dies midway costs a retry, and never a repeated or missing record.
+ */
+final class VerdictDownload {
+  private final NodeRequests requests;
+  private final String target;
+
+  /** The last answer that came whole, though some of its shards may have been unavailable. */
+  private @Nullable FileChannel best;
+
+  VerdictDownload(NodeRequests requests, VerdictQuery query) {
+    this.requests = requests;
+    this.target = query.target();
+  }
+
+  /** False if no node could reach every shard. */
+  boolean run(Failover failover, Consumer<String> lines) {
+    boolean everyShard;
+    try {
+      everyShard = failover.ask(List.of(), this::fetch);
+    } catch (UnreachableException e) {
+      if (best == null) {
+        throw e;
+      }
+      everyShard = false;
+    }
+    try (FileChannel file = Objects.requireNonNull(best)) {
+      new BufferedReader(Channels.newReader(file.position(0), StandardCharsets.UTF_8))
+          .lines()
+          .forEach(lines);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the answer back from a temporary file", e);
+    }
+    return everyShard;
+  }
+
+  private boolean fetch(int node) throws IOException {
+    FileChannel file =
+        FileChannel.open(
+            Files.createTempFile("jigsaw-verdicts", ".jsonl"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    JsonNode end;
+    try {
+      BufferedWriter out = new BufferedWriter(Channels.newWriter(file, StandardCharsets.UTF_8));
+      end = requests.stream(node, target, line -> append(out, line));
+      out.flush();
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+    if (best != null) {
+      best.close();
+    }
+    best = file;
+    if (end.path(VerdictQuery.UNAVAILABLE).asLong(0) > 0) {
+      throw new IOException("it cannot reach every shard");
+    }
+    return true;
+  }
+
+  private static void append(BufferedWriter out, String line) {
+    try {
+      out.append(line).append('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot keep the answer in a temporary file", e);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package jigsaw.client;
+
+/**
+ * Chooses verdicts. An empty part chooses everything.
+ *
+ * @param from RFC 3339 or epoch milliseconds, as is {@code to}
+ * @param rollup rule, mission, squad or region; empty for each place's own verdicts
+ */
+public record VerdictQuery(String rule, String place, String from, String to, String rollup) {
+  public static final VerdictQuery ALL = new VerdictQuery("", "", "", "", "");
+
+  /** The answer of a record whose shard cannot be reached. */
+  public static final String UNAVAILABLE = "unavailable";
+
+  String target() {
+    return NodeRequests.target(
+        "verdicts", "rule", rule, "place", place, "from", from, "to", to, "rollup", rollup);
+  }
+}

@@ -1,0 +1,73 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import jigsaw.client.ControlLine;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.wire.Cursor;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The live feed, and the cursors at its two ends. */
+final class FeedEndpoints {
+  private final MissionQueries queries;
+  private final VerdictJson json;
+
+  FeedEndpoints(MissionQueries queries, VerdictJson json) {
+    this.queries = queries;
+    this.json = json;
+  }
+
+  void cursor(Context request, Reply reply) {
+    Cursor cursor = named(new Parameters(request, "at").text("at"));
+    reply.document(Json.MAPPER.createObjectNode().put("cursor", cursor.text()));
+  }
+
+  /** Streams until the reader goes. Each page is flushed as soon as it comes. */
+  void feed(Context request, Reply reply) throws IOException {
+    String given = new Parameters(request, "cursor").text("cursor");
+    Cursor after;
+    Feed feed;
+    try {
+      after = given.isEmpty() ? now() : Cursor.parse(given);
+      feed = queries.feed(after);
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+    Feed.Page page = new Feed.Page(List.of(), after, List.of());
+    List<Integer> toldUnavailable = List.of();
+    while (true) {
+      for (Feed.Item item : page.items()) {
+        reply.line(json.write(item.verdict(), item.cursor().text()));
+      }
+      if (page.items().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
+        reply.line(heartbeat(page));
+        toldUnavailable = page.unavailableShards();
+      }
+      reply.flush();
+      page = Reply.awaitSilently(feed.next());
+    }
+  }
+
+  private Cursor named(String end) {
+    return switch (end) {
+      case "start" -> queries.start();
+      case "now", "" -> now();
+      default -> throw ApiException.badRequest("at: '" + end + "' is neither start nor now");
+    };
+  }
+
+  private Cursor now() {
+    return Reply.awaitSilently(queries.now());
+  }
+
+  private static String heartbeat(Feed.Page page) {
+    ObjectNode content = Json.MAPPER.createObjectNode().put("cursor", page.cursor().text());
+    page.unavailableShards().forEach(content.putArray("unavailable_shards")::add);
+    return ControlLine.HEARTBEAT.format(content);
+  }
+}

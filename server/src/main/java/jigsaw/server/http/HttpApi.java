@@ -1,0 +1,114 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.function.BiConsumer;
+import jigsaw.client.NodeFolder;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.MissionQueries;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.HttpResponseException;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** The operators' API: HTTP over TLS, under /v1, for holders of a token. */
+public final class HttpApi implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+
+  /** How long a reader may leave its connection full, or idle, before it is closed. */
+  private static final long IDLE_TIMEOUT_MS = 120_000;
+
+  private final Javalin javalin;
+
+  /** Binds the node's HTTP port and starts to serve. */
+  public HttpApi(NodeFolder node, NodeServices services) {
+    javalin =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.concurrency.useVirtualThreads = true;
+              config.http.compressionStrategy = CompressionStrategy.NONE;
+              config.jetty.addConnector((server, http) -> connector(server, http, node));
+              config.routes.before(new Tokens(node.adminToken(), node.readToken())::admit);
+              route(config, node, services);
+              explainFailures(config);
+            });
+    javalin.start();
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+
+  private static void route(JavalinConfig config, NodeFolder node, NodeServices services) {
+    Mission mission = node.mission();
+    Roster roster = new Roster(mission);
+    VerdictJson json = new VerdictJson(mission);
+    MissionQueries queries = services.queries();
+    FeedEndpoints feed = new FeedEndpoints(queries, json);
+    NodeEndpoints self = new NodeEndpoints(node.name(), mission, roster, services);
+    BiConsumer<String, Reply.Endpoint> get =
+        (path, endpoint) -> config.routes.get(path, request -> Reply.serve(request, endpoint));
+    get.accept("/v1/health", self::health);
+    get.accept("/v1/node", self::node);
+    get.accept("/v1/cursor", feed::cursor);
+    get.accept("/v1/feed", feed::feed);
+    get.accept("/v1/verdicts", new VerdictEndpoint(mission, queries, json)::verdicts);
+    get.accept("/v1/evidence", new EvidenceEndpoint(mission, roster, services.evidence())::evidence);
+    get.accept(
+        "/v1/status", new MissionStatusEndpoint(mission, node.placement(), queries, json)::status);
+  }
+
+  private static void explainFailures(JavalinConfig config) {
+    config.routes.exception(ApiException.class, HttpApi::fail);
+    config.routes.exception(
+        HttpResponseException.class,
+        (e, request) ->
+            fail(
+                new ApiException(HttpStatus.forStatus(e.getStatus()), String.valueOf(e.getMessage())),
+                request));
+    config.routes.exception(
+        Exception.class,
+        (e, request) -> {
+          LOG.error("{} failed", request.path(), e);
+          fail(
+              new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the log"),
+              request);
+        });
+  }
+
+  private static void fail(ApiException failure, Context request) {
+    request.status(failure.status()).contentType("application/json");
+    request.result((failure.toLine() + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
+    SslContextFactory.Server tls = new SslContextFactory.Server();
+    tls.setSslContext(node.identity().sslContext());
+    tls.setIncludeProtocols("TLSv1.3");
+    // A node has one certificate, and it is for the client to check the name in it.
+    http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    ServerConnector connector =
+        new ServerConnector(server, 1, 1, tls, new HttpConnectionFactory(http));
+    connector.setHost(node.bindHost());
+    connector.setPort(node.placement().nodes().get(node.index()).httpPort());
+    connector.setAcceptedTcpNoDelay(true);
+    connector.setIdleTimeout(IDLE_TIMEOUT_MS);
+    return connector;
+  }
+}

@@ -1,0 +1,77 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.TreeMap;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
+import jigsaw.squad.AgentStatus;
+import jigsaw.squad.Problem;
+import jigsaw.squad.SquadStatus;
+import jigsaw.squad.TierStatus;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a node says of itself. */
+final class NodeEndpoints {
+  private final String name;
+  private final Mission mission;
+  private final Roster roster;
+  private final NodeServices services;
+
+  NodeEndpoints(String name, Mission mission, Roster roster, NodeServices services) {
+    this.name = name;
+    this.mission = mission;
+    this.roster = roster;
+    this.services = services;
+  }
+
+  void health(Context request, Reply reply) {
+    List<String> awaited = services.awaited().get();
+    if (!awaited.isEmpty()) {
+      throw ApiException.unavailable(String.join("; ", awaited));
+    }
+    reply.document(describe(awaited));
+  }
+
+  void node(Context request, Reply reply) {
+    ObjectNode document = describe(services.awaited().get());
+    TierStatus tier;
+    try {
+      tier = Reply.awaitSilently(services.squads().get());
+    } catch (ApiException stillRecovering) {
+      reply.document(document.put("state", "waiting"));
+      return;
+    }
+    document.put("disk_full", tier.diskFull());
+    document.put("agents_connected", tier.agents().stream().filter(AgentStatus::connected).count());
+    ArrayNode squads = document.putArray("squads");
+    for (SquadStatus squad : tier.squads()) {
+      ObjectNode entry = squads.addObject().put("squad", roster.squadName(squad.squad()));
+      entry.put("reconciled", squad.reconciled()).put("copies", squad.copies());
+    }
+    ArrayNode problems = document.putArray("problems");
+    for (AgentStatus agent : tier.agents()) {
+      for (Problem problem : agent.problems()) {
+        problems
+            .addObject()
+            .put("agent", mission.agents().get(agent.agent()).name())
+            .put("cause", Words.of(problem.cause()))
+            .put("detail", problem.detail())
+            .put("at", Times.format(problem.atMs()));
+      }
+    }
+    ObjectNode counters = document.putObject("counters");
+    new TreeMap<>(tier.counters()).forEach(counters::put);
+    reply.document(document);
+  }
+
+  private ObjectNode describe(List<String> awaited) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("node", name);
+    document.put("state", awaited.isEmpty() ? "serving" : "waiting");
+    awaited.forEach(document.putArray("awaited")::add);
+    return document;
+  }
+}

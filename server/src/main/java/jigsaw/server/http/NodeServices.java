@@ -1,0 +1,24 @@
+package jigsaw.server.http;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.squad.EvidencePage;
+import jigsaw.squad.TierStatus;
+
+/**
+ * What the API asks of its node. Any thread may call each of them.
+ *
+ * @param awaited what the node lacks before it serves, for a person; empty once it does
+ */
+public record NodeServices(
+    MissionQueries queries,
+    Supplier<CompletableFuture<TierStatus>> squads,
+    EvidencePages evidence,
+    Supplier<List<String>> awaited) {
+  /** Reads an agent's durable events. */
+  public interface EvidencePages {
+    CompletableFuture<EvidencePage> from(int agent, long seq);
+  }
+}

@@ -1,0 +1,138 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import jigsaw.client.ControlLine;
+import jigsaw.files.Json;
+import jigsaw.mission.query.UnavailableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+import java.io.BufferedOutputStream;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The body of one answer, written from the request's own virtual thread. A reader that stops
+ * reading blocks that thread alone, until the connection's idle timeout ends it.
+ */
+final class Reply {
+  private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+  private static final long HEARTBEAT_MS = 1_000;
+  private static final int PATIENCE_MS = 60_000;
+
+  /** A single document cannot carry heartbeats, so it must come before its reader gives up. */
+  private static final int DOCUMENT_PATIENCE_MS = 3_500;
+
+  private final Context request;
+  private @Nullable OutputStream stream;
+  private long flushedNanos = System.nanoTime();
+
+  /** Answers one kind of request. */
+  interface Endpoint {
+    void answer(Context request, Reply reply) throws IOException;
+  }
+
+  private Reply(Context request) {
+    this.request = request;
+  }
+
+  /** A failure becomes an error status or, once a stream has begun, its last line. */
+  static void serve(Context request, Endpoint endpoint) {
+    Reply reply = new Reply(request);
+    try {
+      try {
+        endpoint.answer(request, reply);
+      } catch (ApiException e) {
+        if (reply.stream == null) {
+          throw e;
+        }
+        reply.line(e.toLine());
+      }
+      if (reply.stream != null) {
+        reply.stream.flush();
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("the reader of {} has gone: {}", request.path(), e.toString());
+    }
+  }
+
+  void document(ObjectNode document) {
+    request.contentType("application/json").result(bytesOf(document.toString()));
+  }
+
+  void line(String line) throws IOException {
+    stream().write(bytesOf(line));
+  }
+
+  void end(ObjectNode summary) throws IOException {
+    line(ControlLine.END.format(summary));
+  }
+
+  void flush() throws IOException {
+    stream().flush();
+    flushedNanos = System.nanoTime();
+  }
+
+  OutputStream stream() throws IOException {
+    if (stream == null) {
+      request.contentType("application/x-ndjson");
+      stream = new BufferedOutputStream(request.res().getOutputStream());
+    }
+    return stream;
+  }
+
+  /** Waits for a part of a streamed answer, and meanwhile shows the reader that the node lives. */
+  <T> T await(CompletableFuture<T> part) throws IOException {
+    for (long waitedMs = 0; waitedMs < PATIENCE_MS; waitedMs += HEARTBEAT_MS) {
+      if (System.nanoTime() - flushedNanos >= TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MS)) {
+        line(ControlLine.HEARTBEAT.format(Json.MAPPER.createObjectNode()));
+        flush();
+      }
+      Optional<T> result = poll(part, HEARTBEAT_MS);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    throw tooSlow();
+  }
+
+  /** Waits without writing anything. */
+  static <T> T awaitSilently(CompletableFuture<T> part) {
+    return poll(part, DOCUMENT_PATIENCE_MS).orElseThrow(Reply::tooSlow);
+  }
+
+  private static <T> Optional<T> poll(CompletableFuture<T> part, long timeoutMs) {
+    try {
+      return Optional.of(part.get(timeoutMs, TimeUnit.MILLISECONDS));
+    } catch (TimeoutException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw ApiException.unavailable("the node is stopping");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnavailableException shard) {
+        throw ApiException.unavailable(String.valueOf(shard.getMessage()));
+      }
+      LOG.error("a query failed", e);
+      throw new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the query failed; see the log");
+    }
+  }
+
+  private static ApiException tooSlow() {
+    return ApiException.unavailable("the node did not find the answer in time");
+  }
+
+  private static byte[] bytesOf(String line) {
+    return (line + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+}

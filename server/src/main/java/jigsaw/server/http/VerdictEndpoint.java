@@ -1,0 +1,124 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.VerdictScan;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The present verdicts, of each place or rolled up. */
+final class VerdictEndpoint {
+  private final MissionQueries queries;
+  private final VerdictJson json;
+  private final Selections selections;
+
+  VerdictEndpoint(Mission mission, MissionQueries queries, VerdictJson json) {
+    this.queries = queries;
+    this.json = json;
+    this.selections = new Selections(mission, json);
+  }
+
+  void verdicts(Context request, Reply reply) throws IOException {
+    Parameters parameters = new Parameters(request, "rule", "place", "from", "to", "rollup");
+    Selection selection = selections.from(parameters);
+    if (parameters.text("rollup").isEmpty()) {
+      scan(selection, reply);
+    } else {
+      rollUp(parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE), selection, reply);
+    }
+  }
+
+  private void scan(Selection selection, Reply reply) throws IOException {
+    VerdictScan scan = queries.verdicts(selection);
+    long records = 0;
+    long unavailable = 0;
+    VerdictScan.Page page;
+    do {
+      page = reply.await(scan.next());
+      for (Verdict verdict : page.verdicts()) {
+        reply.line(json.write(verdict, null));
+      }
+      for (Verdict.Subject subject : page.unavailable()) {
+        Verdict blank = Verdict.unknown(subject, Evidence.INCOMPLETE, List.of(), true);
+        reply.line(markUnavailable(json.toJson(blank, null)).toString());
+      }
+      records += page.verdicts().size() + page.unavailable().size();
+      unavailable += page.unavailable().size();
+    } while (!page.last());
+    end(reply, records, unavailable);
+  }
+
+  private void rollUp(Rollup.Level level, Selection selection, Reply reply) throws IOException {
+    boolean ofAgents = level == Rollup.Level.SQUAD || level == Rollup.Level.REGION;
+    if (ofAgents && (selection.rule() != Selection.EVERY_RULE || !selection.place().isEmpty())) {
+      throw ApiException.badRequest("a roll-up by squad or region takes no rule and no place");
+    }
+    List<Rollup> rollups = reply.await(queries.rollups(level, selection));
+    for (Rollup rollup : rollups) {
+      reply.line(toJson(rollup).toString());
+    }
+    end(reply, rollups.size(), rollups.stream().filter(Rollup::unavailable).count());
+  }
+
+  private ObjectNode toJson(Rollup rollup) {
+    int rule =
+        switch (rollup.level()) {
+          case RULE -> selections.ruleNamed(rollup.name());
+          case MISSION -> VerdictJson.ALL_RULES;
+          case SQUAD, REGION -> Verdict.LIMITS;
+        };
+    Verdict combined =
+        new Verdict(
+            rule,
+            VerdictJson.ALL_PLACES,
+            rollup.fromMs(),
+            rollup.toMs(),
+            rollup.answer(),
+            rollup.evidence(),
+            rollup.events(),
+            rollup.missing(),
+            rollup.atRisk(),
+            rollup.contradicted(),
+            null,
+            List.of());
+    ObjectNode record = json.toJson(combined, null).put(Words.of(rollup.level()), rollup.name());
+    if (!rollup.unavailable()) {
+      return record;
+    }
+    // A Violation stands whatever the other shards hold.
+    return rollup.answer() == Answer.VIOLATION
+        ? record.put(VerdictQuery.UNAVAILABLE, true)
+        : markUnavailable(record);
+  }
+
+  /** Not Unknown: a reader may already have been shown these windows as decided. */
+  private static ObjectNode markUnavailable(ObjectNode record) {
+    record.remove(List.of("evidence", "at_risk"));
+    return record.put("answer", VerdictQuery.UNAVAILABLE);
+  }
+
+  private static void end(Reply reply, long records, long unavailable) throws IOException {
+    ObjectNode summary = Json.MAPPER.createObjectNode().put("records", records);
+    reply.end(summary.put(VerdictQuery.UNAVAILABLE, unavailable));
+  }
+
+  private static Rollup.Level level(String word) {
+    return Stream.of(Rollup.Level.values())
+        .filter(level -> Words.of(level).equals(word))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException("'" + word + "' is not rule, mission, squad or region"));
+  }
+}

@@ -41,13 +41,13 @@ final class MissionStatusEndpoint {
 
   private static String answerOf(List<MissionStatus.Rule> rules) {
     if (rules.stream().anyMatch(rule -> rule.answer() == Answer.VIOLATION)) {
-      return Words.of(Answer.VIOLATION);
+      return Json.word(Answer.VIOLATION);
     }
     if (rules.stream().anyMatch(rule -> rule.unavailable() > 0)) {
       return VerdictQuery.UNAVAILABLE;
     }
     boolean clear = rules.stream().allMatch(rule -> rule.answer() == Answer.CLEAR);
-    return Words.of(clear ? Answer.CLEAR : Answer.UNKNOWN);
+    return Json.word(clear ? Answer.CLEAR : Answer.UNKNOWN);
   }
 
   private ObjectNode rule(MissionStatus.Rule rule) {

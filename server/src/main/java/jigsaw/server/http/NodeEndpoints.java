@@ -58,7 +58,7 @@ final class NodeEndpoints {
         problems
             .addObject()
             .put("agent", mission.agents().get(agent.agent()).name())
-            .put("cause", Words.of(problem.cause()))
+            .put("cause", Json.word(problem.cause()))
             .put("detail", problem.detail())
             .put("at", Times.format(problem.atMs()));
       }

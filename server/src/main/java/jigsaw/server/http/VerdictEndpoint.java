@@ -92,7 +92,7 @@ final class VerdictEndpoint {
             rollup.contradicted(),
             null,
             List.of());
-    ObjectNode record = json.toJson(combined, null).put(Words.of(rollup.level()), rollup.name());
+    ObjectNode record = json.toJson(combined, null).put(Json.word(rollup.level()), rollup.name());
     if (!rollup.unavailable()) {
       return record;
     }
@@ -115,7 +115,7 @@ final class VerdictEndpoint {
 
   private static Rollup.Level level(String word) {
     return Stream.of(Rollup.Level.values())
-        .filter(level -> Words.of(level).equals(word))
+        .filter(level -> Json.word(level).equals(word))
         .findFirst()
         .orElseThrow(
             () ->

@@ -1,0 +1,79 @@
+package jigsaw.cli;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.InputException;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "evidence", description = "Prints the durable events, by agent and number.")
+final class EvidenceCommand implements Callable<Integer> {
+  private static final List<String> COLUMNS = List.of("agent", "seq", "t", "type", "lat", "lon");
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print trace lines, each with its seq.")
+  private boolean json;
+
+  @Option(names = "--agent", paramLabel = "A", description = "Only this agent's events.")
+  private @Nullable String agent;
+
+  @Override
+  public Integer call() {
+    ClusterFolder folder = cluster.folder();
+    IntStream agents = agents(folder.mission());
+    ClusterClient client = new ClusterClient(folder);
+    try (Output out = new Output()) {
+      Consumer<String> print = json ? out::data : line -> out.text(describe(line));
+      agents.forEach(each -> client.evidence(each, print));
+    }
+    return 0;
+  }
+
+  private IntStream agents(Mission mission) {
+    try {
+      return agent == null
+          ? IntStream.range(0, mission.agents().size())
+          : IntStream.of(new Names(mission).agentNamed(agent));
+    } catch (IllegalArgumentException e) {
+      throw new InputException("--agent", 0, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static String describe(String traceLine) {
+    ObjectNode event = (ObjectNode) Json.MAPPER.readTree(traceLine);
+    String text =
+        String.format(
+            Locale.ROOT,
+            "%s #%-7d %-24s  %-8s  %s",
+            event.path("agent").asString(),
+            event.path("seq").asLong(),
+            Times.format(event.path("t").asLong()),
+            Output.printable(event.path("type").asString()),
+            event.has("lat")
+                ? String.format(
+                    Locale.ROOT,
+                    "%.7f, %.7f",
+                    event.path("lat").asDouble(),
+                    event.path("lon").asDouble())
+                : "no fix");
+    return event
+        .remove(COLUMNS)
+        .propertyStream()
+        .map(field -> Output.printable("  " + field.getKey() + "=" + field.getValue()))
+        .collect(Collectors.joining("", text, ""));
+  }
+}

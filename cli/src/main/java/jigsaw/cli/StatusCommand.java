@@ -1,0 +1,33 @@
+package jigsaw.cli;
+
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "status",
+    description = "Prints each rule's roll-up, the blockers, and each node's health.")
+final class StatusCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print one JSON object, with every list in full.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    ClusterFolder folder = cluster.folder();
+    ObjectNode status = new ClusterClient(folder).status();
+    try (Output out = new Output()) {
+      if (json) {
+        out.data(status.toString());
+      } else {
+        new StatusText(folder.mission()).lines(status).forEach(out::data);
+      }
+    }
+    return 0;
+  }
+}

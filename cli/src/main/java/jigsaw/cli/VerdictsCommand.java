@@ -1,0 +1,100 @@
+package jigsaw.cli;
+
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.VerdictJson;
+import jigsaw.files.VerdictText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "verdicts",
+    description = "Prints the present verdict of every window that has begun, Unknown ones too.")
+final class VerdictsCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print one JSON record a line.")
+  private boolean json;
+
+  @Option(names = "--rule", paramLabel = "R", description = "Only this rule, which may be limits.")
+  private String rule = "";
+
+  @Option(names = "--place", paramLabel = "P", description = "Only this place; in limits, agent.")
+  private String place = "";
+
+  @Option(
+      names = "--from",
+      paramLabel = "T",
+      description = "Only windows that end after this time: RFC 3339 or epoch milliseconds.")
+  private String from = "";
+
+  @Option(names = "--to", paramLabel = "T", description = "Only windows that begin before this.")
+  private String to = "";
+
+  @Option(
+      names = "--rollup",
+      paramLabel = "LEVEL",
+      arity = "0..1",
+      fallbackValue = "rule",
+      description = "Combine places, by rule (the default), mission, squad or region.")
+  private String rollup = "";
+
+  private long printed;
+
+  @Override
+  public Integer call() {
+    ClusterFolder folder = cluster.folder();
+    VerdictJson codec = new VerdictJson(folder.mission());
+    VerdictText text = new VerdictText(folder.mission());
+    boolean everyShard;
+    try (Output out = new Output()) {
+      everyShard =
+          new ClusterClient(folder)
+              .verdicts(
+                  new VerdictQuery(rule, place, from, to, rollup),
+                  line -> {
+                    printed++;
+                    if (json) {
+                      out.data(line);
+                    } else {
+                      out.text(describe(Json.MAPPER.readTree(line), codec, text));
+                    }
+                  });
+      if (printed == 0 && !json) {
+        out.text(
+            rule.equals(Names.LIMITS)
+                ? "No breach of limits is on record."
+                : "No record: none of these windows has begun.");
+      }
+    }
+    if (!everyShard) {
+      throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");
+    }
+    return 0;
+  }
+
+  private static String describe(JsonNode record, VerdictJson codec, VerdictText text) {
+    String group = record.path("squad").asString(record.path("region").asString(""));
+    String description =
+        record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
+            ? describeUnavailable(record)
+            : text.describe(codec.read(record).verdict());
+    return group.isEmpty() ? description : group + ": " + description;
+  }
+
+  private static String describeUnavailable(JsonNode record) {
+    return "UNAVAILABLE  %s%s, %s to %s: its shard cannot be reached"
+        .formatted(
+            record.path(record.hasNonNull("rule") ? "rule" : "mission").asString(),
+            record.hasNonNull("place") ? " at " + record.get("place").asString() : "",
+            record.path("from").asString(),
+            record.path("to").asString());
+  }
+}

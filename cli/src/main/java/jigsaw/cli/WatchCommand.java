@@ -1,0 +1,79 @@
+package jigsaw.cli;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.FeedRecord;
+import jigsaw.client.FeedSubscription;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.files.InputException;
+import jigsaw.files.VerdictText;
+import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.ArgGroup;
+
+@Command(
+    name = "watch",
+    description = "Prints verdicts as they are decided. It follows failovers and misses nothing.")
+final class WatchCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print one JSON record a line, each with its cursor.")
+  private boolean json;
+
+  @ArgGroup private Start start = new Start();
+
+  private static final class Start {
+    @Option(names = "--from-start", description = "Begin with the mission's first record.")
+    boolean fromStart;
+
+    @Option(
+        names = "--cursor",
+        paramLabel = "C",
+        description = "Resume after the record that carried this cursor.")
+    @Nullable String cursor;
+  }
+
+  @Override
+  public Integer call() {
+    ClusterFolder folder = cluster.folder();
+    ClusterClient client = new ClusterClient(folder);
+    VerdictText text = new VerdictText(folder.mission());
+    Output out = new Output();
+    Consumer<FeedRecord> print =
+        record -> {
+          if (json) {
+            out.data(record.json());
+          } else {
+            out.text(text.describe(record.verdict()));
+          }
+          out.flush();
+        };
+    try (FeedSubscription feed = client.watch(firstCursor(client), print)) {
+      feed.ended().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    return 0;
+  }
+
+  /** Always asks the cluster, so that one that is down is reported rather than waited for. */
+  private Cursor firstCursor(ClusterClient client) {
+    if (start.cursor == null) {
+      return start.fromStart ? client.start() : client.now();
+    }
+    try {
+      Cursor given = Cursor.parse(start.cursor);
+      client.start();
+      return given;
+    } catch (MalformedException e) {
+      throw new InputException("--cursor", 0, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -3,6 +3,7 @@ package jigsaw.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.InputException;
 import picocli.CommandLine;
@@ -20,6 +21,10 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       // One to a line, in the order that help lists them.
       ClusterCommand.class,
+      WatchCommand.class,
+      VerdictsCommand.class,
+      EvidenceCommand.class,
+      StatusCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -43,26 +48,27 @@ public final class Main {
   }
 
   private static int report(Exception failure, CommandLine command, ParseResult parsed) {
-    switch (failure) {
-      case InputException _ -> {
+    return switch (failure) {
+      case Output.ClosedException _ -> 0;
+      case InputException _, RefusedException _ -> {
         command.getErr().println(failure.getMessage());
-        return BAD_INPUT;
+        yield BAD_INPUT;
       }
       case UnreachableException _ -> {
         command.getErr().println(failure.getMessage());
-        return UNREACHABLE;
+        yield UNREACHABLE;
       }
       case IOException _, UncheckedIOException _ -> {
         command
             .getErr()
             .println("jigsaw: " + Objects.requireNonNullElse(failure.getCause(), failure));
-        return BAD_INPUT;
+        yield BAD_INPUT;
       }
       default -> {
         command.getErr().println("jigsaw: internal error; please report what follows");
         failure.printStackTrace(command.getErr());
-        return INTERNAL_ERROR;
+        yield INTERNAL_ERROR;
       }
-    }
+    };
   }
 }

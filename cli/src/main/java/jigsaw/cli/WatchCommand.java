@@ -1,6 +1,7 @@
 package jigsaw.cli;
 
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
@@ -11,12 +12,10 @@ import jigsaw.files.InputException;
 import jigsaw.files.VerdictText;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-
-import java.util.concurrent.CompletionException;
-import picocli.CommandLine.ArgGroup;
 
 @Command(
     name = "watch",

@@ -2,31 +2,29 @@ package jigsaw.client;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
-import jigsaw.files.Json;
-import jigsaw.wire.Placement;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
-
 import java.io.InputStream;
-import tools.jackson.core.JacksonException;
 import java.io.InputStreamReader;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import jigsaw.files.Json;
+import jigsaw.wire.Placement;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Blocking requests to one node at a time. It uses the JDK's older client because only that one
- * can time out in the middle of a body, which is how a paused node shows itself.
+ * Blocking requests to one node at a time. It uses the JDK's older client because only that one can
+ * time out in the middle of a body, which is how a paused node shows itself.
  */
 final class NodeRequests {
   private static final int CONNECT_TIMEOUT_MS = 2_000;

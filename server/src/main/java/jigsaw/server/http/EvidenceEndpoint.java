@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
 import jigsaw.files.TraceWriter;
 import jigsaw.squad.EvidencePage;
@@ -13,12 +12,12 @@ import jigsaw.squad.EvidencePage;
 /** One agent's durable events, as trace lines. */
 final class EvidenceEndpoint {
   private final Mission mission;
-  private final Roster roster;
+  private final Selections selections;
   private final NodeServices.EvidencePages pages;
 
-  EvidenceEndpoint(Mission mission, Roster roster, NodeServices.EvidencePages pages) {
+  EvidenceEndpoint(Mission mission, Selections selections, NodeServices.EvidencePages pages) {
     this.mission = mission;
-    this.roster = roster;
+    this.selections = selections;
     this.pages = pages;
   }
 
@@ -28,10 +27,7 @@ final class EvidenceEndpoint {
     if (name.isEmpty()) {
       throw ApiException.badRequest("the parameter 'agent' is needed");
     }
-    int agent = roster.agentNamed(name);
-    if (agent < 0) {
-      throw ApiException.notFound("there is no agent '" + name + "' on the roster");
-    }
+    int agent = selections.agentNamed(name);
     long fromSeq = parameters.parse("from_seq", Long::parseLong, 1L);
     if (fromSeq < 1) {
       throw ApiException.badRequest("from_seq: events are numbered from 1");

@@ -1,6 +1,10 @@
 package jigsaw.server.http;
 
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
@@ -9,19 +13,14 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.VerdictJson;
 import jigsaw.mission.query.MissionQueries;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import io.javalin.Javalin;
-import io.javalin.compression.CompressionStrategy;
-import io.javalin.config.JavalinConfig;
-import io.javalin.http.HttpResponseException;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The operators' API: HTTP over TLS, under /v1, for holders of a token. */
 public final class HttpApi implements AutoCloseable {
@@ -57,19 +56,20 @@ public final class HttpApi implements AutoCloseable {
 
   private static void route(JavalinConfig config, NodeFolder node, NodeServices services) {
     Mission mission = node.mission();
-    Roster roster = new Roster(mission);
+    Selections selections = new Selections(mission);
     VerdictJson json = new VerdictJson(mission);
     MissionQueries queries = services.queries();
     FeedEndpoints feed = new FeedEndpoints(queries, json);
-    NodeEndpoints self = new NodeEndpoints(node.name(), mission, roster, services);
+    NodeEndpoints self = new NodeEndpoints(node.name(), mission, new Roster(mission), services);
     BiConsumer<String, Reply.Endpoint> get =
         (path, endpoint) -> config.routes.get(path, request -> Reply.serve(request, endpoint));
     get.accept("/v1/health", self::health);
     get.accept("/v1/node", self::node);
     get.accept("/v1/cursor", feed::cursor);
     get.accept("/v1/feed", feed::feed);
-    get.accept("/v1/verdicts", new VerdictEndpoint(mission, queries, json)::verdicts);
-    get.accept("/v1/evidence", new EvidenceEndpoint(mission, roster, services.evidence())::evidence);
+    get.accept("/v1/verdicts", new VerdictEndpoint(selections, queries, json)::verdicts);
+    get.accept(
+        "/v1/evidence", new EvidenceEndpoint(mission, selections, services.evidence())::evidence);
     get.accept(
         "/v1/status", new MissionStatusEndpoint(mission, node.placement(), queries, json)::status);
   }
@@ -80,7 +80,8 @@ public final class HttpApi implements AutoCloseable {
         HttpResponseException.class,
         (e, request) ->
             fail(
-                new ApiException(HttpStatus.forStatus(e.getStatus()), String.valueOf(e.getMessage())),
+                new ApiException(
+                    HttpStatus.forStatus(e.getStatus()), String.valueOf(e.getMessage())),
                 request));
     config.routes.exception(
         Exception.class,

@@ -2,24 +2,23 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import jigsaw.client.ControlLine;
 import jigsaw.files.Json;
 import jigsaw.mission.query.UnavailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.node.ObjectNode;
-
-import java.io.BufferedOutputStream;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 
 /**
  * The body of one answer, written from the request's own virtual thread. A reader that stops
@@ -61,7 +60,7 @@ final class Reply {
       if (reply.stream != null) {
         reply.stream.flush();
       }
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | JacksonIOException e) {
       LOG.debug("the reader of {} has gone: {}", request.path(), e.toString());
     }
   }

@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Names;
 import jigsaw.files.Spelling;

@@ -1,12 +1,11 @@
 package jigsaw.server.http;
 
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Objects;
-
-import io.javalin.http.HandlerType;
 
 /** Admits requests by their bearer token. The read-only token may only read. */
 final class Tokens {

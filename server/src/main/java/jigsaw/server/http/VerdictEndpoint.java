@@ -3,9 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Stream;
 import jigsaw.client.VerdictQuery;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -23,10 +21,10 @@ final class VerdictEndpoint {
   private final VerdictJson json;
   private final Selections selections;
 
-  VerdictEndpoint(Mission mission, MissionQueries queries, VerdictJson json) {
+  VerdictEndpoint(Selections selections, MissionQueries queries, VerdictJson json) {
     this.queries = queries;
     this.json = json;
-    this.selections = new Selections(mission, json);
+    this.selections = selections;
   }
 
   void verdicts(Context request, Reply reply) throws IOException {
@@ -35,7 +33,8 @@ final class VerdictEndpoint {
     if (parameters.text("rollup").isEmpty()) {
       scan(selection, reply);
     } else {
-      rollUp(parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE), selection, reply);
+      rollUp(
+          parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE), selection, reply);
     }
   }
 
@@ -114,11 +113,6 @@ final class VerdictEndpoint {
   }
 
   private static Rollup.Level level(String word) {
-    return Stream.of(Rollup.Level.values())
-        .filter(level -> Json.word(level).equals(word))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException("'" + word + "' is not rule, mission, squad or region"));
+    return Json.constant(Rollup.Level.values(), word, "level");
   }
 }

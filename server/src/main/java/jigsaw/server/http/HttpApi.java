@@ -18,6 +18,7 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +106,12 @@ public final class HttpApi implements AutoCloseable {
     // A node has one certificate, and it is for the client to check the name in it.
     http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     ServerConnector connector =
-        new ServerConnector(server, 1, 1, tls, new HttpConnectionFactory(http));
+        new ServerConnector(
+            server,
+            1,
+            1,
+            new SslConnectionFactory(tls, "http/1.1"),
+            new HttpConnectionFactory(http));
     connector.setHost(node.bindHost());
     connector.setPort(node.placement().nodes().get(node.index()).httpPort());
     connector.setAcceptedTcpNoDelay(true);

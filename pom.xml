@@ -10,6 +10,7 @@
   <modules>
     <module>core</module>
     <module>host</module>
+    <module>simhost</module>
     <module>wire</module>
     <module>net</module>
     <module>files</module>

@@ -47,7 +47,7 @@ public final class Radio {
   }
 
   long nextDelayMicros() {
-    return delayMicros + random.nextInt(jitterMicros + 1);
+    return (long) delayMicros + random.nextInt(jitterMicros + 1);
   }
 
   byte[] nextBinding() {

@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       // One to a line, in the order that help lists them.
       ClusterCommand.class,
+      NodeCommand.class,
       WatchCommand.class,
       VerdictsCommand.class,
       EvidenceCommand.class,

@@ -1,15 +1,11 @@
 package jigsaw.client;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
@@ -20,7 +16,6 @@ import jigsaw.wire.Placement;
  */
 public final class LocalCluster {
   private static final Duration UP_PATIENCE = Duration.ofSeconds(60);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterFolder folder;
   private final List<LocalNode> nodes;
@@ -56,22 +51,24 @@ public final class LocalCluster {
     nodes.forEach(LocalNode::forgetLaunch);
     nodes.forEach(LocalNode::ensureLaunched);
     List<String> awaited = new ArrayList<>();
-    try (HttpClient http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(folder.trust().sslContext())
-            .connectTimeout(PROBE_TIMEOUT)
-            .build()) {
-      Polling.until(
-          UP_PATIENCE,
-          () -> {
-            awaited.clear();
-            // Again each time: a node killed just before this call may only now have gone.
-            nodes.forEach(LocalNode::ensureLaunched);
-            folder.placement().nodes().forEach(node -> awaited.addAll(awaitedBy(node, http)));
-            return awaited.isEmpty();
-          });
-    }
+    NodeRequests requests =
+        new NodeRequests(
+            folder.placement().nodes(), folder.trust().sslContext(), folder.readToken());
+    Polling.until(
+        UP_PATIENCE,
+        () -> {
+          // Again each time: a node killed just before this call may only now have gone.
+          nodes.forEach(LocalNode::ensureLaunched);
+          awaited.clear();
+          for (int node = 0; node < nodes.size(); node++) {
+            try {
+              requests.get(node, NodeRequests.target("health"));
+            } catch (IOException e) {
+              awaited.add(requests.describe(node, e));
+            }
+          }
+          return awaited.isEmpty();
+        });
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
           "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"
@@ -97,25 +94,5 @@ public final class LocalCluster {
   /** The node's JVM, if it is running. */
   public OptionalLong pid(int node) {
     return nodes.get(node).pid();
-  }
-
-  private List<String> awaitedBy(Placement.Node node, HttpClient http) {
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create("https://" + node.host() + ":" + node.httpPort() + "/v1/health"))
-            .header("Authorization", "Bearer " + folder.readToken())
-            .timeout(PROBE_TIMEOUT)
-            .build();
-    try {
-      HttpResponse<String> health =
-          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-      if (health.statusCode() == 200) {
-        return List.of();
-      }
-      String causes = health.body().isBlank() ? "HTTP " + health.statusCode() : health.body();
-      return causes.lines().map(cause -> node.name() + ": " + cause).toList();
-    } catch (CompletionException e) {
-      return List.of(node.name() + ": no answer on port " + node.httpPort() + ": " + e.getCause());
-    }
   }
 }

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 
 /** Waits for other processes. An interrupt is kept for later, so that clean-up runs to its end. */
 final class Polling {
-  private static final Duration INTERVAL = Duration.ofMillis(25);
+  private static final Duration INTERVAL = Duration.ofMillis(50);
 
   private Polling() {}
 

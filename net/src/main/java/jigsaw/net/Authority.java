@@ -83,7 +83,7 @@ public record Authority(ClusterTrust trust, PrivateKey key) {
 
   @Override
   public String toString() {
-    return "the authority of cluster " + trust.clusterId();
+    return "the authority of cluster " + Long.toHexString(trust.clusterId());
   }
 
   private static KeyPair newKeyPair() throws GeneralSecurityException {

@@ -18,9 +18,9 @@ public record ClusterTrust(X509Certificate certificate) {
     return Pem.of(certificate);
   }
 
-  /** Names the cluster: the random serial number of its CA. */
-  public String clusterId() {
-    return certificate.getSerialNumber().toString(16);
+  /** Names the cluster: part of the random serial number of its CA. */
+  public long clusterId() {
+    return certificate.getSerialNumber().longValue();
   }
 
   /** For HTTP clients. It trusts this cluster's nodes and nobody else. */

@@ -1,0 +1,71 @@
+package jigsaw.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Host;
+import jigsaw.host.Peers;
+import jigsaw.mission.MissionTier;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.control.ControlSettings;
+import jigsaw.squad.SquadTier;
+
+/**
+ * A node's roles, put together: control group, squad tier and mission tier. It touches the world
+ * only through its {@link Host} and {@link Peers}, so it runs the same in a process and in a
+ * simulation. It starts when it is made and runs until its host stops. Any thread may call it.
+ */
+public final class Node {
+  private final Control control;
+  private final SquadTier squads;
+  private final MissionTier missionTier;
+
+  /**
+   * Starts from the last configuration on this node's disk, or else from the first. Neither tier
+   * waits for the control group, which only brings changes.
+   *
+   * @param clusterId the same on every node of a cluster, and on no other
+   * @throws ForeignDataException if the host's data is another node's or another cluster's
+   */
+  public Node(
+      Host host, Peers peers, long clusterId, Configuration first, ControlSettings settings) {
+    String name = first.placement().nodes().get(peers.self()).name();
+    new DataIdentity(clusterId, name).claim(host.disk("node"));
+
+    control = new Control(host, peers, first, settings);
+    Configuration known = control.current();
+    Rulebook rulebook = new Rulebook(known.mission());
+    squads = new SquadTier(host, peers, rulebook, known.placement());
+    missionTier =
+        new MissionTier(host, peers, rulebook, known.placement(), clusterId, settings.group());
+    control.subscribe(host.newWorker("placement"), this::follow);
+    control.start();
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  public SquadTier squads() {
+    return squads;
+  }
+
+  public MissionTier missionTier() {
+    return missionTier;
+  }
+
+  /** What keeps this node from serving, for a person. It is empty once the node serves. */
+  public List<String> awaited() {
+    List<String> awaited = new ArrayList<>(missionTier.awaited());
+    if (!squads.ready()) {
+      awaited.add("the squad tier is reading its disk");
+    }
+    return awaited;
+  }
+
+  private void follow(Configuration latest) {
+    squads.apply(latest.placement());
+    missionTier.apply(latest.placement());
+  }
+}

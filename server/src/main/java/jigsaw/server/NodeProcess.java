@@ -1,0 +1,119 @@
+package jigsaw.server;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import jigsaw.client.NodeFolder;
+import jigsaw.client.NodeLock;
+import jigsaw.files.InputException;
+import jigsaw.host.Loop;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.ControlSettings;
+import jigsaw.net.AgentListener;
+import jigsaw.net.NettyHost;
+import jigsaw.net.NodeIdentity;
+import jigsaw.net.TlsPeers;
+import jigsaw.server.http.HttpApi;
+import jigsaw.server.http.NodeServices;
+import jigsaw.wire.Placement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Node} on a real machine, with its locks, sockets and HTTP API. It has no orderly
+ * shutdown: every stop is a crash, so recovery is the one path and is always exercised.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long WATCH_MICROS = 200_000;
+
+  private final NodeFolder folder;
+  private final Placement.Node self;
+  private final NodeIdentity identity;
+  private final NettyHost host;
+  private final TlsPeers peers;
+  private final Node node;
+
+  private NodeProcess(NodeFolder folder, NettyHost host) {
+    this.folder = folder;
+    this.host = host;
+    List<Placement.Node> nodes = folder.placement().nodes();
+    self = nodes.get(folder.index());
+    identity = folder.identity();
+    Map<String, InetSocketAddress> detours = folder.peerDetours();
+    peers =
+        new TlsPeers(
+            host,
+            identity,
+            folder.index(),
+            nodes,
+            peer -> detours.getOrDefault(peer.name(), TlsPeers.directAddress(peer)));
+    node =
+        new Node(
+            host,
+            peers,
+            identity.trust().clusterId(),
+            new Configuration(folder.mission(), folder.placement()),
+            ControlSettings.DEFAULT);
+  }
+
+  /** Runs the node until the process ends. */
+  public static void run(NodeFolder folder) throws IOException, InterruptedException {
+    try (NodeLock _ = NodeLock.acquire(folder);
+        NodeLock _ = NodeLock.acquireData(folder);
+        NettyHost host = new NettyHost(folder.data())) {
+      LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
+      new NodeProcess(folder, host).serve();
+    } catch (ForeignDataException e) {
+      throw new InputException(folder.data().toString(), 0, String.valueOf(e.getMessage()));
+    } catch (BindException e) {
+      throw InputException.of(folder.path().toString(), e);
+    }
+  }
+
+  private void serve() throws BindException, InterruptedException {
+    Loop watcher = host.newWorker("node");
+    node.control().subscribe(watcher, latest -> peers.include(latest.placement().nodes()));
+    peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
+    AgentListener.open(
+        host,
+        identity,
+        new InetSocketAddress(folder.bindHost(), self.agentPort()),
+        node.squads()::loopFor,
+        node.squads()::accept);
+    try (HttpApi _ = openHttpApi()) {
+      watcher.execute(() -> logProgress(watcher, List.of("")));
+      new CountDownLatch(1).await();
+    }
+  }
+
+  private HttpApi openHttpApi() {
+    return new HttpApi(
+        folder,
+        new NodeServices(
+            node.missionTier().queries(),
+            node.squads()::status,
+            node.squads()::evidence,
+            node::awaited));
+  }
+
+  /** Logs what the node awaits whenever that changes, until it serves. */
+  private void logProgress(Loop watcher, List<String> logged) {
+    List<String> awaited = node.awaited();
+    if (awaited.isEmpty()) {
+      LOG.info(
+          "Node {} serves agents on port {} and operators on port {}",
+          self.name(),
+          self.agentPort(),
+          self.httpPort());
+      return;
+    }
+    if (!awaited.equals(logged)) {
+      LOG.info("Not serving yet: {}", String.join("; ", awaited));
+    }
+    watcher.schedule(WATCH_MICROS, () -> logProgress(watcher, awaited));
+  }
+}

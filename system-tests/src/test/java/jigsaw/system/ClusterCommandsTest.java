@@ -1,0 +1,102 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The life of a cluster of three processes, on a mission of two robots and one cell. */
+class ClusterCommandsTest {
+  private static final Duration WINDOW = Duration.ofSeconds(10);
+  private static final String MISSION =
+      """
+      name: yard
+      starts: 2020-01-01T00:00:00Z
+      ends: 2020-01-01T00:00:30Z
+      roster: roster.csv
+      rules:
+        - {name: crowding, type: occupancy, places: cells.geojson, at_most: 1}
+      """;
+
+  @TempDir private Path temp;
+  private Path mission = Path.of("");
+
+  @BeforeEach
+  void writeMission() throws IOException {
+    mission = Files.writeString(temp.resolve("mission.yaml"), MISSION);
+    Files.writeString(
+        temp.resolve("roster.csv"),
+        """
+        agent,squad,region,lat,lon,max_speed,kinds,sensor_range
+        a,red,north,50.0005,8.0005,30,,0
+        b,blue,north,50.0005,8.0015,30,,0
+        """);
+    Files.writeString(
+        temp.resolve("cells.geojson"),
+        """
+        {"type":"FeatureCollection","features":[{"type":"Feature","id":"gate","geometry":
+          {"type":"Polygon","coordinates":[[[8,50],[8.001,50],[8.001,50.001],[8,50.001],[8,50]]]}}]}
+        """);
+  }
+
+  @Test
+  void aNodeComesBackFromAnEmptiedDiskAndRefusesAnothersData() throws Exception {
+    Path trace =
+        Files.writeString(
+            temp.resolve("trace.jsonl"),
+            """
+            {"agent":"a","t":1577836801000,"type":"position","lat":50.0005,"lon":8.0005}
+            {"agent":"b","t":1577836812000,"type":"position","lat":50.0005,"lon":8.0005}
+            {"agent":"b","t":1577836818000,"type":"position","lat":50.0005,"lon":8.0015}
+            """);
+    List<String> answers = List.of("clear", "violation", "clear");
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission)) {
+      cluster.up();
+      Jigsaw.succeed("swarm", trace, "--cluster", cluster.dir());
+      assertThat(answers(cluster.verdictsOnce(now -> answers(now).equals(answers))))
+          .isEqualTo(answers);
+      assertThat(Jigsaw.run("node", cluster.node("n1")).err()).contains("in use");
+
+      long untouched = cluster.pid("n1");
+      cluster.kill("n2");
+      Files.move(cluster.node("n2").resolve("data"), temp.resolve("data-of-n2"));
+      cluster.up();
+      assertThat(cluster.pid("n1")).isEqualTo(untouched);
+      cluster.kill("n1");
+      assertThat(answers(cluster.verdictsOnce(now -> answers(now).equals(answers))))
+          .isEqualTo(answers);
+
+      Jigsaw.succeed("cluster", "down", cluster.dir());
+      assertThat(Jigsaw.run("status", "--cluster", cluster.dir()).status()).isEqualTo(4);
+      Files.move(cluster.node("n3").resolve("data"), temp.resolve("data-of-n3"));
+      Files.move(temp.resolve("data-of-n2"), cluster.node("n3").resolve("data"));
+      Jigsaw.Outcome refusal = Jigsaw.run("node", cluster.node("n3"));
+      assertThat(refusal.status()).isEqualTo(2);
+      assertThat(refusal.err()).contains("node n2 of cluster").doesNotContain("\tat ");
+    }
+  }
+
+  @Test
+  void aChangedMissionIsRefused() throws Exception {
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission)) {
+      String hosts = "127.0.0.1,127.0.0.1,127.0.0.1";
+      Jigsaw.succeed("cluster", "init", cluster.dir(), "--mission", mission, "--hosts", hosts);
+      Files.writeString(mission, MISSION.replace("at_most: 1", "at_most: 2"));
+
+      Jigsaw.Outcome refusal = Jigsaw.run("cluster", "up", cluster.dir(), "--mission", mission);
+
+      assertThat(refusal.status()).isEqualTo(2);
+      assertThat(refusal.err()).contains("another mission");
+    }
+  }
+
+  private static List<String> answers(String lines) {
+    return List.copyOf(Windows.answers(lines, WINDOW).values());
+  }
+}

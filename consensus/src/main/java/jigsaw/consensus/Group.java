@@ -23,7 +23,7 @@ public interface Group {
    */
   static Group open(
       Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
-    throw new UnsupportedOperationException("the Raft member lands next");
+    return new GatedGroup(host, peers, name, members, settings);
   }
 
   /** The member's thread. It waits for syncs, so it carries no sockets. */
@@ -33,7 +33,8 @@ public interface Group {
   void start(StateMachine machine);
 
   /**
-   * Appends an entry, on the leader only. Entries proposed in one task share a sync.
+   * Appends an entry of at most {@link #MAX_ENTRY_BYTES}, on the leader only. Entries proposed in
+   * one task share a sync.
    *
    * @param committed gets true after the entry is applied here. False means that this member does
    *     not lead, has too much pending, or lost the lead: the entry may still commit, or never
@@ -61,10 +62,11 @@ public interface Group {
   GroupStatus status();
 
   /**
-   * States the members that the placement now wants. Whichever member leads then replaces members
-   * through committed changes; a newcomer votes once it has caught up. Any thread.
+   * States the members that a placement wants; the highest version wins. Whichever member leads
+   * then replaces members through committed changes; a newcomer votes once it has caught up. Any
+   * thread.
    */
-  void moveTo(List<Integer> members);
+  void moveTo(long placementVersion, List<Integer> members);
 
   /**
    * The operator's override: passes the gate on the answers heard so far. Any thread.

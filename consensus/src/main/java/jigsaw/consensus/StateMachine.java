@@ -24,9 +24,9 @@ public interface StateMachine {
   }
 
   /**
-   * Replaces the state with a snapshot, perhaps a peer's. Until {@code complete} has run, the member
-   * does not serve and gets neither {@link #apply} nor {@link #snapshot}. Another restore may come
-   * first, after which the earlier {@code complete} is ignored.
+   * Replaces the state with a snapshot, perhaps a peer's. Until {@code complete} has run, the
+   * member does not serve and gets neither {@link #apply} nor {@link #snapshot}. Another restore
+   * may come first, after which the earlier {@code complete} is ignored.
    *
    * @param complete run it on the group's loop, now or later, once the ledger on disk is complete
    *     through this snapshot; fetch what is missing from peers

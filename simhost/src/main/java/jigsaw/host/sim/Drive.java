@@ -118,7 +118,7 @@ public final class Drive {
   }
 
   Folder folder(String name) {
-    return folders.computeIfAbsent(name, unused -> new Folder(world));
+    return folders.computeIfAbsent(name, _ -> new Folder(world));
   }
 
   long freeBytes() {

@@ -10,7 +10,7 @@ public final class Machine {
   private final SplittableRandom random;
   private final Drive drive;
   private final Radio radio;
-  private Consumer<SimHost> program = unused -> {};
+  private Consumer<SimHost> program = _ -> {};
   private SimHost host;
   private boolean powered = true;
   private boolean paused;

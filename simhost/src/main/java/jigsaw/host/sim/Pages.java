@@ -93,6 +93,6 @@ final class Pages {
   }
 
   private byte[] page(long index) {
-    return pages.computeIfAbsent(index, unused -> new byte[PAGE_BYTES]);
+    return pages.computeIfAbsent(index, _ -> new byte[PAGE_BYTES]);
   }
 }

@@ -1,0 +1,187 @@
+package jigsaw.consensus;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import jigsaw.core.bytes.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start-up gate. An old disk looks like a good one, so after every start a member hears from
+ * all the other voters, and takes the best of the logs and the highest term, before it runs Raft.
+ *
+ * <p>The voters are those at the end of the best log heard. A member that missed a replacement thus
+ * learns from the survivors whom else to ask, and that it need not wait for the dead.
+ */
+final class Gate {
+  private final Channel channel;
+  private final RandomGenerator random;
+  private final History own;
+  private final Consumer<History> open;
+  private final Map<Integer, Summary> answers = new TreeMap<>();
+  private final Set<Integer> candidates = new TreeSet<>();
+  private final int self;
+  private int highestTerm;
+  private @Nullable Fetch fetch;
+  private boolean overridden;
+  private boolean ended;
+
+  /**
+   * @param own what the disk holds, or else the state that would found the group
+   * @param open gets the history to start from, once
+   */
+  Gate(
+      Channel channel,
+      RandomGenerator random,
+      History own,
+      Summary ownSummary,
+      Consumer<History> open) {
+    this.channel = channel;
+    this.random = random;
+    this.own = own;
+    this.open = open;
+    self = channel.self();
+    record(self, ownSummary);
+  }
+
+  void start() {
+    channel.on(Channel.Kind.SUMMARY, this::onSummary);
+    channel.on(Channel.Kind.HISTORY, this::onChunk);
+  }
+
+  /** More nodes that may know the group. */
+  void alsoAsk(List<Integer> nodes) {
+    candidates.addAll(nodes);
+  }
+
+  void tick() {
+    if (fetch != null && !fetch.tick()) {
+      answers.remove(fetch.node());
+      fetch = null;
+    }
+    if (fetch == null) {
+      candidates.stream()
+          .filter(node -> node != self)
+          .forEach(node -> channel.send(node, Channel.Kind.PROBE, out -> {}));
+      advance();
+    }
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  List<Integer> voters() {
+    return best().members().voters();
+  }
+
+  /** The voters that have not answered, or that would found the group with other members. */
+  List<Integer> awaited() {
+    Summary best = best();
+    return voters().stream()
+        .filter(
+            node -> {
+              Summary answer = answers.get(node);
+              return answer == null || (best.holdsNothing() && !answer.equals(best));
+            })
+        .toList();
+  }
+
+  String waitingFor() {
+    if (fetch != null) {
+      return "is copying the log of node " + fetch.node();
+    }
+    if (!best().members().all().contains(self)) {
+      return "waits for the leader to add it to the members " + best().members().all();
+    }
+    return "waits for an answer from nodes %s, because its own disk may be out of date"
+        .formatted(awaited());
+  }
+
+  /** Stops waiting for the silent voters, and says what that may cost. */
+  String override() {
+    Summary best = best();
+    if (!best.members().all().contains(self)) {
+      return "is not among the members %s, so nothing was done".formatted(best.members().all());
+    }
+    String cost =
+        ("starts without an answer from nodes %s. Entries after index %d that only they hold are"
+                + " lost, so what was decided and shown in them may be decided again, differently."
+                + " If those nodes are in fact running, restart them before they can reach this one")
+            .formatted(awaited(), Math.max(0, best.lastIndex()));
+    overridden = true;
+    advance();
+    return cost;
+  }
+
+  private void onSummary(int node, ByteReader message) {
+    // Answers stand still during a fetch, or a busy group would outrun every copy.
+    if (!ended && fetch == null) {
+      record(node, Summary.read(message));
+      advance();
+    }
+  }
+
+  private void onChunk(int node, ByteReader chunk) {
+    History fetched = ended || fetch == null || fetch.node() != node ? null : fetch.accept(chunk);
+    if (fetched == null) {
+      return;
+    }
+    fetch = null;
+    record(node, fetched.summary());
+    if (!best().isAheadOf(fetched.summary()) && satisfied()) {
+      pass(fetched);
+    }
+  }
+
+  private void advance() {
+    if (ended || fetch != null || !satisfied()) {
+      return;
+    }
+    int source = bestNode();
+    if (source == self) {
+      pass(own);
+    } else {
+      fetch = new Fetch(channel, source, random.nextLong(), own.snapshot());
+      fetch.request();
+    }
+  }
+
+  private boolean satisfied() {
+    return best().members().all().contains(self) && (overridden || awaited().isEmpty());
+  }
+
+  private void pass(History best) {
+    ended = true;
+    open.accept(new History(highestTerm, best.snapshot(), List.copyOf(best.entries())));
+  }
+
+  private void record(int node, Summary answer) {
+    answers.put(node, answer);
+    highestTerm = Math.max(highestTerm, Math.max(answer.term(), answer.lastTerm()));
+    candidates.addAll(answer.members().all());
+  }
+
+  private Summary best() {
+    return answerOf(bestNode());
+  }
+
+  private int bestNode() {
+    int best = self;
+    for (Map.Entry<Integer, Summary> answer : answers.entrySet()) {
+      if (answer.getValue().isAheadOf(answerOf(best))) {
+        best = answer.getKey();
+      }
+    }
+    return best;
+  }
+
+  private Summary answerOf(int node) {
+    return Objects.requireNonNull(answers.get(node));
+  }
+}

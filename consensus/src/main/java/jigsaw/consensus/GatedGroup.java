@@ -1,0 +1,210 @@
+package jigsaw.consensus;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A member's life: it reads its disk, waits at the {@link Gate}, and runs as a {@link Member}. */
+final class GatedGroup implements Group {
+  private static final Logger LOG = LoggerFactory.getLogger(GatedGroup.class);
+
+  private final String name;
+  private final List<Integer> founders;
+  private final Loop loop;
+  private final Member.Parts parts;
+  private @Nullable StateMachine machine;
+  private @Nullable Gate gate;
+  private @Nullable Member member;
+  private Goal wanted = Goal.NONE;
+  private boolean closed;
+  private volatile boolean leading;
+  private volatile GroupStatus status;
+
+  GatedGroup(Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
+    this.name = name;
+    founders = members.stream().sorted().toList();
+    String label = "raft-" + name;
+    loop = host.newWorker(label);
+    RandomGenerator random = host.newRandom();
+    parts =
+        new Member.Parts(
+            name,
+            settings,
+            loop,
+            host.newWorker(label + "-snapshots"),
+            random,
+            new Channel(peers, label, loop, random),
+            new HistoryStore(host.disk(label)));
+    status = idle(name, founders, List.of(), "is reading its disk");
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public void start(StateMachine started) {
+    loop.execute(() -> recover(started));
+  }
+
+  @Override
+  public void propose(byte[] entry, Consumer<Boolean> committed) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      throw new IllegalArgumentException(entry.length + " bytes are too many for one entry");
+    }
+    if (member == null) {
+      loop.execute(() -> committed.accept(false));
+    } else {
+      member.propose(entry, committed);
+    }
+  }
+
+  @Override
+  public void read(Consumer<Boolean> current) {
+    if (member == null || !member.serving()) {
+      loop.execute(() -> current.accept(false));
+    } else {
+      member.read(current);
+    }
+  }
+
+  @Override
+  public int leader() {
+    return status.leader();
+  }
+
+  @Override
+  public boolean leading() {
+    return leading;
+  }
+
+  @Override
+  public boolean serving() {
+    return status.serving();
+  }
+
+  @Override
+  public GroupStatus status() {
+    return status;
+  }
+
+  @Override
+  public void moveTo(long placementVersion, List<Integer> members) {
+    Goal goal = new Goal(placementVersion, List.copyOf(members));
+    loop.execute(() -> wanted = wanted.orNewer(goal));
+  }
+
+  @Override
+  public void overrideGate(Consumer<String> outcome) {
+    loop.execute(
+        () -> {
+          String result =
+              "This member of group %s %s."
+                  .formatted(
+                      name,
+                      gate == null ? "is not at the gate, so nothing was done" : gate.override());
+          LOG.warn("An operator overrode the gate. {}", result);
+          outcome.accept(result);
+        });
+  }
+
+  /** Its {@link Witness} goes on answering, since others may still count it as a voter. */
+  @Override
+  public void close() {
+    loop.execute(
+        () -> {
+          Member stopped = member;
+          closed = true;
+          member = null;
+          if (gate != null) {
+            gate.end();
+            gate = null;
+          }
+          publish(idle(name, List.of(), List.of(), "has left the group"), false);
+          if (stopped != null) {
+            stopped.stop();
+          }
+          parts.channel().on(Channel.Kind.RAFT, (node, message) -> {});
+          parts.store().close();
+        });
+  }
+
+  private void recover(StateMachine started) {
+    if (closed) {
+      return;
+    }
+    machine = started;
+    parts.store().recover(name);
+    Witness witness = new Witness(parts.channel(), loop, parts.store(), founders);
+    History own =
+        Objects.requireNonNullElse(
+            parts.store().history(), new History(0, Snapshot.founding(founders), List.of()));
+    gate = new Gate(parts.channel(), parts.random(), own, witness.summary(), this::pass);
+    gate.alsoAsk(founders);
+    gate.start();
+    witness.start();
+    parts.channel().listen();
+    tick();
+  }
+
+  /** The vote for itself stands in for any that it cast in this term and has forgotten. */
+  private void pass(History history) {
+    parts.store().adopt(history, parts.channel().self());
+    gate = null;
+    member = new Member(parts, history, Objects.requireNonNull(machine), this::noticeRole);
+    member.start();
+  }
+
+  private void tick() {
+    if (gate != null) {
+      gate.alsoAsk(wanted.members());
+      gate.tick();
+    }
+    if (member != null) {
+      member.tick(wanted);
+    }
+    if (gate != null) {
+      publish(idle(name, gate.voters(), gate.awaited(), gate.waitingFor()), false);
+    } else if (member != null) {
+      publish(member.status(name), member.leading());
+    }
+    if (!closed) {
+      loop.schedule(parts.settings().heartbeatMs() * 1000L, this::tick);
+    }
+  }
+
+  private void noticeRole() {
+    if (member != null && differs(member.leader(), member.serving(), member.leading())) {
+      publish(member.status(name), member.leading());
+    }
+  }
+
+  private boolean differs(int nowLeader, boolean nowServing, boolean nowLeading) {
+    return nowLeader != leader() || nowServing != serving() || nowLeading != leading;
+  }
+
+  private void publish(GroupStatus next, boolean nowLeading) {
+    boolean changed = differs(next.leader(), next.serving(), nowLeading);
+    if (nowLeading && !leading) {
+      LOG.info("This node leads group {} in term {}", name, next.term());
+    }
+    status = next;
+    leading = nowLeading;
+    if (changed && machine != null) {
+      machine.onRoleChange();
+    }
+  }
+
+  private static GroupStatus idle(
+      String name, List<Integer> voters, List<Integer> awaited, String waitingFor) {
+    return new GroupStatus(name, false, NO_LEADER, 0, 0, voters, awaited, waitingFor);
+  }
+}

@@ -1,0 +1,212 @@
+package jigsaw.consensus;
+
+import io.microraft.model.log.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's {@link History} on disk: one log file, whose first record names a snapshot file.
+ * Replacing the log file is the only step that switches snapshots, so that is atomic.
+ *
+ * <p>Recovery keeps the log up to its first bad record, and nothing if the snapshot is bad. Either
+ * result is an old or empty disk, which the gate expects at every start.
+ */
+final class HistoryStore {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
+  private static final int FORMAT = 1;
+  private static final String LOG_FILE = "log";
+  private static final String SNAPSHOT_PREFIX = "snapshot-";
+
+  /** The log grows in steps of zeros, so that most syncs have no new file size to store. */
+  private static final byte[] GROWTH = new byte[256 << 10];
+
+  private enum Kind {
+    TERM,
+    ENTRY,
+    TRUNCATE
+  }
+
+  private final Disk disk;
+  private final List<LogEntry> entries = new ArrayList<>();
+  private ByteWriter unwritten = new ByteWriter();
+  private @Nullable Snapshot snapshot;
+  private @Nullable DiskFile log;
+  private long logBytes;
+  private long allocatedBytes;
+  private int term;
+  private int votedFor = Group.NO_LEADER;
+
+  HistoryStore(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Reads the disk. Nothing can be appended before {@link #adopt}. */
+  void recover(String group) {
+    byte[] file = disk.readAll(LOG_FILE);
+    List<ByteReader> records = Checksummed.readAll(file);
+    if (!records.isEmpty()) {
+      records.getFirst().version(FORMAT, "the Raft log of " + group);
+      snapshot = readSnapshot(records.getFirst().varint());
+    }
+    if (snapshot != null) {
+      records.subList(1, records.size()).forEach(this::replay);
+      term = Math.max(term, snapshot.term());
+    } else if (file != null) {
+      LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
+    }
+  }
+
+  /** What it holds, unsynced entries included, or null. Valid until the next change. */
+  @Nullable History history() {
+    return snapshot == null ? null : new History(term, snapshot, entries);
+  }
+
+  long snapshotIndex() {
+    return snapshot == null ? 0 : snapshot.index();
+  }
+
+  /** Replaces everything, atomically and durably. */
+  void adopt(History history, int vote) {
+    List<LogEntry> adopted = List.copyOf(history.entries());
+    if (!history.snapshot().equals(snapshot)) {
+      writeSnapshot(history.snapshot());
+    }
+    term = history.term();
+    votedFor = vote;
+    entries.clear();
+    entries.addAll(adopted);
+    rewriteLog(history.snapshot());
+    deleteSnapshots(name -> !name.equals(nameOf(history.snapshot().index())));
+  }
+
+  /** Takes the leader's snapshot in place of the whole log, durably. */
+  void install(Snapshot installed) {
+    writeSnapshot(installed);
+    entries.clear();
+    rewriteLog(installed);
+  }
+
+  /** Stores the file that {@link #compactTo} needs. Any thread may call this. */
+  void writeSnapshot(Snapshot written) {
+    int bytes = written.chunks().stream().mapToInt(chunk -> chunk.length).sum();
+    ByteWriter out = new ByteWriter(bytes + 4096);
+    Checksummed.append(out, to -> written.write(to.u8(FORMAT)));
+    disk.replace(nameOf(written.index()), out.toBytes());
+  }
+
+  /** Drops the entries that a written snapshot covers. */
+  void compactTo(Snapshot written) {
+    if (written.index() > snapshotIndex()) {
+      entries.subList(0, (int) (written.index() - snapshotIndex())).clear();
+      rewriteLog(written);
+    }
+  }
+
+  /** Any thread may call this. */
+  void deleteSnapshotsBefore(long index) {
+    deleteSnapshots(name -> name.compareTo(nameOf(index)) < 0);
+  }
+
+  void setTerm(int newTerm, int vote) {
+    term = newTerm;
+    votedFor = vote;
+    recordTerm();
+  }
+
+  void append(LogEntry entry) {
+    entries.add(entry);
+    recordEntry(entry);
+  }
+
+  void truncateFrom(long index) {
+    dropFrom(index);
+    Checksummed.append(unwritten, out -> out.choice(Kind.TRUNCATE).varint(index));
+  }
+
+  /** Makes all changes durable. */
+  void sync() {
+    if (unwritten.size() == 0) {
+      return;
+    }
+    DiskFile file = Objects.requireNonNull(log);
+    file.write(logBytes, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
+    logBytes += unwritten.size();
+    if (logBytes > allocatedBytes) {
+      file.write(logBytes, ByteBuffer.wrap(GROWTH));
+      allocatedBytes = logBytes + GROWTH.length;
+    }
+    unwritten.clear();
+    file.sync();
+  }
+
+  void close() {
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+
+  private void rewriteLog(Snapshot base) {
+    snapshot = base;
+    unwritten.clear();
+    Checksummed.append(unwritten, out -> out.u8(FORMAT).varint(base.index()));
+    recordTerm();
+    entries.forEach(this::recordEntry);
+    disk.replace(LOG_FILE, unwritten.toBytes());
+    close();
+    log = disk.open(LOG_FILE);
+    logBytes = unwritten.size();
+    allocatedBytes = logBytes;
+    unwritten = new ByteWriter();
+  }
+
+  private void recordTerm() {
+    Checksummed.append(unwritten, out -> out.choice(Kind.TERM).varint(term).signed(votedFor));
+  }
+
+  private void recordEntry(LogEntry entry) {
+    Checksummed.append(unwritten, out -> Entries.write(entry, out.choice(Kind.ENTRY)));
+  }
+
+  private void replay(ByteReader record) {
+    switch (record.choice(Kind.values())) {
+      case TERM -> term = record.index();
+      case ENTRY -> entries.add(Entries.read(record));
+      case TRUNCATE -> dropFrom(record.varint());
+    }
+  }
+
+  private void dropFrom(long index) {
+    entries.subList((int) (index - snapshotIndex() - 1), entries.size()).clear();
+  }
+
+  private @Nullable Snapshot readSnapshot(long index) {
+    List<ByteReader> records = Checksummed.readAll(disk.readAll(nameOf(index)));
+    if (records.isEmpty()) {
+      return null;
+    }
+    records.getFirst().version(FORMAT, nameOf(index));
+    return Snapshot.read(records.getFirst());
+  }
+
+  private void deleteSnapshots(Predicate<String> obsolete) {
+    disk.list().stream()
+        .filter(name -> name.startsWith(SNAPSHOT_PREFIX) && obsolete.test(name))
+        .forEach(disk::delete);
+  }
+
+  private static String nameOf(long snapshotIndex) {
+    return SNAPSHOT_PREFIX + HexFormat.of().toHexDigits(snapshotIndex);
+  }
+}

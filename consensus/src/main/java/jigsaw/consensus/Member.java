@@ -1,0 +1,246 @@
+package jigsaw.consensus;
+
+import io.microraft.Ordered;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Loop;
+
+/** A member that has passed the gate: a MicroRaft node and what it runs on. */
+final class Member {
+  /** The heartbeats after which a silent leader or follower is given up. */
+  static final long TIMEOUT_BEATS = 5;
+
+  private static final int MAX_PROPOSALS = 1024;
+  private static final long MAX_PROPOSED_BYTES = 32 << 20;
+
+  /** The log lives on the heap, so large entries bring the next snapshot forward. */
+  private static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 32 << 20;
+
+  /** What a member is made of, apart from its state. */
+  record Parts(
+      String group,
+      GroupSettings settings,
+      Loop loop,
+      Loop worker,
+      RandomGenerator random,
+      Channel channel,
+      HistoryStore store) {}
+
+  private final RaftTasks tasks;
+  private final Snapshots snapshots;
+  private final Applier applier;
+  private final RaftTransport transport;
+  private final RaftNodeImpl node;
+  private final Reads reads;
+  private final Runnable afterStep;
+  private long appliedIndex;
+  private int proposals;
+  private long proposedBytes;
+  private boolean changing;
+
+  /** The store must hold the history already, with this member's vote for itself. */
+  Member(Parts parts, History history, StateMachine machine, Runnable afterStep) {
+    this.afterStep = afterStep;
+    int heartbeatMs = parts.settings.heartbeatMs();
+    tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
+    snapshots = new Snapshots(parts.store, parts.loop, parts.worker);
+    applier = new Applier(machine, tasks, this::storeInstalledSnapshot);
+    transport =
+        new RaftTransport(parts.channel, parts.group, parts.loop, tasks, applier, heartbeatMs);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(parts.group)
+                .setRestoredState(restored(history, parts.channel.self()))
+                .setConfig(config(parts.settings, history))
+                .setExecutor(tasks)
+                .setClock(new ScaledClock(parts.loop, heartbeatMs))
+                .setRandom(new Random(parts.random.nextLong()))
+                .setTransport(transport)
+                .setStateMachine(applier)
+                .setStore(new StoreAdapter(parts.store, tasks))
+                .build();
+    reads = new Reads(node, parts.channel, tasks);
+  }
+
+  void start() {
+    transport.connect(node);
+    reads.start();
+    tasks.afterEach(this::afterTask);
+    whenDone(node.start(), tasks, index -> {}, () -> {});
+  }
+
+  /** Runs the outcome as a task of its own, where MicroRaft cannot swallow what it throws. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only queues, and cannot fail.
+  static <T> void whenDone(
+      CompletableFuture<Ordered<T>> future, RaftTasks tasks, LongConsumer done, Runnable failed) {
+    future.whenComplete(
+        (result, failure) ->
+            tasks.execute(failure == null ? () -> done.accept(result.getCommitIndex()) : failed));
+  }
+
+  void propose(Object operation, Consumer<Boolean> committed) {
+    int bytes = Entries.sizeOf(operation);
+    if (!leading() || proposals >= MAX_PROPOSALS || proposedBytes >= MAX_PROPOSED_BYTES) {
+      tasks.execute(() -> committed.accept(false));
+      return;
+    }
+    proposals++;
+    proposedBytes += bytes;
+    Consumer<Boolean> finish =
+        outcome -> {
+          proposals--;
+          proposedBytes -= bytes;
+          committed.accept(outcome);
+        };
+    whenDone(
+        node.replicate(operation), tasks, index -> finish.accept(true), () -> finish.accept(false));
+  }
+
+  void read(Consumer<Boolean> current) {
+    reads.read(current);
+  }
+
+  void tick(Goal wanted) {
+    reads.tick();
+    if (applier.ready() && applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS) {
+      whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {});
+    }
+    if (leading() && !changing) {
+      moveTowards(wanted);
+    }
+  }
+
+  void stop() {
+    tasks.afterEach(() -> {});
+    tasks.stop();
+    snapshots.stop();
+    reads.failAll();
+    tasks.runNow(() -> whenDone(node.terminate(), tasks, index -> {}, () -> {}));
+  }
+
+  boolean serving() {
+    return applier.ready() && node.getStatus() != RaftNodeStatus.INITIAL;
+  }
+
+  boolean leading() {
+    RaftState state = node.state();
+    if (state.role() != RaftRole.LEADER || !serving() || appliedIndex == 0) {
+      return false;
+    }
+    RaftLog log = state.log();
+    BaseLogEntry applied =
+        appliedIndex <= log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(appliedIndex);
+    return applied.getTerm() == state.term();
+  }
+
+  int leader() {
+    return Endpoint.nodeOf(node.getLeaderEndpoint());
+  }
+
+  GroupStatus status(String group) {
+    String waitingFor =
+        !serving()
+            ? "is restoring its state and ledger"
+            : leader() == Group.NO_LEADER ? "waits for a majority to elect a leader" : "";
+    List<Integer> voters = Endpoint.nodesOf(node.state().votingMembers());
+    return new GroupStatus(
+        group,
+        serving(),
+        leader(),
+        node.state().term(),
+        appliedIndex,
+        voters,
+        List.of(),
+        waitingFor);
+  }
+
+  private void moveTowards(Goal wanted) {
+    Object step = wanted;
+    if (wanted.placementVersion() <= applier.goal().placementVersion()) {
+      Members next = Replacement.nextStep(node.state(), applier.goal(), transport);
+      if (next == null) {
+        return;
+      }
+      step = next.toChange();
+    }
+    changing = true;
+    propose(step, committed -> changing = false);
+  }
+
+  private void afterTask() {
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      throw new IllegalStateException(
+          "MicroRaft stopped group " + node.getGroupId() + "; see the log");
+    }
+    SnapshotEntry snapshot = node.state().log().snapshotEntry();
+    if (snapshots.isNew(snapshot)) {
+      snapshots.storeOwn(snapshot, applier::syncLedger);
+    }
+    if (!applier.ready()) {
+      afterStep.run(); // It stops serving before the restore begins.
+    }
+    applier.deliver();
+    if (serving()) {
+      appliedIndex = node.state().lastApplied();
+    }
+    afterStep.run();
+    if (serving()) {
+      reads.onApplied(appliedIndex);
+    }
+  }
+
+  private void storeInstalledSnapshot() {
+    SnapshotEntry snapshot = node.state().log().snapshotEntry();
+    if (snapshots.isNew(snapshot)) {
+      snapshots.storeInstalled(snapshot);
+    }
+  }
+
+  private static RaftConfig config(GroupSettings settings, History history) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(TIMEOUT_BEATS)
+        .setLeaderElectionTimeoutMillis(2000)
+        .setRaftNodeReportPublishPeriodSecs(100_000)
+        .setCommitCountToTakeSnapshot(settings.entriesPerSnapshot())
+        // This also sizes the log's ring, which would silently overwrite a longer restored log.
+        .setMaxPendingLogEntryCount(2 * MAX_PROPOSALS + history.entries().size())
+        // Members' snapshots of one index differ in their bytes, so chunks must not be mixed.
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
+  }
+
+  private static RestoredRaftState restored(History history, int self) {
+    Snapshot snapshot = history.snapshot();
+    Members base = snapshot.members();
+    return new RestoredRaftState(
+        Entries.MODELS
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(new Endpoint(self))
+            .setVoting(base.voters().contains(self))
+            .build(),
+        new Members(0, base.all(), base.voters()).toView(),
+        Entries.MODELS
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(history.term())
+            .setVotedFor(new Endpoint(self))
+            .build(),
+        snapshot.index() == 0 ? null : snapshot.toEntry(),
+        history.entries());
+  }
+}

@@ -1,0 +1,68 @@
+package jigsaw.consensus;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.report.RaftGroupMembers;
+import java.util.Collection;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/** Who belongs to the group from a log index on. A member that is no voter is catching up. */
+record Members(long index, List<Integer> all, List<Integer> voters) {
+  static Members of(RaftGroupMembersView view) {
+    return of(view.getLogIndex(), view.getMembers(), view.getVotingMembers());
+  }
+
+  static Members of(RaftGroupMembers members) {
+    return of(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
+  }
+
+  static Members of(long index, UpdateRaftGroupMembersOp change) {
+    return of(index, change.getMembers(), change.getVotingMembers());
+  }
+
+  private static Members of(
+      long index, Collection<RaftEndpoint> all, Collection<RaftEndpoint> voters) {
+    return new Members(index, Endpoint.nodesOf(all), Endpoint.nodesOf(voters));
+  }
+
+  RaftGroupMembersView toView() {
+    return Entries.MODELS
+        .createRaftGroupMembersViewBuilder()
+        .setLogIndex(index)
+        .setMembers(Endpoint.of(all))
+        .setVotingMembers(Endpoint.of(voters))
+        .build();
+  }
+
+  /**
+   * The change names no node as its subject. MicroRaft shuts a member down when it applies its own
+   * removal, even an old one that it only replays after it has been added again.
+   */
+  UpdateRaftGroupMembersOp toChange() {
+    return Entries.MODELS
+        .createUpdateRaftGroupMembersOpBuilder()
+        .setMembers(Endpoint.of(all))
+        .setVotingMembers(Endpoint.of(voters))
+        .setEndpoint(new Endpoint(Group.NO_LEADER))
+        .setMode(MembershipChangeMode.ADD_LEARNER)
+        .build();
+  }
+
+  void write(ByteWriter out) {
+    out.varint(index);
+    writeNodes(all, out);
+    writeNodes(voters, out);
+  }
+
+  static Members read(ByteReader in) {
+    return new Members(in.varint(), in.list(ByteReader::index), in.list(ByteReader::index));
+  }
+
+  static void writeNodes(List<Integer> nodes, ByteWriter out) {
+    out.list(nodes, (node, to) -> to.varint(node));
+  }
+}

@@ -1,0 +1,91 @@
+package jigsaw.consensus;
+
+import io.microraft.executor.RaftNodeExecutor;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs MicroRaft's tasks on the group's loop, in the time of {@link ScaledClock}. Only that loop
+ * may call it.
+ */
+final class RaftTasks implements RaftNodeExecutor {
+  private final Loop loop;
+  private final int heartbeatMs;
+  private final RandomGenerator random;
+  private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private Runnable afterEach = () -> {};
+  private boolean draining;
+  private boolean stopped;
+  private @Nullable Throwable failure;
+
+  RaftTasks(Loop loop, int heartbeatMs, RandomGenerator random) {
+    this.loop = loop;
+    this.heartbeatMs = heartbeatMs;
+    this.random = random;
+  }
+
+  void afterEach(Runnable step) {
+    afterEach = step;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    queue.add(task);
+    if (!draining && queue.size() == 1) {
+      loop.execute(this::drain);
+    }
+  }
+
+  /** The leader's sync comes this way, behind the proposals and messages that are waiting. */
+  @Override
+  public void submit(Runnable task) {
+    loop.execute(() -> runNow(task));
+  }
+
+  /** The jitter keeps members from calling elections in step. */
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    long delayMicros = unit.toMillis(delay) * heartbeatMs;
+    if (!stopped) {
+      loop.schedule(delayMicros + random.nextLong(delayMicros / 4 + 1), () -> runNow(task));
+    }
+  }
+
+  /** Runs the task, and those that it causes, without going round the loop. */
+  void runNow(Runnable task) {
+    queue.add(task);
+    drain();
+  }
+
+  /** MicroRaft logs most exceptions and carries on. One from this step stops the process. */
+  void vital(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | Error thrown) {
+      failure = thrown;
+      throw thrown;
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  private void drain() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
+      task.run();
+      if (failure != null) {
+        throw new IllegalStateException("a Raft member cannot go on", failure);
+      }
+      afterEach.run();
+    }
+    draining = false;
+  }
+}

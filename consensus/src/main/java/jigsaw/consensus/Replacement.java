@@ -1,0 +1,60 @@
+package jigsaw.consensus;
+
+import io.microraft.impl.state.RaftState;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's next step towards a {@link Goal}. The old member leaves first, because until then
+ * any restart would wait for it at the gate. The new one then joins, catches up, and only then
+ * votes.
+ */
+final class Replacement {
+  private static final int CAUGHT_UP_WITHIN_ENTRIES = 100;
+
+  private Replacement() {}
+
+  /** The members after the next change, or null if there is none to make yet. */
+  static @Nullable Members nextStep(RaftState state, Goal goal, Transport transport) {
+    Members now = Members.of(state.effectiveGroupMembers());
+    int self = Endpoint.nodeOf(state.localEndpoint());
+    // A leader that is to leave is closed by its own node, and its successor removes it.
+    if (now.index() > state.commitIndex() || !goal.members().contains(self)) {
+      return null;
+    }
+    for (int node : now.all()) {
+      if (!now.voters().contains(node) && goal.members().contains(node) && caughtUp(state, node)) {
+        return new Members(0, now.all(), with(now.voters(), node));
+      }
+    }
+    for (int node : now.all()) {
+      List<Integer> voters = without(now.voters(), node);
+      long present =
+          voters.stream().filter(v -> v == self || transport.isReachable(new Endpoint(v))).count();
+      if (!goal.members().contains(node) && voters.size() >= 2 && present > voters.size() / 2) {
+        return new Members(0, without(now.all(), node), voters);
+      }
+    }
+    for (int node : goal.members()) {
+      if (!now.all().contains(node)) {
+        return new Members(0, with(now.all(), node), now.voters());
+      }
+    }
+    return null;
+  }
+
+  private static boolean caughtUp(RaftState state, int node) {
+    long matchIndex = state.leaderState().getFollowerState(new Endpoint(node)).matchIndex();
+    return matchIndex > 0 && matchIndex + CAUGHT_UP_WITHIN_ENTRIES >= state.commitIndex();
+  }
+
+  private static List<Integer> with(List<Integer> nodes, int added) {
+    return Stream.concat(nodes.stream(), Stream.of(added)).sorted().toList();
+  }
+
+  private static List<Integer> without(List<Integer> nodes, int removed) {
+    return nodes.stream().filter(node -> node != removed).toList();
+  }
+}

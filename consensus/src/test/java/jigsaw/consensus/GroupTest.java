@@ -1,0 +1,156 @@
+package jigsaw.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import jigsaw.host.Peers;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.Network;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Times here are virtual, so they repeat exactly. */
+class GroupTest {
+  private SimCluster cluster = new SimCluster(1, 5_000);
+
+  @AfterEach
+  void invariantsHeld() {
+    assertThat(cluster.broken).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderTakesOverInAboutThreeHundredMilliseconds() {
+    List<Long> gapsMs = new ArrayList<>();
+    for (long seed = 0; seed < 200; seed++) {
+      cluster = new SimCluster(seed, 5_000);
+      cluster.awaitLeader();
+      world().runFor(500);
+      assertThat(cluster.commit(1)).isTrue();
+      world().machine(cluster.leader()).crash();
+      long crashedAtMs = world().wallMs();
+      assertThat(cluster.commit(1)).isTrue();
+      gapsMs.add(world().wallMs() - crashedAtMs);
+    }
+    Collections.sort(gapsMs);
+    System.out.printf("failover: median %d ms, worst %d ms%n", gapsMs.get(100), gapsMs.getLast());
+    assertThat(gapsMs.get(100)).isBetween(250L, 320L);
+    assertThat(gapsMs.getLast()).isLessThan(600);
+  }
+
+  @Test
+  void followersApplyACommitWithoutWaitingForAHeartbeat() {
+    settle();
+    for (int count = 1; count <= 20; count++) {
+      assertThat(cluster.commit(1)).isTrue();
+      world().runFor(2);
+      assertThat(cluster.allCaughtUp(count)).isTrue();
+    }
+  }
+
+  @Test
+  void nothingIsAcknowledgedBeforeTwoSyncs() {
+    int leader = settle();
+    world().machine((leader + 1) % 3).disk().holdSyncs(100);
+    world().machine((leader + 2) % 3).disk().holdSyncs(100);
+    cluster.propose(leader);
+    world().runFor(99);
+    assertThat(cluster.acknowledged).isZero();
+    world().runFor(5);
+    assertThat(cluster.acknowledged).isOne();
+  }
+
+  @Test
+  void aNewLeaderFindsALaggingFollowersEndAtOnce() {
+    int leader = settle();
+    int lagging = (leader + 1) % 3;
+    world().network().isolate(lagging);
+    assertThat(cluster.commit(3_000)).isTrue();
+    world().machine(leader).crash();
+    world().network().heal();
+    world().network().weather(new Network.Weather(2_000, 0, 0, 0, 0));
+    assertThat(world().runUntil(() -> cluster.on(lagging).count == 3_000, 600)).isTrue();
+  }
+
+  @Test
+  void largeSnapshotsAndEntriesTravelInChunks() {
+    cluster = new SimCluster(1, 20);
+    cluster.snapshotPaddingBytes = Peers.MAX_MESSAGE_BYTES + 1;
+    int leader = settle();
+    int lagging = (leader + 1) % 3;
+    world().network().isolate(lagging);
+    assertThat(cluster.commit(20)).isTrue();
+    cluster.entryPaddingBytes = Group.MAX_ENTRY_BYTES - 8;
+    assertThat(cluster.commit(3)).isTrue();
+    world().network().heal();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(23), 5_000)).isTrue();
+    assertThat(cluster.on(lagging).restores).isOne();
+
+    world().machine(lagging).disk().wipe();
+    world().machine(lagging).restart();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(23), 5_000)).isTrue();
+  }
+
+  @Test
+  void aMemberServesOnlyOnceItsLedgerIsComplete() {
+    cluster = new SimCluster(1, 20);
+    int wiped = (settle() + 1) % 3;
+    assertThat(cluster.commit(30)).isTrue();
+    world().runFor(100);
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    world().machine(wiped).disk().wipe();
+    world().machine(wiped).restart();
+    world().runFor(1_000);
+    assertThat(cluster.commit(70)).isTrue();
+    assertThat(cluster.group(wiped).serving()).isFalse();
+
+    world().network().dropIf((from, to, topic, message) -> false);
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(100), 1_000)).isTrue();
+  }
+
+  @Test
+  void theWholeGroupSurvivesAPowerCut() {
+    cluster = new SimCluster(1, 20);
+    for (int round = 1; round <= 10; round++) {
+      assertThat(cluster.commit(19)).isTrue();
+      world().machines().forEach(Machine::crash);
+      world().machines().forEach(Machine::restart);
+      int count = 19 * round;
+      assertThat(world().runUntil(() -> cluster.allCaughtUp(count), 3_000)).isTrue();
+    }
+  }
+
+  @Test
+  void aSpareReplacesADeadMemberAndThenCarriesTheGroup() {
+    settle();
+    assertThat(cluster.commit(10)).isTrue();
+    world().machine(2).crash();
+    cluster.place(List.of(0, 1, 3));
+    cluster.addMachine();
+    world().runFor(3_000);
+    assertThat(cluster.group(3).status().voters()).containsExactly(0, 1, 3);
+
+    // Node 0 comes back knowing neither the log nor the new placement.
+    cluster.placement = new Goal(1, SimCluster.FOUNDERS);
+    world().machine(0).disk().wipe();
+    world().machine(0).restart();
+    world().runFor(2_000);
+    world().machine(1).crash();
+    assertThat(cluster.commit(10)).isTrue();
+    world().runFor(2_000);
+    assertThat(cluster.on(3).count).isEqualTo(20);
+    assertThat(cluster.group(0).status().voters()).containsExactly(0, 1, 3);
+  }
+
+  private int settle() {
+    cluster.awaitLeader();
+    world().runFor(500);
+    return cluster.leader();
+  }
+
+  private World world() {
+    return cluster.world;
+  }
+}

@@ -95,7 +95,7 @@ public final class MissionTier {
     placement = next;
     members.forEach(
         (shard, member) -> {
-          member.group().moveTo(next.shardMembers().get(shard));
+          member.group().moveTo(next.version(), next.shardMembers().get(shard));
           if (!isPlaced(shard)) {
             loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
           }

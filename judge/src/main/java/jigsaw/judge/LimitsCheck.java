@@ -2,11 +2,12 @@ package jigsaw.judge;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.AgentLog;
 import jigsaw.judge.oracle.Arrivals;
@@ -52,11 +53,25 @@ final class LimitsCheck {
             .filter(seq -> named.event(agent, seq))
             .mapToObj(log::event)
             .toList();
-    Set<Long> windows =
-        subject.oracle().breachesIn(agent, events).stream()
-            .filter(breach -> verdict.broke() == null || breach.limit() == verdict.broke())
-            .map(Limits.Breach::window)
-            .collect(Collectors.toSet());
+    Oracle oracle = subject.oracle();
+    Set<Long> windows = new HashSet<>();
+    for (Limits.Breach breach : oracle.breachesIn(agent, events)) {
+      if (verdict.broke() == null || breach.limit() == verdict.broke()) {
+        // An event stamped in the past may be dated anywhere up to the marker that covers it.
+        long window = oracle.mission().windowOf(log.timeMs((int) breach.seq()));
+        do {
+          windows.add(window);
+        } while (oracle.markers().lastSeq(agent, window++) < breach.seq());
+      }
+    }
+    for (Event event : events) {
+      long window = oracle.mission().windowOf(event.timeMs());
+      // An event behind its window's marker is a second account of that window.
+      if (verdict.broke() == Limit.TWO_ACCOUNTS
+          && oracle.markers().lastSeq(agent, window) < event.seq()) {
+        windows.add(window);
+      }
+    }
     return Arrays.stream(subject.offsets(verdict))
         .allMatch(i -> windows.contains(subject.firstWindow() + i));
   }

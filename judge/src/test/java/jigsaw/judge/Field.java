@@ -26,6 +26,14 @@ public final class Field {
     return -15_000_000 + (int) Math.round(eastM * 152.5);
   }
 
+  public static double northM(int latE7) {
+    return (latE7 - lat(0)) / 89.84;
+  }
+
+  public static double eastM(int lonE7) {
+    return (lonE7 - lon(0)) / 152.5;
+  }
+
   public static Geometry point(double eastM, double northM) {
     return SHAPES.createPoint(corner(eastM, northM));
   }

@@ -28,9 +28,6 @@ import jigsaw.core.verdict.Verdict;
 public final class Decider {
   private static final int VERSION = 1;
 
-  /** State outlives the last marker by this much, to catch events written behind a marker. */
-  private static final int SPARE_WINDOWS = 3;
-
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long HINT_LEAD_MS = 1000;
 
@@ -133,7 +130,7 @@ public final class Decider {
     limits.decide(now, records);
     if (now.overdue() > before.overdue()) {
       // Done here, and not as the window begins, to keep it away from that burst of work.
-      long keptFrom = mission.windowOf(coverage.markedThroughMs()) - SPARE_WINDOWS;
+      long keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
       for (Docket docket : dockets) {
         docket.announce(now, records);
         docket.forgetBefore(keptFrom);

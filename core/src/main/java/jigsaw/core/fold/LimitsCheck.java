@@ -134,6 +134,10 @@ final class LimitsCheck {
 
   private void countEmission(Event event) {
     long window = mission.windowOf(event.timeMs());
+    if (window < emitWindow) {
+      // Its clock ran backwards, which is a breach already; the amount is not this window's.
+      return;
+    }
     if (window > emitWindow || emitFirstSeq == 0) {
       emitWindow = window;
       emitFirstSeq = event.seq();

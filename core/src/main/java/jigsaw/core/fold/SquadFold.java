@@ -111,7 +111,7 @@ public final class SquadFold {
       sealedMs = Math.min(sealedMs, agent.markedEndMs());
     }
     for (Folder folder : folders) {
-      folder.forgetBefore(sealedMs);
+      folder.forgetBefore(sealedMs - Rulebook.SPARE_WINDOWS * mission.windowMs());
     }
   }
 

@@ -58,13 +58,19 @@ public final class Reach {
     if (anchor == null) {
       return 0;
     }
+    // The answer must not depend on byMs, so it is never earlier than the box above allows. An
+    // approach is rounded outwards, and could otherwise be nearer than the place itself.
     double distanceM = target.distanceM(anchor.latE7(), anchor.lonE7());
+    if (agent.area() != AgentSpec.NO_AREA) {
+      double directM = rule.places().shape(place).distanceM(anchor.latE7(), anchor.lonE7());
+      distanceM = Math.max(distanceM, directM - rule.rangeM(agent) * OUTWARD_FACTOR);
+    }
     double travelM = (distanceM - OUTWARD_M) / OUTWARD_FACTOR - mission.positionErrorM() - rangeM;
     if (travelM <= 0) {
       return 0;
     }
     double arrivalMs = anchor.timeMs() + 1000 * travelM / agent.maxSpeedMps();
-    return arrivalMs <= (double) byMs ? (long) arrivalMs : NEVER;
+    return arrivalMs <= (double) byMs ? (long) Math.ceil(arrivalMs) : NEVER;
   }
 
   /** How far apart two honest fixes can be. */

@@ -18,7 +18,8 @@ public final class Limits {
   private static final double MEASURING_SHARE = 1e-4;
 
   /**
-   * A broken limit, dated at the window of the later offending event.
+   * A broken limit, dated at the window of the later offending event. For a clock that has run
+   * backwards, that is the latest time that it has shown.
    *
    * @param owed a monitor must report it. Otherwise it may: the distance is too close to call, or
    *     the breach may only echo an earlier one, as each fix after a jump does
@@ -110,7 +111,8 @@ public final class Limits {
               agent.maxSpeedMps() * (double) Math.max(0, event.timeMs() - lastFix.timeMs()) / 1000;
         }
         double metres = rule.shape(site).metresFrom(lastFix.latE7(), lastFix.lonE7());
-        checkDistance(Limit.SENSOR_RANGE, event, metres, allowedM, first || event.hasFix());
+        boolean owed = event.hasFix() || (first && metres > Reach.rounded(allowedM));
+        checkDistance(Limit.SENSOR_RANGE, event, metres, allowedM, owed);
       }
       if (site >= 0 && !event.hasFix() && area != null) {
         double allowedM = mission.positionErrorM() + agent.sensorRangeM();
@@ -129,7 +131,8 @@ public final class Limits {
   }
 
   private void add(Limit limit, Event event, boolean owed) {
-    long window = Math.max(mission.firstWindow(), mission.windowOf(event.timeMs()));
+    long window =
+        Math.max(mission.firstWindow(), mission.windowOf(Math.max(latestMs, event.timeMs())));
     breaches.add(new Breach(limit, event.seq(), window, owed));
   }
 

@@ -94,7 +94,7 @@ final class Reach {
         : 0;
   }
 
-  private static double rounded(double metres) {
+  static double rounded(double metres) {
     return metres * ROUNDING_SHARE + ROUNDING_M + MEASURING_M;
   }
 }

@@ -10,6 +10,7 @@ import jigsaw.core.log.EventType;
 public final class Seals {
   private final Oracle oracle;
   private final Arrivals arrivals;
+  private final boolean generous;
   private final long firstWindow;
   private final long[][] sealedAtMs;
   private final int[][] latestFirst;
@@ -21,13 +22,11 @@ public final class Seals {
   public Seals(Oracle oracle, Arrivals arrivals, boolean generous) {
     this.oracle = oracle;
     this.arrivals = arrivals;
+    this.generous = generous;
     firstWindow = oracle.markers().firstWindow();
     int agents = oracle.mission().agents().size();
     sealedAtMs =
-        IntStream.range(0, agents)
-            .parallel()
-            .mapToObj(a -> seal(a, generous))
-            .toArray(long[][]::new);
+        IntStream.range(0, agents).parallel().mapToObj(a -> seal(a)).toArray(long[][]::new);
     latestFirst =
         IntStream.range(0, oracle.windowCount())
             .parallel()
@@ -80,12 +79,12 @@ public final class Seals {
 
       @Override
       public boolean sealed(int agent, long window) {
-        return sealedAtMs(agent, window) <= atMs;
+        return sealedAtMs(agent, window) <= atMs && grantsOff(agent);
       }
     };
   }
 
-  private long[] seal(int agent, boolean generous) {
+  private long[] seal(int agent) {
     AgentLog log = oracle.trace().log(agent);
     long[] atMs = new long[oracle.windowCount()];
     long eventsInMs = Long.MIN_VALUE;
@@ -103,15 +102,17 @@ public final class Seals {
     for (int i = 1; i < atMs.length; i++) {
       int seq = oracle.markers().lastSeq(agent, firstWindow + i - 1);
       Event last = seq == 0 ? null : log.event(seq);
-      if (last != null
-          && last.type() == EventType.OFF
-          && (generous || oracle.breaches(agent).isEmpty())) {
+      if (last != null && last.type() == EventType.OFF && grantsOff(agent)) {
         offUntilMs = Math.max(offUntilMs, last.value());
       }
       boolean off = oracle.mission().endOf(firstWindow + i) <= offUntilMs;
       atMs[i] = off ? atMs[i - 1] : Math.max(atMs[i], atMs[i - 1]);
     }
     return atMs;
+  }
+
+  private boolean grantsOff(int agent) {
+    return generous || oracle.breaches(agent).isEmpty();
   }
 
   private int[] rank(int windowOffset) {

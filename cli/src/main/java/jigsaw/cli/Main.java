@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       // One to a line, in the order that help lists them.
       ClusterCommand.class,
       NodeCommand.class,
+      SwarmCommand.class,
       WatchCommand.class,
       VerdictsCommand.class,
       EvidenceCommand.class,

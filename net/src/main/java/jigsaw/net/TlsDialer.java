@@ -17,18 +17,23 @@ public final class TlsDialer implements Dialer {
   private final Dial.Terms terms;
   private final List<Placement.Node> nodes;
   private final IntFunction<InetSocketAddress> addresses;
+  private final IntFunction<byte[]> preambles;
 
   public TlsDialer(ClusterTrust trust, List<Placement.Node> nodes) {
     this(
         new Dial.Terms(Tls.toNodes(trust), Link.MAX_FRAME_BYTES, DEADLINE_MS, DEADLINE_MS),
         nodes,
         node ->
-            InetSocketAddress.createUnresolved(
-                nodes.get(node).host(), nodes.get(node).agentPort()));
+            InetSocketAddress.createUnresolved(nodes.get(node).host(), nodes.get(node).agentPort()),
+        _ -> new byte[0]);
   }
 
   private TlsDialer(
-      Dial.Terms terms, List<Placement.Node> nodes, IntFunction<InetSocketAddress> addresses) {
+      Dial.Terms terms,
+      List<Placement.Node> nodes,
+      IntFunction<InetSocketAddress> addresses,
+      IntFunction<byte[]> preambles) {
+    this.preambles = preambles;
     this.terms = terms;
     this.nodes = nodes;
     this.addresses = addresses;
@@ -36,14 +41,20 @@ public final class TlsDialer implements Dialer {
 
   /** A cheap copy that reaches each node at another address, such as a proxy's. */
   public TlsDialer through(IntFunction<InetSocketAddress> otherAddresses) {
-    return new TlsDialer(terms, nodes, otherAddresses);
+    return through(otherAddresses, preambles);
+  }
+
+  /** The same, for a proxy that is told where to go by some bytes ahead of TLS. */
+  public TlsDialer through(
+      IntFunction<InetSocketAddress> otherAddresses, IntFunction<byte[]> otherPreambles) {
+    return new TlsDialer(terms, nodes, otherAddresses, otherPreambles);
   }
 
   /** The loop must come from {@link NettyHost#newLoop}, and the result must be run on it. */
   @Override
   public Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler) {
     return Dial.start(
-        terms,
+        terms.after(preambles.apply(node)),
         nodes.get(node).name(),
         addresses.apply(node),
         NettyLoop.requireSockets(loop),

@@ -96,7 +96,10 @@ public sealed interface FromAgent {
   record Markers(Lane lane, List<Marker> markers) implements FromAgent {
     @Override
     public byte[] encode() {
-      return new ByteWriter(128).u8(MARKERS + lane.ordinal()).list(markers, Marker::write).toBytes();
+      return new ByteWriter(128)
+          .u8(MARKERS + lane.ordinal())
+          .list(markers, Marker::write)
+          .toBytes();
     }
   }
 }

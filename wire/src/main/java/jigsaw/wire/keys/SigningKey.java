@@ -1,10 +1,9 @@
 package jigsaw.wire.keys;
 
-import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Marker;
-
 import java.security.SecureRandom;
 import java.util.Base64;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Marker;
 import jigsaw.wire.agent.FromAgent;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 

@@ -3,7 +3,9 @@ package jigsaw.wire.keys;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Marker;
 
-/** The exact bytes that an agent signs. Each starts with its purpose, so none passes for another. */
+/**
+ * The exact bytes that an agent signs. Each starts with its purpose, so none passes for another.
+ */
 final class Statements {
   private Statements() {}
 

@@ -1,9 +1,8 @@
 package jigsaw.wire.keys;
 
+import java.util.Base64;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Marker;
-
-import java.util.Base64;
 import jigsaw.wire.agent.FromAgent;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 

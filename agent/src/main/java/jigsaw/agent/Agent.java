@@ -1,0 +1,205 @@
+package jigsaw.agent;
+
+import jigsaw.agent.link.Alarm;
+import jigsaw.agent.link.Items;
+import jigsaw.agent.link.Route;
+import jigsaw.agent.link.Uplink;
+import jigsaw.agent.spool.AgentLog;
+import jigsaw.core.fold.AgentMonitor;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.spec.Mission;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
+public final class Agent {
+  /** The fleet's markers fall due together, so each agent sends its own this much later at most. */
+  private static final long MARKER_SPREAD_MS = 400;
+
+  /** How often to look again at a window that has ended and that the feed has not vouched for. */
+  private static final long MARKER_RETRY_MS = 50;
+
+  /** A timer this long at most notices a clock that steps. */
+  private static final long CLOCK_CHECK_MS = 2000;
+
+  private final GroupParts group;
+  private final AgentLog log;
+  private final String name;
+  private final AgentMonitor monitor;
+  private final Uplink uplink;
+  private final Batcher batcher;
+  private final Recorder recorder;
+  private final Notary notary;
+  private final Alarm markerAlarm;
+  private final long markerDelayMs;
+  private boolean refusing;
+
+  Agent(GroupParts group, AgentLog log, Member member) {
+    this.group = group;
+    this.log = log;
+    Mission mission = group.mission();
+    name = mission.agents().get(log.agent()).name();
+    monitor = new AgentMonitor(group.rulebook(), log.agent());
+    Route route =
+        new Route(
+            Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
+            member.dialer(),
+            binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
+    uplink = new Uplink(group.loop(), group.random(), mission, log, route, new Answers());
+    batcher = new Batcher(group, uplink);
+    recorder = new Recorder(group, log, monitor, batcher::add);
+    notary = new Notary(group, log, member.key(), name, batcher::add);
+    markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
+    markerDelayMs = group.random().nextLong(MARKER_SPREAD_MS);
+    log.forEachHeld(
+        event -> {
+          if (monitor.observe(event) == Urgency.NOW) {
+            uplink.flagUrgent(event.seq());
+          }
+        });
+  }
+
+  /** Its index in the roster. */
+  public int index() {
+    return log.agent();
+  }
+
+  /**
+   * Numbers and spools an event. Its time is kept unless that is ahead of the clock, or behind the
+   * last event or marker; then it gets the nearest time that is allowed.
+   *
+   * @return the event as it was stamped and numbered, or null if the spool has no room, in which
+   *     case the time from now until there is room is recorded as blind
+   * @throws IllegalArgumentException if the event has a {@link Event#defect}
+   */
+  public @Nullable Event record(Event event) {
+    String defect = event.defect();
+    if (defect != null) {
+      throw new IllegalArgumentException(name + " cannot record an event: " + defect);
+    }
+    Event recorded = recorder.record(event);
+    if (recorded == null && !refusing) {
+      report(Trouble.Kind.SPOOL_FULL, "the spool takes no events after number " + log.lastSeq());
+    }
+    refusing = recorded == null;
+    return recorded;
+  }
+
+  /** Says that the feed works, and that all that happened up to now has been recorded. */
+  public void alive() {
+    recorder.alive();
+  }
+
+  /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
+  public void markEndedWindows() {
+    recorder.markEndedWindows();
+    notary.sign();
+    scheduleMarker();
+  }
+
+  /** Sends what has gathered without waiting for more. */
+  public void flush() {
+    batcher.flush(false);
+  }
+
+  /** How many links are open and answering: two when all is well. */
+  public int linkCount() {
+    return uplink.linkCount();
+  }
+
+  public int unacknowledgedMarkers() {
+    return log.markers().size();
+  }
+
+  public long unacknowledgedEvents() {
+    return log.unacknowledgedEvents().size();
+  }
+
+  /** Whether all that is recorded or marked has been given to a link, heard or not. */
+  public boolean allSent() {
+    return allPrepared() && !uplink.hasBacklog();
+  }
+
+  /** Whether all that is recorded or marked has been acknowledged, or rejected for good. */
+  public boolean allAnswered() {
+    return allPrepared() && !uplink.awaitsAnswers();
+  }
+
+  /** Whether all that is recorded or marked is synced and signed. */
+  public boolean allPrepared() {
+    return batcher.isEmpty() && !notary.hasWork();
+  }
+
+  void start(long connectDelayMs) {
+    uplink.connect(connectDelayMs);
+    markEndedWindows();
+  }
+
+  void close() {
+    markerAlarm.stop();
+    batcher.close();
+    uplink.close();
+  }
+
+  void report(Trouble.Kind kind, String cause) {
+    group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
+  }
+
+  private void scheduleMarker() {
+    Mission mission = group.mission();
+    long nowMs = group.clockMs().getAsLong();
+    if (recorder.windowEndedBy(nowMs)) {
+      markerAlarm.ringWithin(MARKER_RETRY_MS);
+    } else if (log.nextWindow() <= mission.lastWindow()) {
+      // Under a sealed off the next marker is far away, unless an event breaks the promise.
+      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + markerDelayMs - nowMs;
+      long previousDueInMs = dueInMs - mission.windowMs();
+      markerAlarm.ringWithin(
+          Math.min(previousDueInMs > 0 ? previousDueInMs : dueInMs, CLOCK_CHECK_MS));
+    }
+  }
+
+  private final class Answers implements Uplink.Listener {
+    @Override
+    public void acknowledged(Items items) {
+      RangeSet events = items.events();
+      for (int i = 0; i < events.rangeCount(); i++) {
+        group.listener().acknowledged(log.agent(), events.first(i), events.last(i));
+      }
+    }
+
+    @Override
+    public void rejected(ToAgent.Reject.Cause cause, Items items) {
+      String reason =
+          switch (cause) {
+            case CONFLICT -> "the cluster holds another account of them";
+            case BAD_SIGNATURE -> "the roster has another key for this agent";
+            case OUTSIDE_MISSION -> "they are outside the cluster's mission";
+            case FUTURE_DATED -> "they are dated in the future";
+          };
+      report(
+          Trouble.Kind.REJECTED,
+          "events %s and markers %s were rejected: %s"
+              .formatted(items.events(), items.windows(), reason));
+    }
+
+    @Override
+    public void refused(int node, ToAgent.Refused refusal) {
+      if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
+        String nodeName = group.placement().nodes().get(node).name();
+        report(
+            Trouble.Kind.REFUSED,
+            "%s refused the link (%s): %s".formatted(nodeName, refusal.cause(), refusal.detail()));
+      }
+    }
+
+    @Override
+    public void hinted(long hotRules) {
+      if (monitor.setHotRules(hotRules)) {
+        batcher.flush(true);
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package jigsaw.agent;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import jigsaw.agent.spool.Spool;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
+
+/**
+ * Agents that share one loop, one spool with its syncs, and one signing thread. A robot's group has
+ * one member; see {@link RobotAgent}.
+ */
+public final class AgentGroup {
+  /**
+   * What a group works for.
+   *
+   * @param clockMs the agents' clock: the loop's wall clock, unless the past is being played
+   */
+  public record Setup(
+      Rulebook rulebook, Placement placement, AgentSettings settings, LongSupplier clockMs) {}
+
+  private final Spool spool;
+  private final List<Agent> agents = new ArrayList<>();
+
+  /**
+   * Recovers the spool, blocking the calling thread. Nothing runs before {@link #start}.
+   *
+   * @param folder the spool's folder on the host, which no other running group may use
+   * @throws MalformedException if the spool is damaged, or is another mission's or group's
+   */
+  public AgentGroup(
+      Host host,
+      Loop loop,
+      String folder,
+      Setup setup,
+      List<Member> members,
+      GroupListener listener) {
+    List<Integer> indexes = members.stream().map(Member::agent).toList();
+    spool = new Spool(host, loop, folder, setup.rulebook().mission(), indexes, this::diskFailed);
+    GroupParts parts =
+        new GroupParts(
+            setup.rulebook(),
+            setup.placement(),
+            setup.settings(),
+            setup.clockMs(),
+            loop,
+            host.newWorker(folder + "-sign"),
+            host.newRandom(),
+            spool,
+            listener);
+    for (int i = 0; i < members.size(); i++) {
+      agents.add(new Agent(parts, spool.logs().get(i), members.get(i)));
+    }
+  }
+
+  /** In the order of the members. */
+  public List<Agent> agents() {
+    return Collections.unmodifiableList(agents);
+  }
+
+  /** On the loop: false while the disk is too far behind to take events, or has failed. */
+  public boolean accepting() {
+    return spool.accepting();
+  }
+
+  /** On the loop: begins marking, and connects the agents one by one over the given time. */
+  public void start(long connectOverMs) {
+    for (int i = 0; i < agents.size(); i++) {
+      agents.get(i).start(connectOverMs * i / agents.size());
+    }
+  }
+
+  /** On the loop: closes the links and stores what is held, then runs the task. */
+  public void close(Runnable closed) {
+    agents.forEach(Agent::close);
+    spool.close(closed);
+  }
+
+  private void diskFailed(UncheckedIOException cause) {
+    for (Agent agent : agents) {
+      agent.report(Trouble.Kind.FAILED, "the spool's disk failed: " + cause.getMessage());
+    }
+  }
+}

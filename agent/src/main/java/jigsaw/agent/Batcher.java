@@ -1,0 +1,94 @@
+package jigsaw.agent;
+
+import jigsaw.agent.link.Alarm;
+import jigsaw.agent.link.Items;
+import jigsaw.agent.link.Uplink;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Urgency;
+
+/**
+ * Gathers an agent's new events and markers, and passes them to its uplink once they are synced.
+ */
+final class Batcher {
+  /** Each leaves room for the sync within its promise, of 250 ms and of a second. */
+  private static final long SOON_MS = 200;
+
+  private static final long LATER_MS = 900;
+
+  /** The past is no live traffic, but the batches stay large when it is recorded at full speed. */
+  private static final long PAST_MS = 50;
+
+  /** What is this far behind the wall clock belongs to the replay lane. */
+  private static final long LIVE_AGE_MS = 3000;
+
+  private final GroupParts group;
+  private final Uplink uplink;
+  private final Alarm alarm;
+  private Items gathered = new Items();
+  private long newestMs;
+  private int syncsAwaited;
+
+  Batcher(GroupParts group, Uplink uplink) {
+    this.group = group;
+    this.uplink = uplink;
+    alarm = new Alarm(group.loop(), () -> flush(false));
+  }
+
+  boolean isEmpty() {
+    return gathered.isEmpty() && syncsAwaited == 0;
+  }
+
+  void add(Event event, Urgency urgency) {
+    gathered.events().add(event.seq(), event.seq());
+    newestMs = Math.max(newestMs, event.timeMs());
+    if (urgency == Urgency.NOW) {
+      uplink.flagUrgent(event.seq());
+    }
+    if (!isLive()) {
+      alarm.ringWithin(PAST_MS);
+    } else if (urgency == Urgency.NOW) {
+      flush(true);
+    } else {
+      alarm.ringWithin(urgency == Urgency.SOON ? SOON_MS : LATER_MS);
+    }
+  }
+
+  /** The window's last events leave with its marker, which seals nothing without them. */
+  void add(RangeSet signedWindows) {
+    gathered.windows().addAll(signedWindows);
+    newestMs = Math.max(newestMs, group.mission().endOf(signedWindows.max()));
+    if (isLive()) {
+      flush(false);
+    } else {
+      alarm.ringWithin(PAST_MS);
+    }
+  }
+
+  void flush(boolean urgent) {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    alarm.clear();
+    Items items = gathered;
+    boolean live = isLive();
+    gathered = new Items();
+    syncsAwaited++;
+    group
+        .spool()
+        .whenSynced(
+            urgent,
+            () -> {
+              syncsAwaited--;
+              uplink.send(items, urgent, live);
+            });
+  }
+
+  void close() {
+    alarm.stop();
+  }
+
+  private boolean isLive() {
+    return group.loop().wallMs() - newestMs < LIVE_AGE_MS;
+  }
+}

@@ -1,0 +1,26 @@
+package jigsaw.agent;
+
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import jigsaw.agent.spool.Spool;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
+
+/** What the agents of a group share. */
+record GroupParts(
+    Rulebook rulebook,
+    Placement placement,
+    AgentSettings settings,
+    LongSupplier clockMs,
+    Loop loop,
+    Loop signer,
+    RandomGenerator random,
+    Spool spool,
+    GroupListener listener) {
+
+  Mission mission() {
+    return rulebook.mission();
+  }
+}

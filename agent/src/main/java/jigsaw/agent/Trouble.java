@@ -1,0 +1,22 @@
+package jigsaw.agent;
+
+/**
+ * Something that an agent cannot put right by itself.
+ *
+ * @param message names the agent, the place and the cause
+ */
+public record Trouble(Kind kind, int agent, String message) {
+  /** What went wrong. */
+  public enum Kind {
+    /** A node would not take the link, for a reason that waiting does not cure. */
+    REFUSED,
+    /** A node will never acknowledge some events or markers. They stay in the spool. */
+    REJECTED,
+    /** The spool has begun to refuse events. */
+    SPOOL_FULL,
+    /**
+     * The spool's disk, or the library, failed. Nothing more is recorded or marked until a restart.
+     */
+    FAILED
+  }
+}

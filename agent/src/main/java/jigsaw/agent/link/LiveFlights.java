@@ -1,0 +1,58 @@
+package jigsaw.agent.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.wire.agent.ToAgent;
+
+/** What went, or should have gone, by the live lane lately, and when its answer is late. */
+final class LiveFlights {
+  /** After this long it is no longer live, and is left to the replay lane. */
+  static final long LIVE_FOR_MS = 2000;
+
+  /** Nodes check the fleet's signatures in a queue of their own. */
+  private static final long MARKER_PATIENCE_MS = 800;
+
+  /** One flush's events and markers. */
+  record Flight(Items items, boolean urgent, long firstSentMs, long sentMs) {
+    long lateAtMs(Session session, Failover failover) {
+      long batchingMs = items.events().isEmpty() ? MARKER_PATIENCE_MS : ToAgent.Ack.PATIENCE_MS;
+      return sentMs
+          + failover.stretch(
+              urgent ? session.patienceMs() : batchingMs + 3 * session.roundTripMs());
+    }
+  }
+
+  private final List<Flight> flights = new ArrayList<>();
+
+  void add(Flight flight) {
+    flights.removeIf(old -> flight.sentMs - old.firstSentMs > LIVE_FOR_MS);
+    flights.add(flight);
+  }
+
+  /** Returns whether this completed a flight. */
+  boolean answered(Items items) {
+    flights.forEach(flight -> flight.items.removeAll(items));
+    return flights.removeIf(flight -> flight.items.isEmpty());
+  }
+
+  long lateAtMs(Session session, Failover failover) {
+    long earliestMs = Long.MAX_VALUE;
+    for (Flight flight : flights) {
+      earliestMs = Math.min(earliestMs, flight.lateAtMs(session, failover));
+    }
+    return earliestMs;
+  }
+
+  /** Removes all flights, and returns those that are still live. */
+  List<Flight> take(long nowMs) {
+    List<Flight> live =
+        flights.stream().filter(flight -> nowMs - flight.firstSentMs <= LIVE_FOR_MS).toList();
+    flights.clear();
+    return live;
+  }
+
+  /** Nothing can be done for them now, so their waits start again. */
+  void postpone(long nowMs) {
+    take(nowMs).forEach(old -> add(new Flight(old.items, old.urgent, old.firstSentMs, nowMs)));
+  }
+}

@@ -1,0 +1,86 @@
+package jigsaw.agent.link;
+
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Dialer;
+import org.jspecify.annotations.Nullable;
+
+/** When to call one replica, and for how long. It holds the call under way, if there is one. */
+final class Redialer {
+  /** A lost first packet is otherwise repeated only after a second, then two, then four. */
+  private static final long UNANSWERED_MS = 200;
+
+  /** Some calls wait longer, or a link with a longer round trip could never be opened. */
+  private static final long PATIENT_UNANSWERED_MS = 1500;
+
+  /** Giving up a handshake sooner would add to the storm that delays it. */
+  private static final long HANDSHAKE_MS = 8000;
+
+  final int node;
+  private final RandomGenerator random;
+  private @Nullable Session call;
+  private long unansweredMs;
+  private long restUntilMs = Long.MIN_VALUE;
+  private int calls;
+  private long callingSinceMs;
+  private long roundTripMs;
+
+  Redialer(int node, RandomGenerator random) {
+    this.node = node;
+    this.random = random;
+  }
+
+  @Nullable Session call() {
+    return call;
+  }
+
+  long restUntilMs() {
+    return restUntilMs;
+  }
+
+  /** When the first of the calls that have all failed so far began. */
+  long callingSinceMs() {
+    return callingSinceMs;
+  }
+
+  void dial(Session session, Dialer dialer) {
+    call = session;
+    if (calls++ == 0) {
+      callingSinceMs = session.dialledMs;
+    }
+    boolean roundTripKnown = roundTripMs > 0;
+    boolean patient = calls % (roundTripKnown ? 64 : 8) == 0;
+    unansweredMs =
+        jittered(Math.max(patient ? PATIENT_UNANSWERED_MS : UNANSWERED_MS, 3 * roundTripMs));
+    session.dial(dialer);
+  }
+
+  /** When the call under way should be given up. */
+  long expiresMs() {
+    return call == null
+        ? Long.MAX_VALUE
+        : call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs);
+  }
+
+  void succeeded() {
+    roundTripMs = Math.max(1, Objects.requireNonNull(call).roundTripMs());
+    call = null;
+    calls = 0;
+  }
+
+  void hangUp() {
+    if (call != null) {
+      call.close();
+      call = null;
+    }
+  }
+
+  /** Waits for about this long before the next call. */
+  void rest(long nowMs, long aboutMs) {
+    restUntilMs = nowMs + jittered(aboutMs);
+  }
+
+  private long jittered(long aboutMs) {
+    return aboutMs * 3 / 4 + random.nextLong(aboutMs / 2 + 1);
+  }
+}

@@ -1,0 +1,204 @@
+package jigsaw.agent.link;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Dialer;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one replica, from dialling to its end: credit, round trips and silence. */
+final class Session implements Link.Handler {
+  private static final long MIN_PATIENCE_MS = 100;
+  private static final long MIN_SUSPICION_MS = 400;
+  private static final int MAX_OPEN_PINGS = 64;
+
+  /** What a session tells. It has already taken note itself. */
+  interface Owner {
+    FromAgent.Hello hello(byte[] binding);
+
+    void heard(Session session, ToAgent message);
+
+    void broke(Session session);
+  }
+
+  final int node;
+  final long dialledMs;
+
+  /** Sent here, and not yet answered. */
+  final Items outstanding = new Items();
+
+  final ReplayPacer pacer = new ReplayPacer();
+
+  private final Loop loop;
+  private final Owner owner;
+  private final long[] sentBytes = new long[2];
+  private final long[] limitBytes = new long[2];
+  private final Deque<Long> pingsMs = new ArrayDeque<>(2);
+  private Runnable hangUp = () -> {};
+  private @Nullable Link link;
+  private boolean reached;
+  private boolean welcomed;
+  private long helloMs;
+  private long heardMs;
+  private long bytesSinceHeard;
+  private long roundTripMs;
+  private long hotRules;
+
+  Session(int node, Loop loop, Owner owner) {
+    this.node = node;
+    this.loop = loop;
+    this.owner = owner;
+    dialledMs = Alarm.nowMs(loop);
+  }
+
+  void dial(Dialer dialer) {
+    hangUp = dialer.dial(node, loop, this::opened, this);
+  }
+
+  void close() {
+    hangUp.run();
+  }
+
+  boolean reached() {
+    return reached;
+  }
+
+  long heardMs() {
+    return heardMs;
+  }
+
+  long bytesSinceHeard() {
+    return bytesSinceHeard;
+  }
+
+  long hotRules() {
+    return hotRules;
+  }
+
+  long roundTripMs() {
+    return roundTripMs;
+  }
+
+  /** How long an answer that is due at once may take. */
+  long patienceMs() {
+    return Math.max(MIN_PATIENCE_MS, 3 * roundTripMs);
+  }
+
+  boolean awaitsPong() {
+    return !pingsMs.isEmpty();
+  }
+
+  /** When the oldest unanswered ping left. */
+  long askedMs() {
+    return pingsMs.getFirst();
+  }
+
+  long lastAskedMs() {
+    return pingsMs.getLast();
+  }
+
+  /** From when the link counts as jammed or its node as gone, unless a pong comes first. */
+  long suspectFromMs() {
+    return awaitsPong() ? askedMs() + Math.max(MIN_SUSPICION_MS, patienceMs()) : Long.MAX_VALUE;
+  }
+
+  boolean healthy(long nowMs) {
+    return nowMs < suspectFromMs();
+  }
+
+  /** Returns false if so many pings are unanswered that the link should be given up. */
+  boolean ping() {
+    if (pingsMs.size() >= MAX_OPEN_PINGS) {
+      return false;
+    }
+    pingsMs.add(Alarm.nowMs(loop));
+    Objects.requireNonNull(link).send(new FromAgent.Ping().encode());
+    return true;
+  }
+
+  boolean hasCredit(Lane lane) {
+    return sentBytes[lane.ordinal()] < limitBytes[lane.ordinal()];
+  }
+
+  /** Returns the frame's length. */
+  int send(FromAgent.Events events) {
+    outstanding.events().add(events.batch().firstSeq(), events.batch().lastSeq());
+    return send(events.lane(), events.encode());
+  }
+
+  /** Returns the frame's length. */
+  int send(FromAgent.Markers markers) {
+    markers.markers().forEach(each -> outstanding.windows().add(each.window(), each.window()));
+    return send(markers.lane(), markers.encode());
+  }
+
+  @Override
+  public void onReached() {
+    reached = true;
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    ToAgent message = ToAgent.decode(frame);
+    if (welcomed == (message instanceof ToAgent.Welcome) && !(message instanceof ToAgent.Refused)) {
+      throw new MalformedException("node " + node + " sent " + message + " out of turn");
+    }
+    heardMs = Alarm.nowMs(loop);
+    bytesSinceHeard = 0;
+    switch (message) {
+      case ToAgent.Welcome welcome -> {
+        welcomed = true;
+        // A Hello waits for a signature check, so it only bounds the first round trips.
+        roundTripMs = Math.min(heardMs - helloMs, MIN_SUSPICION_MS);
+        grant(welcome.credit());
+      }
+      case ToAgent.Ack ack -> grant(ack.credit());
+      case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Pong _ -> ponged();
+      case ToAgent.Reject _, ToAgent.Refused _ -> {}
+    }
+    owner.heard(this, message);
+  }
+
+  @Override
+  public void onClose() {
+    owner.broke(this);
+  }
+
+  private void opened(Link opened) {
+    link = opened;
+    reached = true;
+    helloMs = Alarm.nowMs(loop);
+    opened.send(owner.hello(opened.binding()).encode());
+  }
+
+  private int send(Lane lane, byte[] frame) {
+    sentBytes[lane.ordinal()] += frame.length;
+    bytesSinceHeard += frame.length;
+    Objects.requireNonNull(link).send(frame);
+    return frame.length;
+  }
+
+  private void grant(Credit credit) {
+    for (Lane lane : Lane.values()) {
+      limitBytes[lane.ordinal()] = Math.max(limitBytes[lane.ordinal()], credit.limit(lane));
+    }
+  }
+
+  private void ponged() {
+    Long askedMs = pingsMs.poll();
+    if (askedMs != null) {
+      long sampleMs = heardMs - askedMs;
+      pacer.ponged(sampleMs);
+      // A pong that sat out a jam says nothing of the link, so the estimate rises in steps.
+      roundTripMs = Math.min(sampleMs, roundTripMs + roundTripMs / 2 + 10);
+    }
+  }
+}

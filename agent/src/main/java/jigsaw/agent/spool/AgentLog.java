@@ -1,0 +1,223 @@
+package jigsaw.agent.spool;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One agent's durable state: its unacknowledged events and markers, and where its log stands. It
+ * also keeps the open window's events, from which a restart rebuilds the digest. Only {@link Spool}
+ * appends to it.
+ */
+public final class AgentLog {
+  /** Roughly what a marker takes in memory. */
+  private static final int MARKER_BYTES = 256;
+
+  private final int slot;
+  private final int agent;
+  private final Mission mission;
+  private final HeldEvents held = new HeldEvents();
+  private final NavigableMap<Long, Marker> markers = new TreeMap<>();
+  private RangeSet acknowledged = new RangeSet();
+  private DigestChain chain;
+  private @Nullable Event last;
+  private @Nullable Marker lastMarker;
+  private long vouchedMs;
+
+  AgentLog(int slot, int agent, Mission mission) {
+    this.slot = slot;
+    this.agent = agent;
+    this.mission = mission;
+    chain = new DigestChain(mission.windowMs());
+    vouchedMs = mission.startsMs();
+  }
+
+  public int agent() {
+    return agent;
+  }
+
+  public long lastSeq() {
+    return last == null ? 0 : last.seq();
+  }
+
+  /** No new event may be stamped earlier: that would run backwards, or fall behind a marker. */
+  public long floorMs() {
+    return Math.max(
+        last == null ? 0 : last.timeMs(),
+        lastMarker == null ? 0 : mission.endOf(lastMarker.window()));
+  }
+
+  /** The moment up to which the log is known to be complete, or to declare its own doubt. */
+  public long vouchedMs() {
+    return vouchedMs;
+  }
+
+  /** Says that nothing went unrecorded before this time. A crash may forget it. */
+  public void vouch(long timeMs) {
+    vouchedMs = Math.max(vouchedMs, timeMs);
+  }
+
+  /** Takes back what was vouched for after this time. */
+  public void retract(long timeMs) {
+    vouchedMs = Math.min(vouchedMs, timeMs);
+  }
+
+  /** The window whose marker comes next. Windows under a sealed {@code off} need none. */
+  public long nextWindow() {
+    long next = lastMarker == null ? mission.firstWindow() : lastMarker.window() + 1;
+    if (last == null) {
+      return next;
+    }
+    boolean off = last.type() == EventType.OFF && last.hasFix() && markedSeq() == last.seq();
+    long skipTo = mission.windowOf(off ? Math.max(last.value(), last.timeMs()) : last.timeMs());
+    return Math.max(next, Math.min(skipTo, mission.lastWindow()));
+  }
+
+  /** Memory taken by events and markers, which the disk mirrors. */
+  public long heldBytes() {
+    return held.bytes() + (long) markers.size() * MARKER_BYTES;
+  }
+
+  /** A new set of the events that are not acknowledged. */
+  public RangeSet unacknowledgedEvents() {
+    return RangeSet.of(1, lastSeq()).minus(acknowledged);
+  }
+
+  public boolean allAcknowledged() {
+    return markers.isEmpty() && acknowledged.nextAbsent(1) > lastSeq();
+  }
+
+  /** The unacknowledged markers by window. One that is not yet signed has no signature bytes. */
+  public NavigableMap<Long, Marker> markers() {
+    return Collections.unmodifiableNavigableMap(markers);
+  }
+
+  /** Keeps a marker's signature in memory. It is not stored, as signing again gives the same. */
+  public void signed(Marker marker) {
+    markers.replace(marker.window(), marker);
+  }
+
+  /** Unacknowledged events from {@code fromSeq} on: at least one, and about {@code maxBytes}. */
+  public EventBatch read(long fromSeq, long throughSeq, long maxBytes) {
+    List<Event> events = new ArrayList<>();
+    long bytes = 0;
+    for (long seq = fromSeq; seq <= throughSeq && (events.isEmpty() || bytes < maxBytes); ) {
+      Chunk chunk = held.holding(seq);
+      long through = Math.min(throughSeq, chunk.lastSeq());
+      int from = (int) (seq - chunk.firstSeq());
+      events.addAll(chunk.events().subList(from, (int) (through - chunk.firstSeq() + 1)));
+      bytes += chunk.bytes().length * (through - seq + 1) / chunk.count();
+      seq = through + 1;
+    }
+    return new EventBatch(agent, events);
+  }
+
+  /** Gives every event still held, in order. */
+  public void forEachHeld(Consumer<Event> reader) {
+    held.chunks().forEach(chunk -> chunk.events().forEach(reader));
+  }
+
+  public void acknowledge(RangeSet events, RangeSet windows) {
+    for (int i = 0; i < events.rangeCount(); i++) {
+      acknowledged.add(events.first(i), events.last(i));
+      release(events.first(i), events.last(i));
+    }
+    for (int i = 0; i < windows.rangeCount(); i++) {
+      markers.subMap(windows.first(i), true, windows.last(i), true).clear();
+    }
+  }
+
+  int slot() {
+    return slot;
+  }
+
+  void add(Event event) {
+    held.add(event);
+    chain.add(event);
+    last = event;
+    boolean hasUntil = event.type() == EventType.BLIND || event.type() == EventType.OFF;
+    vouchedMs = Math.max(event.timeMs(), hasUntil ? event.value() : 0);
+  }
+
+  /** Closes the next window. */
+  Marker mark(boolean withinLimits) {
+    long before = markedSeq();
+    Marker marker =
+        new Marker(agent, nextWindow(), lastSeq(), chain.close(), withinLimits, new byte[0]);
+    markers.put(marker.window(), marker);
+    lastMarker = marker;
+    vouch(mission.endOf(marker.window()));
+    held.closeTail();
+    release(before + 1, marker.lastSeq());
+    return marker;
+  }
+
+  /** Captures the present state cheaply; any thread may then write it out. */
+  Consumer<ByteWriter> snapshot() {
+    ByteWriter head = new ByteWriter().varint(vouchedMs);
+    acknowledged.write(head);
+    head.list(
+        last == null ? List.<Event>of() : List.of(last),
+        (event, out) -> EventCodec.write(event, EventCodec.ORIGIN, out.varint(event.seq())));
+    head.list(lastMarker == null ? List.<Marker>of() : List.of(lastMarker), AgentLog::writeAccount);
+    List<Marker> accounts = List.copyOf(markers.values());
+    List<Chunk> chunks = held.chunks();
+    return out ->
+        out.raw(head.array(), 0, head.size())
+            .list(accounts, AgentLog::writeAccount)
+            .list(chunks, Chunk::write);
+  }
+
+  void restore(ByteReader in) {
+    vouchedMs = in.varint();
+    acknowledged = RangeSet.read(in);
+    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
+    for (Marker marker : in.list(this::readAccount)) {
+      lastMarker = marker;
+      chain = new DigestChain(mission.windowMs(), marker.digest());
+    }
+    in.list(this::readAccount).forEach(marker -> markers.put(marker.window(), marker));
+    for (Chunk chunk : in.list(Chunk::read)) {
+      held.add(chunk);
+      if (chunk.firstSeq() > markedSeq()) {
+        chunk.events().forEach(chain::add);
+      }
+    }
+  }
+
+  private long markedSeq() {
+    return lastMarker == null ? 0 : lastMarker.lastSeq();
+  }
+
+  private void release(long first, long last) {
+    boolean moreMarkers = nextWindow() <= mission.lastWindow();
+    long through = moreMarkers ? Math.min(last, markedSeq()) : last;
+    if (first <= through) {
+      held.release(first, through, acknowledged);
+    }
+  }
+
+  private static void writeAccount(Marker marker, ByteWriter out) {
+    out.varint(marker.window()).varint(marker.lastSeq()).raw(marker.digest());
+    out.bool(marker.withinLimits());
+  }
+
+  private Marker readAccount(ByteReader in) {
+    return new Marker(
+        agent, in.varint(), in.varint(), in.raw(DigestChain.BYTES), in.bool(), new byte[0]);
+  }
+}

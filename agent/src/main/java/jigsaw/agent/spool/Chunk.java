@@ -1,0 +1,34 @@
+package jigsaw.agent.spool;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventCodec;
+
+/** A short run of consecutive events, encoded, at about ten bytes each. Immutable. */
+record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
+  long lastSeq() {
+    return firstSeq + count - 1;
+  }
+
+  List<Event> events() {
+    ByteReader in = new ByteReader(bytes);
+    List<Event> events = new ArrayList<>(count);
+    Event previous = EventCodec.ORIGIN;
+    for (int i = 0; i < count; i++) {
+      previous = EventCodec.read(firstSeq + i, previous, in);
+      events.add(previous);
+    }
+    return events;
+  }
+
+  void write(ByteWriter out) {
+    out.varint(firstSeq).varint(count).varint(lastTimeMs).blob(bytes);
+  }
+
+  static Chunk read(ByteReader in) {
+    return new Chunk(in.varint(), in.index(), in.varint(), in.blob());
+  }
+}

@@ -1,0 +1,85 @@
+package jigsaw.agent.spool;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.RangeSet;
+
+/** The events that an agent still holds, in chunks that are dropped whole. */
+final class HeldEvents {
+  private static final int CHUNK_BYTES = 512;
+
+  private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+  private final ByteWriter tail = new ByteWriter();
+  private Event tailLast = EventCodec.ORIGIN;
+  private int tailCount;
+  private long chunkBytes;
+
+  /** Adds the event that follows the last one added. */
+  void add(Event event) {
+    EventCodec.write(event, tailLast, tail);
+    tailLast = event;
+    tailCount++;
+    if (tail.size() >= CHUNK_BYTES) {
+      closeTail();
+    }
+  }
+
+  void add(Chunk chunk) {
+    chunks.put(chunk.firstSeq(), chunk);
+    chunkBytes += chunk.bytes().length;
+  }
+
+  long bytes() {
+    return chunkBytes + tail.size();
+  }
+
+  /** All that is held, in order. Later changes do not affect the result. */
+  List<Chunk> chunks() {
+    List<Chunk> all = new ArrayList<>(chunks.values());
+    if (tailCount > 0) {
+      all.add(tailChunk());
+    }
+    return all;
+  }
+
+  /** The chunk with this event, which must be held. */
+  Chunk holding(long seq) {
+    return tailCount > 0 && seq > tailLast.seq() - tailCount
+        ? tailChunk()
+        : Objects.requireNonNull(chunks.floorEntry(seq)).getValue();
+  }
+
+  /** Drops the chunks that touch {@code [first, last]} and lie wholly in the set. */
+  void release(long first, long last, RangeSet done) {
+    Long start = chunks.floorKey(first);
+    Iterator<Chunk> candidates =
+        chunks.subMap(start == null ? first : start, true, last, true).values().iterator();
+    while (candidates.hasNext()) {
+      Chunk chunk = candidates.next();
+      if (done.containsAll(chunk.firstSeq(), chunk.lastSeq())) {
+        chunkBytes -= chunk.bytes().length;
+        candidates.remove();
+      }
+    }
+  }
+
+  void closeTail() {
+    if (tailCount > 0) {
+      add(tailChunk());
+      tail.clear();
+      tailLast = EventCodec.ORIGIN;
+      tailCount = 0;
+    }
+  }
+
+  private Chunk tailChunk() {
+    return new Chunk(tailLast.seq() - tailCount + 1, tailCount, tailLast.timeMs(), tail.toBytes());
+  }
+}

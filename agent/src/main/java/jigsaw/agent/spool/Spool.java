@@ -1,0 +1,239 @@
+package jigsaw.agent.spool;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+
+/**
+ * Makes the logs of one loop's agents durable, with one sync for all that they appended meanwhile.
+ * After a disk error nothing is ever reported as synced again. Use it on its loop.
+ */
+public final class Spool {
+  /** How long a sync that is not urgent waits for company. */
+  private static final long LAZY_SYNC_MICROS = 10_000;
+
+  /** Appends that nobody waits for are synced once they fill this. */
+  private static final int EAGER_BYTES = 256 << 10;
+
+  /** Appends are refused while this much waits for a stalled disk. */
+  private static final int MAX_UNSYNCED_BYTES = 32 << 20;
+
+  private static final long SLACK_BYTES_PER_AGENT = 64 << 10;
+
+  private final Mission mission;
+  private final Loop loop;
+  private final Loop writer;
+  private final Loop compactor;
+  private final SpoolFiles files;
+  private final Consumer<UncheckedIOException> onFailure;
+  private final List<AgentLog> logs = new ArrayList<>();
+  private final ByteWriter unwritten = new ByteWriter();
+  private final List<Runnable> urgentWaiters = new ArrayList<>();
+  private final List<Runnable> lazyWaiters = new ArrayList<>();
+  private long generation;
+  private long diskBytes;
+  private long nextCompactionCheckNanos;
+  private boolean syncing;
+  private boolean syncDue;
+  private boolean lazyTimerSet;
+  private boolean compacting;
+  private boolean stopped;
+
+  /**
+   * Recovers the folder, blocking the calling thread. The loop must not use the spool meanwhile.
+   *
+   * @throws MalformedException if the folder is damaged, or is another mission's or agent's
+   */
+  public Spool(
+      Host host,
+      Loop loop,
+      String folder,
+      Mission mission,
+      List<Integer> agents,
+      Consumer<UncheckedIOException> onFailure) {
+    this.mission = mission;
+    this.loop = loop;
+    this.onFailure = onFailure;
+    agents.forEach(agent -> logs.add(new AgentLog(logs.size(), agent, mission)));
+    files = new SpoolFiles(host.disk(folder));
+    generation =
+        1
+            + files.recover(
+                snapshot -> SpoolFormat.restore(mission, logs, snapshot),
+                block -> SpoolFormat.replay(logs, block));
+    // What was just read may never have been synced, and is about to be sent.
+    byte[] snapshot = SpoolFormat.snapshot(mission, logs).get();
+    files.writeSnapshot(generation, snapshot);
+    files.startLog(generation);
+    diskBytes = snapshot.length;
+    nextCompactionCheckNanos = loop.monotonicNanos();
+    writer = host.newWorker(folder + "-sync");
+    compactor = host.newWorker(folder + "-compact");
+  }
+
+  /** In the order that the agents were given. */
+  public List<AgentLog> logs() {
+    return logs;
+  }
+
+  /** False once the disk has failed or the spool is closed, and while the disk is far behind. */
+  public boolean accepting() {
+    return !stopped && unwritten.size() < MAX_UNSYNCED_BYTES;
+  }
+
+  /** Numbers the event, which has its final time. */
+  public Event append(AgentLog log, Event event, long timeMs) {
+    Event numbered = event.stamped(log.lastSeq() + 1, timeMs);
+    log.add(numbered);
+    SpoolFormat.writeEvent(log, numbered, unwritten);
+    if (unwritten.size() >= EAGER_BYTES) {
+      syncSoonest();
+    }
+    return numbered;
+  }
+
+  /** Closes the log's next window. */
+  public void mark(AgentLog log, boolean withinLimits) {
+    SpoolFormat.writeMarker(log, log.mark(withinLimits), unwritten);
+  }
+
+  /** Runs the task, later, once all that has been appended so far is durable. */
+  public void whenSynced(boolean urgent, Runnable task) {
+    if (urgent) {
+      urgentWaiters.add(task);
+      syncSoonest();
+      return;
+    }
+    lazyWaiters.add(task);
+    if (!lazyTimerSet) {
+      lazyTimerSet = true;
+      loop.schedule(
+          LAZY_SYNC_MICROS,
+          () -> {
+            lazyTimerSet = false;
+            syncSoonest();
+          });
+    }
+  }
+
+  /** Stores everything, with what is acknowledged and vouched for, then runs the task. */
+  public void close(Runnable closed) {
+    boolean healthy = !stopped;
+    stopped = true;
+    Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
+    long next = generation + 1;
+    // Through both workers, so that it follows whatever either is still writing.
+    writer.execute(
+        () ->
+            compactor.execute(
+                () -> {
+                  attempt(files::closeLog);
+                  if (healthy) {
+                    attempt(() -> files.writeSnapshot(next, snapshot.get()));
+                  }
+                  loop.execute(closed);
+                }));
+  }
+
+  private void syncSoonest() {
+    if (!syncDue) {
+      syncDue = true;
+      if (!syncing) {
+        loop.execute(this::sync);
+      }
+    }
+  }
+
+  private void sync() {
+    if (stopped) {
+      return;
+    }
+    syncDue = false;
+    syncing = true;
+    List<Runnable> urgent = List.copyOf(urgentWaiters);
+    List<Runnable> lazy = List.copyOf(lazyWaiters);
+    urgentWaiters.clear();
+    lazyWaiters.clear();
+    byte[] block = unwritten.toBytes();
+    unwritten.clear();
+    diskBytes += block.length;
+    Runnable compaction = worthCompacting() ? cutGeneration() : () -> {};
+    writer.execute(
+        () -> {
+          if (block.length == 0 || attempt(() -> files.append(block))) {
+            loop.execute(() -> synced(urgent, lazy));
+            compaction.run();
+          }
+        });
+  }
+
+  private void synced(List<Runnable> urgent, List<Runnable> lazy) {
+    syncing = false;
+    if (stopped) {
+      return;
+    }
+    if (syncDue) {
+      sync();
+    }
+    urgent.forEach(Runnable::run);
+    // Frames leave at the end of a task, so the urgent ones get a task of their own.
+    if (!lazy.isEmpty()) {
+      loop.execute(() -> lazy.forEach(Runnable::run));
+    }
+  }
+
+  private boolean worthCompacting() {
+    long nowNanos = loop.monotonicNanos();
+    if (compacting || nowNanos - nextCompactionCheckNanos < 0) {
+      return false;
+    }
+    nextCompactionCheckNanos = nowNanos + 1_000_000_000;
+    long heldBytes = logs.stream().mapToLong(AgentLog::heldBytes).sum();
+    return diskBytes > SLACK_BYTES_PER_AGENT * logs.size() + 4 * heldBytes;
+  }
+
+  /** Captures the state now, and returns what the writer must do after the block now due. */
+  private Runnable cutGeneration() {
+    compacting = true;
+    diskBytes = 0;
+    long next = ++generation;
+    Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
+    Runnable store =
+        () -> {
+          byte[] content = snapshot.get();
+          files.writeSnapshot(next, content);
+          loop.execute(
+              () -> {
+                diskBytes += content.length;
+                compacting = false;
+              });
+        };
+    return () -> {
+      if (attempt(() -> files.startLog(next))) {
+        compactor.execute(() -> attempt(store));
+      }
+    };
+  }
+
+  /** A disk error stops the spool, not the robot's process. */
+  private boolean attempt(Runnable diskWork) {
+    try {
+      diskWork.run();
+      return true;
+    } catch (UncheckedIOException e) {
+      loop.execute(
+          () -> {
+            stopped = true;
+            onFailure.accept(e);
+          });
+      return false;
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package jigsaw.agent.spool;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A spool's folder. Generation N has {@code snapshot-N}, the state at its start, and {@code log-N},
+ * what was appended since. All calls block.
+ */
+final class SpoolFiles {
+  private static final String SNAPSHOT = "snapshot-";
+  private static final String LOG = "log-";
+
+  /** Overwriting zeros spares a sync the file system's own journal. */
+  private static final int GROWTH_BYTES = 128 << 10;
+
+  private final Disk disk;
+  private @Nullable DiskFile log;
+  private long writtenBytes;
+  private long allocatedBytes;
+
+  SpoolFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Gives the newest snapshot, then each block logged since, and returns the last generation. */
+  long recover(Consumer<ByteReader> snapshot, Consumer<ByteReader> block) {
+    NavigableSet<Long> snapshots = generations(SNAPSHOT);
+    NavigableSet<Long> logs = generations(LOG);
+    if (snapshots.isEmpty()) {
+      if (!logs.isEmpty()) {
+        throw new MalformedException(LOG + logs.first() + " has no snapshot before it");
+      }
+      return 0;
+    }
+    long generation = snapshots.last();
+    List<ByteReader> state = blocks(SNAPSHOT + generation);
+    if (state.size() != 1) {
+      throw new MalformedException(SNAPSHOT + generation + " is damaged");
+    }
+    snapshot.accept(state.getFirst());
+    long expected = generation;
+    for (long found : logs.tailSet(generation, true)) {
+      if (found != expected++) {
+        throw new MalformedException(LOG + (expected - 1) + " is missing");
+      }
+      blocks(LOG + found).forEach(block);
+      generation = found;
+    }
+    return generation;
+  }
+
+  /** Stores a snapshot and deletes what it replaces. It may run beside {@link #append}. */
+  void writeSnapshot(long generation, byte[] content) {
+    disk.replace(SNAPSHOT + generation, Blocks.frame(content).array());
+    for (String prefix : List.of(SNAPSHOT, LOG)) {
+      generations(prefix).headSet(generation).forEach(older -> disk.delete(prefix + older));
+    }
+  }
+
+  void startLog(long generation) {
+    closeLog();
+    log = disk.open(LOG + generation);
+    disk.syncFolder();
+    writtenBytes = 0;
+    allocatedBytes = 0;
+  }
+
+  /** Durable on return. */
+  void append(byte[] content) {
+    DiskFile file = Objects.requireNonNull(log);
+    ByteBuffer block = Blocks.frame(content);
+    long end = writtenBytes + block.remaining();
+    file.write(writtenBytes, block);
+    writtenBytes = end;
+    if (end > allocatedBytes) {
+      file.write(end, ByteBuffer.allocate(GROWTH_BYTES));
+      allocatedBytes = end + GROWTH_BYTES;
+    }
+    file.sync();
+  }
+
+  void closeLog() {
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+
+  private List<ByteReader> blocks(String name) {
+    return Blocks.read(name, Objects.requireNonNull(disk.readAll(name)));
+  }
+
+  private NavigableSet<Long> generations(String prefix) {
+    return disk.list().stream()
+        .filter(name -> name.matches(prefix + "\\d{1,18}"))
+        .map(name -> Long.parseLong(name.substring(prefix.length())))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+}

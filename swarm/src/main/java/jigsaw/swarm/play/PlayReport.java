@@ -1,0 +1,57 @@
+package jigsaw.swarm.play;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * How a trace was played.
+ *
+ * @param heldByJammed events left with agents whose links ended jammed or deaf
+ * @param liveLines lines whose time came after the swarm was started; lateness is theirs
+ * @param cpuSeconds of the agents' processes, with their proxies and generators
+ * @param sentBytes by the agents, TLS and handshakes included
+ * @param problems the first few things that the cluster rejected
+ */
+public record PlayReport(
+    long events,
+    long acknowledged,
+    long heldByJammed,
+    long liveLines,
+    double lateP50Ms,
+    double lateP99Ms,
+    double lateMaxMs,
+    double cpuSeconds,
+    long sentBytes,
+    long receivedBytes,
+    List<String> problems) {
+
+  /** Events that the cluster will never acknowledge. */
+  public long rejected() {
+    return events - acknowledged - heldByJammed;
+  }
+
+  public String describe() {
+    String text =
+        String.format(
+            Locale.ROOT,
+            "Played %,d events: %,d acknowledged, %,d held by jammed agents, %,d rejected."
+                + " Radio: %.1f bytes sent and %.1f received for each. Agents' CPU: %.1f s.",
+            events,
+            acknowledged,
+            heldByJammed,
+            rejected(),
+            (double) sentBytes / Math.max(1, events),
+            (double) receivedBytes / Math.max(1, events),
+            cpuSeconds);
+    return liveLines == 0
+        ? text
+        : text
+            + String.format(
+                Locale.ROOT,
+                "\n%,d live lines were late by %.1f ms at the median, %.1f at p99, %.1f at worst.",
+                liveLines,
+                lateP50Ms,
+                lateP99Ms,
+                lateMaxMs);
+  }
+}

@@ -1,0 +1,166 @@
+package jigsaw.swarm.play;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import jigsaw.agent.AgentGroup;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.TraceLine;
+import jigsaw.host.Loop;
+
+/**
+ * Plays one share's lines, and the windows' ends between them, on its agents' loop. What was past
+ * when it started is played as fast as the cluster takes it; all else at its time, whatever the
+ * cluster does.
+ */
+final class Player {
+  /** Sockets get their turn after this many lines. */
+  private static final int LINES_PER_TURN = 256;
+
+  /** In the past, how much is played between two looks at the cluster's progress. */
+  private static final int ITEMS_PER_LOOK = 20_000;
+
+  private static final int ITEMS_PER_MARKER = 10;
+  private static final long POLL_MICROS = 2000;
+
+  /** A sleep this long at most notices a clock that steps. */
+  private static final long MAX_SLEEP_MICROS = 1_000_000;
+
+  private final Loop loop;
+  private final Mission mission;
+  private final AgentGroup group;
+  private final Map<Integer, Unit> units;
+  private final ReadAhead trace;
+  private final TraceClock clock;
+  private final Tally tally;
+  private final long liveFromMs;
+  private final long pastUntilMs = System.currentTimeMillis();
+  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private long window;
+  private int itemsSinceLook;
+  private boolean waiting;
+
+  /** Lateness is counted for the lines from {@code liveFromMs} on. */
+  Player(Share.Cast cast, Mission mission, ReadAhead trace, Tally tally, long liveFromMs) {
+    loop = cast.loop();
+    group = cast.group();
+    units = cast.units();
+    clock = cast.clock();
+    this.mission = mission;
+    this.trace = trace;
+    this.tally = tally;
+    this.liveFromMs = liveFromMs;
+    window = mission.firstWindow();
+  }
+
+  /** Completes, on the loop, when all is played and the links have carried what they can. */
+  CompletableFuture<Void> start() {
+    loop.execute(this::play);
+    return finished;
+  }
+
+  /** Whether it is held up by the cluster. */
+  boolean waiting() {
+    return waiting;
+  }
+
+  private void play() {
+    for (int turn = 0; turn < LINES_PER_TURN; turn++) {
+      if (!step()) {
+        return;
+      }
+    }
+    loop.schedule(0, this::play);
+  }
+
+  /** Plays one thing and returns true, or arranges to carry on later. */
+  private boolean step() {
+    TraceLine line = trace.peek();
+    if ((line == null && !trace.ended()) || !group.accepting()) {
+      loop.schedule(POLL_MICROS / 2, this::play);
+      return false;
+    }
+    long lineMs = line == null ? Long.MAX_VALUE : line.timeMs();
+    long windowEndMs = window <= mission.lastWindow() ? mission.endOf(window) : Long.MAX_VALUE;
+    long dueMs = Math.min(lineMs, windowEndMs);
+    if (dueMs == Long.MAX_VALUE) {
+      units.values().forEach(unit -> unit.agent().markEndedWindows());
+      await(Waits.drained(units.values()), () -> finished.complete(null));
+      return false;
+    }
+    long lateMicros = TraceClock.realMicros() - dueMs * 1000;
+    if (lateMicros < 0) {
+      clock.allow(dueMs);
+      loop.schedule(Math.min(-lateMicros, MAX_SLEEP_MICROS), this::play);
+      return false;
+    }
+    boolean past = dueMs < pastUntilMs;
+    if (past && itemsSinceLook >= ITEMS_PER_LOOK) {
+      itemsSinceLook = 0;
+      await(Waits.clusterKeepsUp(units.values()), this::play);
+      return false;
+    }
+    clock.reach(dueMs);
+    if (line == null || windowEndMs <= lineMs) {
+      endWindow(past);
+      return true;
+    }
+    trace.advance();
+    if (dueMs >= liveFromMs) {
+      tally.lateMicros.recordValue(lateMicros);
+    }
+    return switch (line) {
+      case TraceLine.Recorded recorded -> record(recorded);
+      case TraceLine.LinkChange change -> changeLinks(change, past);
+    };
+  }
+
+  private void endWindow(boolean past) {
+    window++;
+    itemsSinceLook += ITEMS_PER_MARKER * units.size();
+    for (Unit unit : units.values()) {
+      unit.agent().alive();
+      if (past) {
+        unit.agent().markEndedWindows();
+      }
+    }
+  }
+
+  private boolean record(TraceLine.Recorded line) {
+    if (unit(line.agent()).agent().record(line.event()) == null) {
+      throw new IllegalStateException(
+          mission.agents().get(line.agent()).name() + " has no room in its spool for the trace");
+    }
+    tally.events++;
+    itemsSinceLook++;
+    return true;
+  }
+
+  private boolean changeLinks(TraceLine.LinkChange change, boolean past) {
+    List<Unit> changed = change.agents().stream().map(this::unit).toList();
+    if (!past) {
+      CompletableFuture<Void> _ = apply(change, changed);
+      return true;
+    }
+    await(
+        Waits.readyFor(change, changed),
+        () -> apply(change, changed).thenRun(() -> loop.execute(this::play)));
+    return false;
+  }
+
+  private static CompletableFuture<Void> apply(TraceLine.LinkChange change, List<Unit> changed) {
+    return CompletableFuture.allOf(
+        changed.stream().map(unit -> unit.apply(change)).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void await(BooleanSupplier condition, Runnable then) {
+    waiting = !condition.getAsBoolean();
+    loop.schedule(waiting ? POLL_MICROS : 0, waiting ? () -> await(condition, then) : then);
+  }
+
+  private Unit unit(int agent) {
+    return Objects.requireNonNull(units.get(agent));
+  }
+}

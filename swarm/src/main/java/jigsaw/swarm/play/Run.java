@@ -1,0 +1,44 @@
+package jigsaw.swarm.play;
+
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What every worker of one swarm is told.
+ *
+ * @param folder holds the spools, and either the trace's parts or a workload
+ * @param startedMs when the swarm was started
+ * @param endsMs the mission's end, or else the moment after the last event
+ */
+record Run(
+    Path cluster, Path folder, Layout layout, long startedMs, long endsMs, boolean wantsAcks) {
+
+  List<String> toArguments() {
+    return Stream.of(
+            cluster,
+            folder,
+            layout.agents(),
+            layout.processes(),
+            layout.shares(),
+            startedMs,
+            endsMs,
+            wantsAcks)
+        .map(Object::toString)
+        .toList();
+  }
+
+  static Run fromArguments(Iterator<String> words) {
+    return new Run(
+        Path.of(words.next()),
+        Path.of(words.next()),
+        new Layout(
+            Integer.parseInt(words.next()),
+            Integer.parseInt(words.next()),
+            Integer.parseInt(words.next())),
+        Long.parseLong(words.next()),
+        Long.parseLong(words.next()),
+        Boolean.parseBoolean(words.next()));
+  }
+}

@@ -1,0 +1,165 @@
+package jigsaw.swarm.play;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.agent.AgentGroup;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.GroupListener;
+import jigsaw.agent.Member;
+import jigsaw.agent.Trouble;
+import jigsaw.core.log.Event;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.files.TraceSource;
+import jigsaw.host.Dialer;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.net.TlsDialer;
+import jigsaw.swarm.proxy.FaultProxy;
+import jigsaw.swarm.proxy.ProxyLink;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+
+/** One loop's agents, with their proxy and their player. */
+final class Share implements GroupListener {
+  /** The trace is all that happened, so a feed is never silent, and it has room for all of it. */
+  private static final AgentSettings SETTINGS =
+      new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, Event.MAX_TIME_MS);
+
+  /** The whole fleet connects at this pace, which a small cluster can follow. */
+  private static final int CONNECTS_PER_S = 1500;
+
+  private static final long WATCH_MICROS = 1_000_000;
+  private static final int NEVER_REACHED_S = 10;
+  private static final int OUT_OF_TOUCH_S = 60;
+
+  /** What a process's shares have in common. */
+  record Stage(
+      Run run,
+      Host host,
+      Rulebook rulebook,
+      Placement placement,
+      TlsDialer dialer,
+      List<String> secrets,
+      WorkerOutput output) {}
+
+  /** What a player plays on. */
+  record Cast(Loop loop, AgentGroup group, Map<Integer, Unit> units, TraceClock clock) {}
+
+  private final Stage stage;
+  private final int index;
+  private final Tally tally = new Tally();
+  private final Cast cast;
+  private int neverReachedS;
+  private int outOfTouchS;
+
+  Share(Stage stage, int index) {
+    this.stage = stage;
+    this.index = index;
+    FaultProxy proxy = new FaultProxy(index);
+    InetSocketAddress entrance = proxy.listenForTickets();
+    List<InetSocketAddress> nodes =
+        stage.placement().nodes().stream()
+            .map(node -> new InetSocketAddress(node.host(), node.agentPort()))
+            .toList();
+    List<Member> members = new ArrayList<>();
+    List<ProxyLink> links = new ArrayList<>();
+    for (int agent : stage.run().layout().agentsOf(index)) {
+      ProxyLink link = proxy.newLink();
+      Map<Integer, byte[]> tickets = new HashMap<>();
+      Dialer dialer =
+          stage
+              .dialer()
+              .through(
+                  _ -> entrance,
+                  node -> tickets.computeIfAbsent(node, _ -> proxy.ticket(link, nodes.get(node))));
+      links.add(link);
+      members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
+    }
+    Loop loop = stage.host().newLoop("agents-" + index);
+    TraceClock clock = new TraceClock();
+    AgentGroup.Setup setup =
+        new AgentGroup.Setup(stage.rulebook(), stage.placement(), SETTINGS, clock);
+    AgentGroup group = new AgentGroup(stage.host(), loop, "spool-" + index, setup, members, this);
+    Map<Integer, Unit> units = new LinkedHashMap<>();
+    for (int i = 0; i < members.size(); i++) {
+      units.put(members.get(i).agent(), new Unit(group.agents().get(i), links.get(i)));
+    }
+    cast = new Cast(loop, group, units, clock);
+  }
+
+  /** Starts to play, and gives the tally at the end. */
+  CompletableFuture<byte[]> play(TraceSource trace) {
+    Run run = stage.run();
+    Player player =
+        new Player(cast, stage.rulebook().mission(), new ReadAhead(trace), tally, run.startedMs());
+    cast.loop().execute(() -> cast.group().start(1000L * run.layout().agents() / CONNECTS_PER_S));
+    CompletableFuture<Void> finished = player.start();
+    cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
+    return finished.thenApplyAsync(_ -> finalTally(), cast.loop());
+  }
+
+  @Override
+  public void acknowledged(int agent, long firstSeq, long lastSeq) {
+    tally.acknowledged += lastSeq - firstSeq + 1;
+    if (stage.run().wantsAcks()) {
+      String name = stage.rulebook().mission().agents().get(agent).name();
+      stage.output().acknowledged(name, firstSeq, lastSeq);
+    }
+  }
+
+  @Override
+  public void trouble(Trouble trouble) {
+    // A link that is refused may yet be opened elsewhere, and if not the swarm gives up.
+    boolean lasting = trouble.kind() != Trouble.Kind.REFUSED;
+    stage
+        .output()
+        .send(lasting ? WorkerOutput.Kind.PROBLEM : WorkerOutput.Kind.WARNING, trouble.message());
+  }
+
+  /** Tells the progress, and gives up on a cluster that is not there. */
+  private void watch(Player player, CompletableFuture<Void> finished) {
+    List<Unit> inTouch = cast.units().values().stream().filter(Unit::inTouch).toList();
+    long linked = inTouch.stream().filter(unit -> unit.agent().linkCount() > 0).count();
+    boolean neverReached =
+        !inTouch.isEmpty()
+            && cast.units().values().stream().noneMatch(unit -> unit.link().hasReachedTarget());
+    List<Unit> awaited =
+        player.waiting()
+            ? inTouch.stream().filter(unit -> !unit.agent().allAnswered()).toList()
+            : List.of();
+    boolean outOfTouch =
+        player.waiting()
+            && (awaited.isEmpty() ? inTouch : awaited)
+                .stream().allMatch(unit -> unit.agent().linkCount() == 0);
+    neverReachedS = neverReached ? neverReachedS + 1 : 0;
+    outOfTouchS = outOfTouch && !inTouch.isEmpty() ? outOfTouchS + 1 : 0;
+    if (neverReachedS >= NEVER_REACHED_S) {
+      unreachable("no node has accepted a connection in " + NEVER_REACHED_S + " s");
+    } else if (outOfTouchS >= OUT_OF_TOUCH_S) {
+      unreachable("agents that are not jammed have had no link for " + OUT_OF_TOUCH_S + " s");
+    }
+    String counts = index + " " + tally.events + " " + tally.acknowledged + " " + linked;
+    stage.output().send(WorkerOutput.Kind.PROGRESS, counts);
+    if (!finished.isDone()) {
+      cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
+    }
+  }
+
+  private void unreachable(String cause) {
+    stage.output().send(WorkerOutput.Kind.UNREACHABLE, cause);
+  }
+
+  private byte[] finalTally() {
+    for (Unit unit : cast.units().values()) {
+      tally.heldByJammed += unit.inTouch() ? 0 : unit.agent().unacknowledgedEvents();
+      tally.sentBytes += unit.link().outwardBytes();
+      tally.receivedBytes += unit.link().inwardBytes();
+    }
+    return tally.encode();
+  }
+}

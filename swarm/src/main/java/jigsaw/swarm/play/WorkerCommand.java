@@ -1,0 +1,42 @@
+package jigsaw.swarm.play;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The command line of a {@link Worker}. */
+final class WorkerCommand {
+  /** From this many agents, a process is tuned for precision rather than for size. */
+  private static final int BUSY_AGENTS = 150;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-Xlog:disable",
+          "-Xlog:all=warning,cds*=off,aot*=off:stderr",
+          "--enable-native-access=ALL-UNNAMED",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "-Dio.netty.leakDetection.level=disabled");
+  private static final List<String> BUSY =
+      List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-Xms256m", "-XX:CICompilerCount=2");
+  private static final List<String> SMALL =
+      List.of("-XX:+UseSerialGC", "-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
+
+  private WorkerCommand() {}
+
+  static List<String> of(Run run, int process) {
+    Layout layout = run.layout();
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(COMMON);
+    command.addAll(layout.agents() / layout.processes() >= BUSY_AGENTS ? BUSY : SMALL);
+    String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
+    if (extra != null && !extra.isBlank()) {
+      command.addAll(List.of(extra.strip().split("\\s+", -1)));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
+    command.add(Integer.toString(process));
+    command.addAll(run.toArguments());
+    return command;
+  }
+}

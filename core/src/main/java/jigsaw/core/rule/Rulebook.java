@@ -13,6 +13,9 @@ import jigsaw.core.spec.Roster;
 
 /** A mission made ready to evaluate. Immutable and thread-safe. */
 public final class Rulebook implements Fact.Reader {
+  /** State outlives the last marker by this much, to catch events written behind a marker. */
+  public static final int SPARE_WINDOWS = 3;
+
   private final Mission mission;
   private final Roster roster;
   private final Reach reach;

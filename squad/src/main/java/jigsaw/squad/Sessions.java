@@ -122,7 +122,7 @@ final class Sessions {
     stripe.count(Counters.Name.BYTES_FROM_AGENTS, frame.length);
     int tag = frame.length == 0 ? 0 : frame[0];
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
-    if (tag == FromAgent.PING) {
+    if (tag == FromAgent.PING && frame.length == 1) {
       session.send(new ToAgent.Pong());
     } else if (tag < FromAgent.EVENTS) {
       breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");

@@ -1,0 +1,131 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.verdict.Answer;
+import jigsaw.host.sim.Drive;
+import jigsaw.host.sim.World;
+import jigsaw.wire.agent.ToAgent.Refused;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  private final TestCluster cluster = new TestCluster(3);
+  private final World world = cluster.world;
+  private final EventBatch log = TestCluster.positions(0, 1, 30_000);
+
+  private void expectWholeLogOn(int node) {
+    assertThat(cluster.evidence(node, 0)).isEqualTo(log.events());
+    assertThat(cluster.status(node).squads()).allMatch(squad -> squad.copies() == 3);
+  }
+
+  @Test
+  void anEmptyDiskIsFilledAndSealsAgain() {
+    cluster.store(0, log);
+    world.runFor(TestCluster.WINDOW_MS);
+    cluster.connect(0, 0).send(cluster.firstMarker(0, log.events()));
+    world.runFor(200);
+    cluster.node(2).disk().wipe();
+    cluster.node(2).restart();
+    world.runFor(1500);
+    expectWholeLogOn(2);
+
+    cluster.node(0).crash();
+    world.network().isolate(1);
+    world.network().heal(1, 2);
+    world.network().heal(2, 1);
+    cluster.shard.forgetStreams();
+    for (int agent = 1; agent < TestCluster.AGENTS; agent++) {
+      cluster.connect(agent, 2).send(cluster.firstMarker(agent, List.of()));
+    }
+    cluster.await(() -> cluster.shard.firstWindowAnswer() == Answer.CLEAR, 2000);
+  }
+
+  @Test
+  void anOldDiskAnswersNoQueryUntilItHasHeardBothPeers() {
+    cluster.store(0, log.slice(1, 10_000));
+    world.runFor(6000);
+    Drive.Image old = cluster.node(1).disk().image();
+    cluster.node(2).crash();
+    cluster.store(0, log.slice(10_001, 30_000));
+    cluster.node(0).pause();
+    cluster.node(1).disk().restore(old);
+    cluster.node(1).restart();
+    cluster.node(2).restart();
+    world.runFor(3000);
+    assertThat(cluster.page(1, 0, 1)).isInstanceOf(EvidencePage.Unavailable.class);
+    assertThat(cluster.page(2, 0, 1)).isInstanceOf(EvidencePage.Unavailable.class);
+
+    cluster.node(0).resume();
+    world.runFor(2000);
+    expectWholeLogOn(1);
+  }
+
+  @Test
+  void aLaggingReplicaLeavesNoAcknowledgedEventOutOfItsAnswer() {
+    world.network().cut(0, 2);
+    EventBatch batch = cluster.emission(0, 1, 1);
+    TestLink link = cluster.connect(0, 0);
+    link.sendUrgent(batch);
+    cluster.await(() -> link.hasAck(batch), 15);
+    cluster.node(0).crash();
+    assertThat(cluster.evidence(2, 0)).isEqualTo(batch.events());
+  }
+
+  @Test
+  void aDamagedDiskIsRepaired() {
+    cluster.store(0, log);
+    world.runFor(6000);
+    cluster.node(1).restart();
+    world.runFor(2000);
+    cluster.node(1).crash();
+    for (int flips = 0; flips < 20; flips++) {
+      cluster.node(1).disk().flipBit();
+    }
+    cluster.node(1).restart();
+    world.runFor(2000);
+    // A read may be what finds the damage.
+    for (long seq = 1; seq <= log.lastSeq(); seq += 100) {
+      cluster.page(1, 0, seq);
+      world.runFor(50);
+    }
+    assertThat(cluster.counter(1, Counters.Name.EVENTS_REPAIRED)).isPositive();
+    expectWholeLogOn(1);
+  }
+
+  @Test
+  void aRestartConfirmsOnlyWhatIsNewerThanTheCheckpoint() {
+    cluster.store(0, log.slice(1, 29_900));
+    world.runFor(6000);
+    cluster.store(0, log.slice(29_901, 30_000));
+    for (int node = 0; node < 3; node++) {
+      cluster.node(node).restart();
+    }
+    world.runFor(1000);
+    assertThat(cluster.counter(0, Counters.Name.EVENTS_DURABLE)).isLessThanOrEqualTo(100);
+    expectWholeLogOn(0);
+  }
+
+  @Test
+  void aSpareThatGainsTheSquadIsFilled() {
+    cluster.store(0, log.slice(1, 20_000));
+    cluster.node(0).crash();
+    world.runFor(1500);
+    assertThat(cluster.status(1).squads()).allMatch(squad -> squad.copies() == 2);
+
+    cluster.moveSquadsTo(List.of(1, 2, TestCluster.SPARE));
+    world.runFor(100);
+    cluster.store(TestCluster.SPARE, log.slice(20_001, 30_000));
+    world.runFor(2500);
+    expectWholeLogOn(TestCluster.SPARE);
+  }
+
+  @Test
+  void aNodeThatLosesTheSquadSendsItsAgentsAway() {
+    TestLink link = cluster.connect(0, 0);
+    cluster.moveSquadsTo(List.of(1, 2, TestCluster.SPARE));
+    cluster.await(() -> link.closed, 100);
+    assertThat(link.refusal).isEqualTo(Refused.Cause.WRONG_NODE);
+    assertThat(cluster.status(0).squads()).isEmpty();
+  }
+}

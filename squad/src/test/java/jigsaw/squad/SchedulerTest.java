@@ -1,0 +1,36 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  @Test
+  void busyPrioritiesShareTheLoopInOrderAndNoneStarves() {
+    World world = new World(6);
+    Loop loop = world.addMachine().host().newLoop("stripe");
+    Scheduler scheduler = new Scheduler(loop);
+    List<Priority> served = new ArrayList<>();
+    for (Priority priority : List.of(Priority.BULK, Priority.REPLAY, Priority.LIVE)) {
+      for (int job = 0; job < 100; job++) {
+        scheduler.defer(
+            priority,
+            () -> {
+              served.add(priority);
+              return 100;
+            });
+      }
+    }
+    world.runFor(1000);
+
+    assertThat(served).hasSize(300);
+    List<Priority> first = served.subList(0, 84);
+    assertThat(Stream.of(Priority.values()).map(p -> Collections.frequency(first, p)))
+        .containsExactly(64, 16, 4);
+  }
+}

@@ -1,0 +1,128 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Peers;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+
+import jigsaw.core.decide.Decider;
+
+/** Speaks a shard's side of the report protocol around a real decider, with no consensus. */
+final class StandInShard {
+  private static final class Received {
+    long stream = ToShard.NO_STREAM;
+    long through;
+  }
+
+  final Decider decider;
+  final List<Verdict> feed = new ArrayList<>();
+
+  private final World world;
+  private final Rulebook rulebook;
+  private final Map<Integer, Received> streams = new TreeMap<>();
+  private int leader;
+  private long term = 1;
+
+  StandInShard(World world, Rulebook rulebook, List<Machine> members) {
+    this.world = world;
+    this.rulebook = rulebook;
+    this.decider = new Decider(rulebook, (rule, place) -> true);
+    this.leader = members.getFirst().node();
+    for (Machine member : members) {
+      Peers peers = member.host().peers();
+      peers.listen(
+          ToShard.topic(0),
+          member.host().newLoop("shard"),
+          (node, incarnation, bytes) -> receive(peers, node, ToShard.read(bytes)));
+    }
+  }
+
+  /** Makes the member the leader, and tells nobody. */
+  void elect(int member) {
+    leader = member;
+    term++;
+  }
+
+  /** Drops every stream with its coverage. */
+  void forgetStreams() {
+    streams.values().forEach(received -> decider.closeStream(received.stream));
+    streams.clear();
+  }
+
+  boolean hasViolation(int rule) {
+    return feed.stream().anyMatch(v -> v.rule() == rule && v.answer() == Answer.VIOLATION);
+  }
+
+  /** The zone's latest answer for the mission's first window. */
+  Answer firstWindowAnswer() {
+    return feed.reversed().stream()
+        .filter(verdict -> verdict.rule() == 0 && verdict.fromMs() == World.START_MS)
+        .map(Verdict::answer)
+        .findFirst()
+        .orElse(Answer.UNKNOWN);
+  }
+
+  private void receive(Peers peers, int node, ToShard message) {
+    String replyTopic = FromShard.topic(message.stripe());
+    if (peers.self() != leader) {
+      peers.send(node, replyTopic, new FromShard.Leader(0, term, leader).toBytes());
+      return;
+    }
+    switch (message) {
+      case ToShard.Numbered report -> peers.send(node, replyTopic, apply(node, report).toBytes());
+      case ToShard.Answer answer ->
+          decider.accept(Testimony.read(new ByteReader(answer.testimony())));
+    }
+    feed.addAll(decider.decide(world.wallMs()));
+    if (message instanceof ToShard.Numbered) {
+      for (Inquiry inquiry : decider.inquiries()) {
+        broadcast(peers, new FromShard.Ask(0, 1, encode(inquiry::write)));
+      }
+      broadcast(peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write)));
+    }
+  }
+
+  private FromShard apply(int node, ToShard.Numbered report) {
+    Received held = streams.computeIfAbsent(2 * node + report.stripe(), _ -> new Received());
+    if (held.stream != report.stream()) {
+      if (report.number() != 1 || report.replaces() != held.stream) {
+        return new FromShard.UnknownStream(0, report.stream(), held.stream);
+      }
+      decider.closeStream(held.stream);
+      held.stream = report.stream();
+      held.through = 0;
+    }
+    if (report.number() == held.through + 1) {
+      held.through++;
+      decider.accept(held.stream, Report.read(rulebook, new ByteReader(report.report())));
+    }
+    return new FromShard.Ack(0, held.stream, held.through);
+  }
+
+  private static void broadcast(Peers peers, FromShard message) {
+    for (int node = 0; node <= TestCluster.SPARE; node++) {
+      peers.send(node, FromShard.topic(0), message.toBytes());
+      peers.send(node, FromShard.topic(1), message.toBytes());
+    }
+  }
+
+  private static byte[] encode(Consumer<ByteWriter> write) {
+    ByteWriter out = new ByteWriter();
+    write.accept(out);
+    return out.toBytes();
+  }
+}

@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import jigsaw.core.log.EventBatch;
 import jigsaw.host.sim.World;
 import jigsaw.wire.agent.ToAgent.Refused;

@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.verdict.Answer;

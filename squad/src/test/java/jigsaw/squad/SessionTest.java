@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -29,7 +30,8 @@ class SessionTest {
     expectRefusal(call(1, "other", "d-1"), Refused.Cause.WRONG_MISSION);
     expectRefusal(call(0, TestCluster.MISSION, "nobody"), Refused.Cause.UNKNOWN_AGENT);
     expectRefusal(cluster.dial(0, TestCluster.SPARE), Refused.Cause.WRONG_NODE);
-    FromAgent.Hello replayed = TestCluster.key(2).hello(TestCluster.MISSION, "d-2", 0, new byte[32]);
+    FromAgent.Hello replayed =
+        TestCluster.key(2).hello(TestCluster.MISSION, "d-2", 0, new byte[32]);
     expectRefusal(cluster.dial(0, _ -> replayed), Refused.Cause.BAD_SIGNATURE);
 
     assertThat(cluster.problems(0, 0)).containsExactly(Problem.Cause.BAD_SIGNATURE);

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
@@ -18,8 +19,6 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
-
-import jigsaw.core.decide.Decider;
 
 /** Speaks a shard's side of the report protocol around a real decider, with no consensus. */
 final class StandInShard {

@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +33,8 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /**
- * Squad replicas on nodes 0 to 2 and a spare on 3, a stand-in shard on 4 and 5, and agents. Agents 0
- * and 1 are one squad and 2 and 3 another. All stay in one zone, whose budget is 100 a minute.
+ * Squad replicas on nodes 0 to 2 and a spare on 3, a stand-in shard on 4 and 5, and agents. Agents
+ * 0 and 1 are one squad and 2 and 3 another. All stay in one zone, whose budget is 100 a minute.
  */
 final class TestCluster {
   static final String MISSION = "test";
@@ -103,7 +104,15 @@ final class TestCluster {
     RuleSpec budget =
         new RuleSpec("budget", "budget", RuleSpec.Scope.REACH, List.of(zone), 60_000, List.of());
     return new Mission(
-        MISSION, 1, World.START_MS, Mission.NO_END, WINDOW_MS, 30, agents, List.of(), List.of(budget));
+        MISSION,
+        1,
+        World.START_MS,
+        Mission.NO_END,
+        WINDOW_MS,
+        30,
+        agents,
+        List.of(),
+        List.of(budget));
   }
 
   private static Placement placement(long version, List<Integer> replicas) {
@@ -135,8 +144,7 @@ final class TestCluster {
   }
 
   TestLink dial(int agent, int node) {
-    return dial(
-        node, binding -> key(agent).hello(MISSION, name(agent), world.wallMs(), binding));
+    return dial(node, binding -> key(agent).hello(MISSION, name(agent), world.wallMs(), binding));
   }
 
   TestLink connect(int agent, int node) {
@@ -168,7 +176,8 @@ final class TestCluster {
   static EventBatch positions(int agent, long first, long last) {
     List<Event> events = new ArrayList<>();
     for (long seq = first; seq <= last; seq++) {
-      events.add(Event.position(0, LAT_E7 + (int) (seq % 100), LON_E7).stamped(seq, World.START_MS));
+      events.add(
+          Event.position(0, LAT_E7 + (int) (seq % 100), LON_E7).stamped(seq, World.START_MS));
     }
     return new EventBatch(agent, events);
   }

@@ -78,7 +78,8 @@ final class TestLink implements Link.Handler {
   /** Sends the events in the replay lane, as credit allows. */
   void replay(EventBatch batch) {
     for (long from = batch.firstSeq(); from <= batch.lastSeq(); from += REPLAY_FRAME_EVENTS) {
-      EventBatch part = batch.slice(from, Math.min(batch.lastSeq(), from + REPLAY_FRAME_EVENTS - 1));
+      EventBatch part =
+          batch.slice(from, Math.min(batch.lastSeq(), from + REPLAY_FRAME_EVENTS - 1));
       backlog.add(new FromAgent.Events(Lane.REPLAY, false, part).encode());
     }
     sendBacklog();

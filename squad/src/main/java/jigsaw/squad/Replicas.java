@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
@@ -88,7 +89,12 @@ final class Replicas {
       squad.agents.add(agent);
     }
     if (checkpoint != null) {
-      squad.restore(new ByteReader(checkpoint));
+      try {
+        squad.restore(new ByteReader(checkpoint));
+      } catch (MalformedException e) {
+        LOG.warn("folding squad {} anew, as its checkpoint is unusable: {}", index, e.getMessage());
+        return add(index, null);
+      }
     }
     for (AgentReplica agent : squad.agents) {
       Holdings held = logs.held(agent.index);

@@ -48,6 +48,10 @@ final class LedgerFile {
     return blocks;
   }
 
+  long sizeBytes() {
+    return file.size();
+  }
+
   void sync() {
     file.sync();
   }

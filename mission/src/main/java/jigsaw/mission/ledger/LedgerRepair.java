@@ -91,11 +91,13 @@ public final class LedgerRepair {
     }
     Pass now = pass;
     if (request) {
-      ByteWriter out = header(false, offset);
+      ByteWriter out = header(false, offset).bool(file.sizeBytes() > offset);
       file.read(offset, SLICE_BYTES).forEach(block -> block.write(out));
       peers.send(node, topic, out.toBytes());
     } else if (now != null) {
-      now.onFetched(node, offset, ByteBuffer.wrap(message, in.position(), in.remaining()));
+      boolean reachesThatFar = in.bool();
+      now.onFetched(
+          node, offset, reachesThatFar, ByteBuffer.wrap(message, in.position(), in.remaining()));
     }
   }
 
@@ -110,6 +112,7 @@ public final class LedgerRepair {
     private Loop.@Nullable Timer retry;
     private boolean trustOwnFile = true;
     private int source;
+    private int misfits;
     private long fetchedBytes;
 
     Pass(Extent target, Runnable complete) {
@@ -126,10 +129,7 @@ public final class LedgerRepair {
         return;
       }
       if (checked.bytes() >= target.bytes()) {
-        LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
-        checked = Extent.EMPTY;
-        trustOwnFile = false;
-        source++;
+        startOver();
       }
       List<Block> own = trustOwnFile ? file.read(checked.bytes(), SLICE_BYTES) : List.of();
       if (own.isEmpty()) {
@@ -155,7 +155,7 @@ public final class LedgerRepair {
               });
     }
 
-    void onFetched(int node, long offset, ByteBuffer bytes) {
+    void onFetched(int node, long offset, boolean reachesThatFar, ByteBuffer bytes) {
       if (retry == null || offset != checked.bytes()) {
         return;
       }
@@ -164,10 +164,22 @@ public final class LedgerRepair {
         retry.cancel();
         retry = null;
         source = Math.max(0, others.get().indexOf(node));
+        misfits = 0;
         file.write(blocks);
         fetchedBytes += blocks.getLast().end() - offset;
         advance(blocks);
+      } else if (reachesThatFar && ++misfits > 2 * others.get().size()) {
+        // The peers have bytes here but no block, so our blocks end where theirs do not.
+        startOver();
       }
+    }
+
+    private void startOver() {
+      LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+      checked = Extent.EMPTY;
+      trustOwnFile = false;
+      misfits = 0;
+      source++;
     }
 
     private List<Block> wanted(List<Block> blocks) {

@@ -20,7 +20,6 @@ final class Intake {
   private static final int MAX_BYTES_EACH = 4 << 20;
 
   private static final int OVERHEAD_BYTES = 64;
-  private static final long GIVE_UP_GAP_NANOS = 5_000_000_000L;
 
   /** A report that waits for an entry. */
   record Waiting(Entry.StreamReport report, boolean urgent, int bytes) {}
@@ -30,7 +29,6 @@ final class Intake {
     final NavigableMap<Long, Waiting> early = new TreeMap<>();
     long earlyBytes;
     long takenBytes;
-    long gapSinceNanos;
 
     Lane(StreamPosition committed) {
       taken = committed;
@@ -58,7 +56,7 @@ final class Intake {
     this.inOrder = inOrder;
   }
 
-  void offer(Source source, ToShard.Numbered sent, long nowNanos) {
+  void offer(Source source, ToShard.Numbered sent) {
     Lane lane = laneOf(source);
     boolean current = sent.stream() == lane.taken.stream();
     if (current && sent.number() <= lane.taken.through()) {
@@ -66,12 +64,12 @@ final class Intake {
       return;
     }
     if (!current && sent.replaces() != lane.taken.stream()) {
-      refuse(source, sent, lane);
+      stripes.send(source, new FromShard.UnknownStream(shard, sent.stream(), lane.taken.stream()));
       return;
     }
     int bytes = sent.report().length + OVERHEAD_BYTES;
     if (lane.takenBytes > MAX_BYTES_EACH) {
-      lane.gapSinceNanos = nowNanos;
+
       return;
     }
     Report report = input.report(sent);
@@ -85,19 +83,11 @@ final class Intake {
       lane.dropEarly();
     }
     if (lane.taken.isFollowedBy(arrived.report)) {
-      lane.gapSinceNanos = nowNanos;
+
       take(lane, arrived);
-    } else if (!lane.early.isEmpty() && nowNanos - lane.gapSinceNanos > GIVE_UP_GAP_NANOS) {
-      // The sender no longer has the report that is due, as after a restore from a backup.
-      refuse(source, sent, lane);
-    } else {
-      if (lane.early.isEmpty()) {
-        lane.gapSinceNanos = nowNanos;
-      }
-      if (lane.earlyBytes < MAX_BYTES_EACH
-          && lane.early.putIfAbsent(sent.number(), arrived) == null) {
-        lane.earlyBytes += bytes;
-      }
+    } else if (lane.earlyBytes < MAX_BYTES_EACH
+        && lane.early.putIfAbsent(sent.number(), arrived) == null) {
+      lane.earlyBytes += bytes;
     }
   }
 
@@ -126,10 +116,6 @@ final class Intake {
     if (!committed.equals(StreamPosition.NONE)) {
       stripes.send(source, new FromShard.Ack(shard, committed.stream(), committed.through()));
     }
-  }
-
-  private void refuse(Source source, ToShard.Numbered sent, Lane lane) {
-    stripes.send(source, new FromShard.UnknownStream(shard, sent.stream(), lane.taken.stream()));
   }
 
   private Lane laneOf(Source source) {

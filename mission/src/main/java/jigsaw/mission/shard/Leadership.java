@@ -81,8 +81,7 @@ final class Leadership {
 
   void receive(int node, ToShard message) {
     switch (message) {
-      case ToShard.Numbered sent ->
-          intake.offer(new Source(node, sent.stripe()), sent, loop.monotonicNanos());
+      case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Answer answer -> {
         if (testimonyBytes < MAX_TESTIMONY_BYTES) {
           testimonies.add(new Witnessed(input.testimony(answer), answer.testimony().length));

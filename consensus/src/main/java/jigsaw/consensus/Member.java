@@ -12,6 +12,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ final class Member {
   private final RaftTransport transport;
   private final RaftNodeImpl node;
   private final Reads reads;
+  private final RandomGenerator random;
   private final Runnable afterStep;
   private long appliedIndex;
   private int proposals;
@@ -55,6 +57,7 @@ final class Member {
   /** The store must hold the history already, with this member's vote for itself. */
   Member(Parts parts, History history, StateMachine machine, Runnable afterStep) {
     this.afterStep = afterStep;
+    random = parts.random;
     int heartbeatMs = parts.settings.heartbeatMs();
     tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
     snapshots = new Snapshots(parts.store, parts.loop, parts.worker);
@@ -170,16 +173,20 @@ final class Member {
   }
 
   private void moveTowards(Goal wanted) {
-    Object step = wanted;
-    if (wanted.placementVersion() <= applier.goal().placementVersion()) {
-      Members next = Replacement.nextStep(node.state(), applier.goal(), transport);
-      if (next == null) {
-        return;
-      }
-      step = next.toChange();
-    }
+    Goal goal = applier.goal();
+    Members next = Replacement.nextStep(node.state(), goal, transport);
+    Optional<Endpoint> successor = Replacement.successor(node.state(), goal, transport, random);
+    Runnable done = () -> changing = false;
     changing = true;
-    propose(step, committed -> changing = false);
+    if (wanted.placementVersion() > goal.placementVersion()) {
+      propose(wanted, _ -> done.run());
+    } else if (next != null) {
+      propose(next.toChange(), _ -> done.run());
+    } else if (successor.isPresent()) {
+      whenDone(node.transferLeadership(successor.get()), tasks, _ -> done.run(), done);
+    } else {
+      done.run();
+    }
   }
 
   private void afterTask() {

@@ -13,6 +13,7 @@ import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.List;
@@ -30,7 +31,8 @@ final class MessageCodec {
     PRE_VOTE,
     PRE_VOTED,
     VOTE,
-    VOTED
+    VOTED,
+    TAKE_OVER
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -79,6 +81,8 @@ final class MessageCodec {
               .varint(m.getLastLogIndex())
               .bool(m.isSticky());
       case VoteResponse m -> out.choice(Kind.VOTED).bool(m.isGranted());
+      case TriggerLeaderElectionRequest m ->
+          out.choice(Kind.TAKE_OVER).varint(m.getLastLogTerm()).varint(m.getLastLogIndex());
       default -> throw new IllegalArgumentException("no wire form for " + message);
     }
   }
@@ -158,6 +162,15 @@ final class MessageCodec {
               .setLastLogTerm(in.index())
               .setLastLogIndex(in.varint())
               .setSticky(in.bool())
+              .build();
+      case TAKE_OVER ->
+          MODELS
+              .createTriggerLeaderElectionRequestBuilder()
+              .setGroupId(group)
+              .setSender(sender)
+              .setTerm(term)
+              .setLastLogTerm(in.index())
+              .setLastLogIndex(in.varint())
               .build();
       case VOTED ->
           MODELS

@@ -10,6 +10,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.transport.Transport;
 import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
@@ -70,7 +71,7 @@ final class RaftTransport implements Transport {
   }
 
   private boolean isUseless(RaftMessage message) {
-    if (message instanceof PreVoteRequest) {
+    if (message instanceof PreVoteRequest || message instanceof VoteRequest) {
       // A member that cannot serve, or has no vote, must not become the leader.
       return !applier.ready() || !state().isVotingMember(message.getSender());
     }

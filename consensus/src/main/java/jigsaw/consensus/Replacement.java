@@ -3,6 +3,8 @@ package jigsaw.consensus;
 import io.microraft.impl.state.RaftState;
 import io.microraft.transport.Transport;
 import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,6 @@ final class Replacement {
   static @Nullable Members nextStep(RaftState state, Goal goal, Transport transport) {
     Members now = Members.of(state.effectiveGroupMembers());
     int self = Endpoint.nodeOf(state.localEndpoint());
-    // A leader that is to leave is closed by its own node, and its successor removes it.
     if (now.index() > state.commitIndex() || !goal.members().contains(self)) {
       return null;
     }
@@ -43,6 +44,20 @@ final class Replacement {
       }
     }
     return null;
+  }
+
+  /** If the leader itself is to leave: a voter that stays, to lead and then remove it. */
+  static Optional<Endpoint> successor(
+      RaftState state, Goal goal, Transport transport, RandomGenerator random) {
+    if (goal.members().contains(Endpoint.nodeOf(state.localEndpoint()))) {
+      return Optional.empty();
+    }
+    List<Endpoint> fit =
+        goal.members().stream()
+            .map(Endpoint::new)
+            .filter(node -> state.isVotingMember(node) && transport.isReachable(node))
+            .toList();
+    return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(random.nextInt(fit.size())));
   }
 
   private static boolean caughtUp(RaftState state, int node) {

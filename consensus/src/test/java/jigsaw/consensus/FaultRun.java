@@ -104,7 +104,9 @@ final class FaultRun {
     List<Integer> members = new ArrayList<>(cluster.placement.members());
     members.set(members.indexOf(node), spare);
     cluster.place(members);
-    cluster.group(node).close();
+    if (random.nextBoolean()) {
+      cluster.group(node).close();
+    }
     if (spare == world.machines().size()) {
       cluster.addMachine();
     } else {

@@ -144,6 +144,16 @@ class GroupTest {
     assertThat(cluster.group(0).status().voters()).containsExactly(0, 1, 3);
   }
 
+  @Test
+  void aLeaderThatIsToLeaveHandsOver() {
+    int leader = settle();
+    cluster.place(List.of((leader + 1) % 3, (leader + 2) % 3, 3));
+    cluster.addMachine();
+    world().runFor(2_000);
+    assertThat(cluster.group(3).status().voters()).hasSize(3).contains(3).doesNotContain(leader);
+    assertThat(cluster.commit(1)).isTrue();
+  }
+
   private int settle() {
     cluster.awaitLeader();
     world().runFor(500);

@@ -5,7 +5,6 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-
 import jigsaw.wire.Placement;
 
 /**
@@ -30,16 +29,27 @@ public record Configuration(List<Mission> missions, Placement placement) {
     return missions.size() + placement.version();
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().u8(FORMAT);
-    out.list(missions, (mission, to) -> to.blob(MissionCodec.encode(mission)));
+  /** Leaves out the first mission, which is large and which every node is set up with. */
+  void writeChanges(ByteWriter out) {
+    out.u8(FORMAT)
+        .list(
+            missions.subList(1, missions.size()),
+            (mission, to) -> to.blob(MissionCodec.encode(mission)));
     placement.write(out);
-    return out.toBytes();
   }
 
-  static Configuration decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    in.version(FORMAT, "the configuration");
-    return new Configuration(in.list(from -> MissionCodec.decode(from.blob())), Placement.read(in));
+  /** The configuration that {@link #writeChanges} wrote, if it is later than this one, or this. */
+  Configuration orLater(ByteReader changes) {
+    changes.version(FORMAT, "the configuration");
+    List<Mission> versions = changes.list(in -> MissionCodec.decode(in.blob()));
+    versions.addFirst(missions.getFirst());
+    Configuration read = new Configuration(List.copyOf(versions), Placement.read(changes));
+    return read.revision() > revision() ? read : this;
+  }
+
+  byte[] changes() {
+    ByteWriter out = new ByteWriter();
+    writeChanges(out);
+    return out.toBytes();
   }
 }

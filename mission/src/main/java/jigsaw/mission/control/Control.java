@@ -1,41 +1,190 @@
 package jigsaw.mission.control;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.consensus.Checksummed;
+import jigsaw.consensus.Group;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-import jigsaw.consensus.Group;
-
-/** A node's link to the control group. Every node has one, and any thread may call it. */
+/**
+ * A node's link to the control group. Every node has one, and any thread may call it.
+ *
+ * <p>Each node keeps the latest configuration that it has seen on disk, and regularly tells others
+ * its revision. That is its sign of life, and whoever knows a later revision answers with it. Only
+ * committed configurations ever get into this exchange, so it needs no leader.
+ */
 public final class Control {
-  private final Configuration current;
+  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
+  private static final String NAME = "control";
+  private static final String FILE = "configuration";
+  private static final int FORMAT = 1;
 
-  /**
-   * Reads this node's last known configuration from disk.
-   *
-   * @param first the configuration that the cluster was created with
-   */
-  public Control(Host host, Peers peers, Configuration first, ControlSettings settings) {
-    current = first;
+  private enum Kind {
+    ALIVE,
+    CONFIGURATION
   }
 
-  /** Starts to follow the control group, and to be a member while the placement says so. */
-  public void start() {}
+  private final Host host;
+  private final Peers peers;
+  private final Configuration first;
+  private final ControlSettings settings;
+  private final Loop loop;
+  private final Disk disk;
+  private final Liveness liveness;
+  private final List<Runnable> notices = new ArrayList<>();
+  private volatile Configuration current;
+  private volatile @Nullable Group member;
+  private int lastTold;
+
+  /**
+   * Reads this node's last known configuration from disk. A damaged copy counts as none.
+   *
+   * @param first the configuration that the cluster was created with, the same on every node
+   */
+  public Control(Host host, Peers peers, Configuration first, ControlSettings settings) {
+    this.host = host;
+    this.peers = peers;
+    this.first = first;
+    this.settings = settings;
+    loop = host.newWorker(NAME);
+    disk = host.disk(NAME);
+    liveness = new Liveness(settings.replaceAfterMs());
+    List<ByteReader> stored = Checksummed.readAll(disk.readAll(FILE));
+    current = stored.isEmpty() ? first : first.orLater(stored.getFirst());
+    updateMember();
+  }
+
+  /** Starts to follow the control group. */
+  public void start() {
+    peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
+    loop.execute(this::tick);
+  }
 
   /** The latest configuration that this node knows; there is one while control is down, too. */
   public Configuration current() {
     return current;
   }
 
-  /** Gives the listener, on its loop, the current configuration and then each later one. */
-  public void subscribe(Loop loop, Consumer<Configuration> listener) {
-    loop.execute(() -> listener.accept(current));
+  /** Gives the listener, on its loop, the current configuration and then later ones, in order. */
+  public void subscribe(Loop listenerLoop, Consumer<Configuration> listener) {
+    Runnable notice =
+        () -> {
+          Configuration latest = current;
+          listenerLoop.execute(() -> listener.accept(latest));
+        };
+    loop.execute(
+        () -> {
+          notices.add(notice);
+          notice.run();
+        });
   }
 
   /** This node's member of the control group, for its status and the gate's override. */
   public Optional<Group> member() {
-    return Optional.empty();
+    return Optional.ofNullable(member);
+  }
+
+  private void tick() {
+    updateMember();
+    Placement placement = current.placement();
+    // One more node in turn, in case every member that this node knows of has been replaced.
+    lastTold = (lastTold + 1) % placement.nodes().size();
+    byte[] alive = message(Kind.ALIVE).varint(current.revision()).toBytes();
+    IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
+        .distinct()
+        .forEach(node -> peers.send(node, NAME, alive));
+
+    Group group = member;
+    liveness.tick(group != null && group.leading());
+    if (group != null) {
+      replaceOneDeadNode(group);
+    }
+    loop.schedule(liveness.tickMs() * 1000, this::tick);
+  }
+
+  private void replaceOneDeadNode(Group group) {
+    Placement placement = current.placement();
+    for (int dead : liveness.dead(placement.nodes().size())) {
+      Optional<Placement> next =
+          PlacementPlanner.replace(current.mission(), placement, dead, liveness.live());
+      if (next.isPresent()) {
+        LOG.warn("Node {} stays silent; replacing it", placement.nodes().get(dead).name());
+        byte[] entry = new Configuration(current.missions(), next.get()).changes();
+        // Should this not commit, the next tick proposes it again.
+        group.loop().execute(() -> group.propose(entry, _ -> {}));
+        return;
+      }
+    }
+  }
+
+  private void receive(int node, ByteReader in) {
+    in.version(FORMAT, "a control message");
+    liveness.heard(node);
+    switch (in.choice(Kind.values())) {
+      case ALIVE -> {
+        if (in.varint() < current.revision()) {
+          sendCurrent(node);
+        }
+      }
+      case CONFIGURATION -> learn(current.orLater(in));
+    }
+  }
+
+  private void onCommitted(Configuration committed) {
+    if (learn(committed)) {
+      IntStream.range(0, committed.placement().nodes().size()).forEach(this::sendCurrent);
+    }
+  }
+
+  private boolean learn(Configuration next) {
+    if (next.revision() <= current.revision()) {
+      return false;
+    }
+    disk.replace(FILE, Checksummed.append(new ByteWriter(), next::writeChanges).toBytes());
+    current = next;
+    LOG.info("Following placement {}", next.placement().version());
+    notices.forEach(Runnable::run);
+    return true;
+  }
+
+  private void updateMember() {
+    Placement placement = current.placement();
+    boolean placed = placement.controlMembers().contains(peers.self());
+    Group group = member;
+    if (group == null && placed) {
+      group = Group.open(host, peers, NAME, placement.controlMembers(), settings.group());
+      group.start(new ControlMachine(first, next -> loop.execute(() -> onCommitted(next))));
+      member = group;
+    }
+    if (group == null) {
+      return;
+    }
+    group.moveTo(placement.version(), placement.controlMembers());
+    boolean voteMayBeNeeded =
+        group.leader() != Group.NO_LEADER && group.status().voters().contains(peers.self());
+    if (!placed && !voteMayBeNeeded) {
+      group.close();
+      member = null;
+    }
+  }
+
+  private void sendCurrent(int node) {
+    peers.send(node, NAME, message(Kind.CONFIGURATION).raw(current.changes()).toBytes());
+  }
+
+  private static ByteWriter message(Kind kind) {
+    return new ByteWriter().u8(FORMAT).choice(kind);
   }
 }

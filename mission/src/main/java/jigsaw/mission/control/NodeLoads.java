@@ -8,9 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import jigsaw.wire.Placement;
 
 /** Fills replica sets: other machines first, then other sites, then the least loaded node. */
@@ -39,7 +38,10 @@ final class NodeLoads {
     return List.copyOf(set);
   }
 
-  /** The sets with a live node in place of the dead one, wherever there is one to be had. */
+  /**
+   * The sets with a live node in place of the dead one, wherever there is one to be had. A set with
+   * a second node down stays: those two may hold the only copies of something.
+   */
   List<List<Integer>> replace(
       List<List<Integer>> sets, IntUnaryOperator weightOf, int dead, Set<Integer> live) {
     for (int i = 0; i < sets.size(); i++) {
@@ -50,7 +52,7 @@ final class NodeLoads {
       List<Integer> set = new ArrayList<>(sets.get(i));
       List<Integer> kept = set.stream().filter(node -> node != dead).toList();
       Optional<Integer> spare = best(kept, node -> node != dead && live.contains(node));
-      if (kept.size() < set.size() && spare.isPresent()) {
+      if (kept.size() < set.size() && live.containsAll(kept) && spare.isPresent()) {
         set.set(set.indexOf(dead), spare.get());
         loads[spare.get()] += weightOf.applyAsInt(i);
       }

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-
 import jigsaw.wire.Placement;
 
 /** Decides where squads, shards and the control group run. The same input gives the same plan. */

@@ -1,0 +1,58 @@
+package jigsaw.mission.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Which nodes the control leader hears. Silence is counted in this node's own ticks, and only while
+ * it leads, so neither its own pause nor its own isolation makes others look dead.
+ */
+final class Liveness {
+  private static final long MAX_TICK_MS = 1000;
+  private static final int MIN_TICKS_TO_DEATH = 10;
+  private static final int LIVE_WITHIN_TICKS = 3;
+
+  private final long tickMs;
+  private final long ticksToDeath;
+  private final Map<Integer, Long> heardAtTick = new TreeMap<>();
+  private long tick;
+  private long leadingSinceTick;
+
+  Liveness(long deadAfterMs) {
+    tickMs = Math.clamp(deadAfterMs / MIN_TICKS_TO_DEATH, 1, MAX_TICK_MS);
+    ticksToDeath = Math.max(MIN_TICKS_TO_DEATH, Math.ceilDiv(deadAfterMs, tickMs));
+  }
+
+  long tickMs() {
+    return tickMs;
+  }
+
+  void heard(int node) {
+    heardAtTick.put(node, tick);
+  }
+
+  void tick(boolean leading) {
+    tick++;
+    if (!leading) {
+      leadingSinceTick = tick;
+    }
+  }
+
+  Set<Integer> live() {
+    Set<Integer> live = new TreeSet<>(heardAtTick.keySet());
+    live.removeIf(node -> tick - heardAtTick.getOrDefault(node, 0L) > LIVE_WITHIN_TICKS);
+    return live;
+  }
+
+  List<Integer> dead(int nodeCount) {
+    return IntStream.range(0, nodeCount)
+        .filter(
+            n -> tick - Math.max(leadingSinceTick, heardAtTick.getOrDefault(n, 0L)) > ticksToDeath)
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,125 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import jigsaw.consensus.Group;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Five nodes, of which 0, 1 and 2 found the control group. */
+class ControlTest {
+  private final World world = new World(1);
+  private final Map<Integer, Control> controls = new TreeMap<>();
+  private final Map<Integer, Long> versionHeard = new TreeMap<>();
+
+  @BeforeEach
+  void start() {
+    Mission mission = Fleets.mission(10);
+    Placement planned = PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2);
+    Configuration first =
+        new Configuration(
+            mission,
+            new Placement(
+                1,
+                planned.nodes(),
+                2,
+                planned.squadReplicas(),
+                planned.shardMembers(),
+                List.of(0, 1, 2),
+                planned.shardOfPlace()));
+    for (int i = 0; i < 5; i++) {
+      world
+          .addMachine()
+          .boot(
+              host -> {
+                int node = host.peers().self();
+                Control control = new Control(host, host.peers(), first, ControlSettings.DEFAULT);
+                controls.put(node, control);
+                control.subscribe(
+                    host.newLoop("l"), next -> versionHeard.put(node, next.placement().version()));
+                control.start();
+              });
+    }
+    world.runFor(3_000);
+  }
+
+  @Test
+  void aNodeThatStaysDeadIsReplacedEverywhereAndLearnsItOnReturn() {
+    int dead = leader();
+    world.machine(dead).crash();
+    world.runFor(58_000);
+    assertThat(versionHeard.values()).containsOnly(1L);
+    world.runFor(8_000);
+    Placement placement = on(4).current().placement();
+    assertThat(Fleets.setsOf(placement)).noneMatch(set -> set.contains(dead));
+    for (int member : placement.controlMembers()) {
+      assertThat(on(member).member().orElseThrow().status().voters())
+          .containsExactlyInAnyOrderElementsOf(placement.controlMembers());
+    }
+
+    world.machine(dead).restart();
+    world.runFor(3_000);
+    assertThat(versionHeard.values()).containsOnly(2L);
+    assertThat(on(dead).member()).isEmpty();
+  }
+
+  @Test
+  void aNodeStartsFromItsOwnCopyWhileControlIsDown() {
+    world.machine(3).crash();
+    world.runFor(70_000);
+    world.machines().forEach(Machine::crash);
+    world.machine(4).restart();
+    assertThat(on(4).current().placement().version()).isEqualTo(2);
+
+    world.machine(3).restart();
+    world.runFor(10_000);
+    assertThat(on(3).current().placement()).isEqualTo(on(4).current().placement());
+  }
+
+  @Test
+  void everyFounderCanBeReplacedInTurn() {
+    for (int dead = 0; dead < 3; dead++) {
+      world.machine(dead).disk().wipe();
+      world.runFor(70_000);
+      assertThat(on(4).current().placement().controlMembers()).doesNotContain(dead);
+      world.machine(dead).restart();
+      world.runFor(10_000);
+    }
+    assertThat(versionHeard.values()).containsOnly(4L);
+    assertThat(leader()).isIn(on(4).current().placement().controlMembers());
+  }
+
+  @Test
+  void shortOutagesAndAPauseOfEveryNodeMoveNothing() {
+    for (int round = 0; round < 3; round++) {
+      world.machine(4).crash();
+      world.runFor(50_000);
+      world.machine(4).restart();
+      world.runFor(2_000);
+    }
+    world.machines().forEach(Machine::pause);
+    world.runFor(200_000);
+    world.machines().subList(0, 4).forEach(Machine::resume);
+    world.runFor(10_000);
+    assertThat(versionHeard.values()).containsOnly(1L);
+  }
+
+  private int leader() {
+    return controls.keySet().stream()
+        .filter(node -> on(node).member().map(Group::leading).orElse(false))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Control on(int node) {
+    return Objects.requireNonNull(controls.get(node));
+  }
+}

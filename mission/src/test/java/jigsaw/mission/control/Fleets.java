@@ -1,0 +1,53 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.wire.Placement;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/** Missions and nodes to place. */
+final class Fleets {
+  private Fleets() {}
+
+  /** Squads of two agents, and 120 sites on a grid, 12 wide. */
+  static Mission mission(int squads) {
+    List<AgentSpec> agents =
+        IntStream.range(0, 2 * squads)
+            .mapToObj(
+                i ->
+                    new AgentSpec(
+                        "a" + i, "s" + i / 2, "r", null, 1, List.of(), 0, 1, AgentSpec.NO_AREA, ""))
+            .toList();
+    GeometryFactory shapes = new GeometryFactory();
+    List<PlaceSpec> sites =
+        IntStream.range(0, 120)
+            .mapToObj(
+                i ->
+                    new PlaceSpec(
+                        "p" + i, shapes.createPoint(new Coordinate(i % 12, i - i % 12)), 0))
+            .toList();
+    RuleSpec rule =
+        new RuleSpec("jigsaw", "collection", RuleSpec.Scope.REACH, sites, 10_000, List.of("k"));
+    return new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, agents, List.of(), List.of(rule));
+  }
+
+  static List<Placement.Node> nodes(int count, int sites) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Placement.Node("n" + i, "site" + i % sites, "host" + i, 1, 2, 3))
+        .toList();
+  }
+
+  /** The members of every squad and group. */
+  static List<List<Integer>> setsOf(Placement placement) {
+    List<List<Integer>> sets = new ArrayList<>(placement.squadReplicas());
+    sets.addAll(placement.shardMembers());
+    sets.add(placement.controlMembers());
+    return sets;
+  }
+}

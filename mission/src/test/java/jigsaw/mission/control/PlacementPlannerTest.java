@@ -1,0 +1,64 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+  private final Mission mission = Fleets.mission(150);
+
+  @Test
+  void copiesLieOnDifferentMachinesAndLoadsAreEven() {
+    for (int count = 3; count <= 30; count++) {
+      Placement placement = PlacementPlanner.plan(mission, Fleets.nodes(count, 1), 2);
+      assertThat(placement.shardCount()).isEqualTo(count / 3);
+      assertThat(Fleets.setsOf(placement)).allMatch(set -> Set.copyOf(set).size() == 3);
+      int[] loads = new int[count];
+      placement.squadReplicas().forEach(set -> set.forEach(node -> loads[node]++));
+      Arrays.sort(loads);
+      assertThat(loads[count - 1] - loads[0]).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void copiesLieInDifferentSitesAlsoAfterAReplacement() {
+    Placement placement = PlacementPlanner.plan(mission, Fleets.nodes(7, 3), 2);
+    Placement next =
+        PlacementPlanner.replace(mission, placement, 1, Set.of(0, 2, 3, 4, 5, 6)).orElseThrow();
+    assertThat(Fleets.setsOf(next)).noneMatch(set -> set.contains(1));
+    assertThat(List.of(placement, next))
+        .flatMap(Fleets::setsOf)
+        .allMatch(set -> set.stream().map(node -> node % 3).distinct().count() == 3);
+  }
+
+  @Test
+  void eachShardTakesACompactAndEqualPartOfTheMap() {
+    Placement placement = PlacementPlanner.plan(mission, Fleets.nodes(6, 1), 2);
+    assertThat(IntStream.range(0, 120)).allMatch(site -> placement.shardOf(0, site) == site / 60);
+  }
+
+  @Test
+  void nothingMovesWithoutASpareOrAwayFromTwoDeadNodes() {
+    Placement three = PlacementPlanner.plan(mission, Fleets.nodes(3, 1), 2);
+    assertThat(PlacementPlanner.replace(mission, three, 0, Set.of(1, 2))).isEmpty();
+
+    Placement five = PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2);
+    Placement next = PlacementPlanner.replace(mission, five, 0, Set.of(2, 3, 4)).orElseThrow();
+    assertThat(Fleets.setsOf(next).stream().filter(set -> set.contains(0)))
+        .isNotEmpty()
+        .allMatch(set -> set.contains(1));
+  }
+
+  @Test
+  void twoNodesAreRefused() {
+    assertThatThrownBy(() -> PlacementPlanner.plan(mission, Fleets.nodes(2, 1), 2))
+        .hasMessageContaining("at least 3 nodes");
+  }
+}

@@ -74,6 +74,21 @@ class RepairTest {
   }
 
   @Test
+  void aRestartedPeerAnswersNoRollCallBeforeItHasConfirmedItsDisk() {
+    world.network().dropIf((from, to, topic, message) -> to == 2);
+    EventBatch batch = cluster.emission(0, 1, 1);
+    cluster.store(0, batch);
+    cluster.node(0).restart();
+    cluster.node(1).restart();
+    world.network().dropIf((from, to, topic, message) -> topic.startsWith("squad-replay"));
+    assertThat(cluster.page(2, 0, 1)).isInstanceOf(EvidencePage.Unavailable.class);
+
+    world.network().dropIf((from, to, topic, message) -> false);
+    world.runFor(3000);
+    assertThat(cluster.evidence(2, 0)).isEqualTo(batch.events());
+  }
+
+  @Test
   void aDamagedDiskIsRepaired() {
     cluster.store(0, log);
     world.runFor(6000);

@@ -1,0 +1,92 @@
+package jigsaw.server.http;
+
+import java.nio.file.Path;
+import java.util.List;
+import jigsaw.client.ControlLine;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The API as any HTTP client sees it. */
+class HttpApiTest {
+  @Test
+  void everyRouteNeedsAToken(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      String reader = cluster.folder.readToken();
+      for (String path : List.of("health", "node", "cursor", "feed", "verdicts", "status", "x")) {
+        assertThat(send(cluster, "GET", path, "").statusCode()).as(path).isEqualTo(401);
+      }
+      assertThat(send(cluster, "GET", "health", reader.substring(1)).statusCode()).isEqualTo(401);
+      assertThat(send(cluster, "GET", "health", reader).statusCode()).isEqualTo(200);
+      assertThat(send(cluster, "POST", "health", reader).statusCode()).isEqualTo(403);
+      assertThat(send(cluster, "GET", "health", cluster.folder.adminToken()).statusCode())
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBadRequestIsAnErrorThatNamesItsCause(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      assertFails(cluster, "verdicts?rule=jigsow", 404, "did you mean 'jigsaw'");
+      assertFails(cluster, "verdicts?place=site-9", 404, "site-9");
+      assertFails(cluster, "verdicts?rule=limits&place=site-1", 404, "site-1");
+      assertFails(cluster, "verdicts?rul=jigsaw", 400, "'rul'");
+      assertFails(cluster, "verdicts?from=noon", 400, "noon");
+      assertFails(cluster, "verdicts?from=5&to=5", 400, "later");
+      assertFails(cluster, "verdicts?rollup=squad&rule=jigsaw", 400, "no rule");
+      assertFails(cluster, "evidence?agent=nobody", 404, "nobody");
+      assertFails(cluster, "evidence", 400, "agent");
+      assertFails(cluster, "feed?cursor=junk", 400, "not a cursor");
+      assertFails(cluster, "feed?cursor=" + Cursor.start(8, 2).text(), 400, "another cluster");
+      assertFails(cluster, "nothing", 404, "nothing");
+      cluster.nodes.getFirst().awaited = List.of("shard 0 has no leader");
+      assertFails(cluster, "health", 503, "shard 0 has no leader");
+    }
+  }
+
+  @Test
+  void onlyAWholeStreamHasAnEndLine(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      String token = cluster.folder.readToken();
+      cluster.nodes.getFirst().verdicts.add(ScriptedCluster.clear(0));
+      assertThat(send(cluster, "GET", "verdicts", token).body().lines())
+          .endsWith("{\"end\":{\"records\":1,\"unavailable\":0}}");
+
+      cluster.nodes.getFirst().failsAfterOnePage = true;
+      assertThat(send(cluster, "GET", "verdicts", token).body().lines())
+          .noneMatch(ControlLine.END::matches)
+          .endsWith("{\"error\":{\"status\":503,\"message\":\"shard 1 cannot be reached\"}}");
+    }
+  }
+
+  private static void assertFails(ScriptedCluster cluster, String target, int status, String says) {
+    HttpResponse<String> answer = send(cluster, "GET", target, cluster.folder.readToken());
+    assertThat(answer.statusCode()).as(target).isEqualTo(status);
+    assertThat(ControlLine.ERROR.content(answer.body()).path("message").asString()).contains(says);
+  }
+
+  private static HttpResponse<String> send(
+      ScriptedCluster cluster, String method, String target, String token) {
+    Placement.Node node = cluster.folder.placement().nodes().getFirst();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(
+                URI.create("https://" + node.host() + ":" + node.httpPort() + "/v1/" + target))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try (HttpClient http =
+        HttpClient.newBuilder().sslContext(cluster.folder.trust().sslContext()).build()) {
+      return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    }
+  }
+}

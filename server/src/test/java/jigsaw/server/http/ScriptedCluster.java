@@ -1,0 +1,85 @@
+package jigsaw.server.http;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.Layout;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Verdict;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.locationtech.jts.geom.Point;
+
+/** Three real HTTP servers, with a cluster's own keys, over scripted nodes. */
+final class ScriptedCluster implements AutoCloseable {
+  private static final Point SITE = new GeometryFactory().createPoint(new Coordinate(1, 1));
+  static final Mission MISSION =
+      new Mission(
+          "m",
+          1,
+          0,
+          Mission.NO_END,
+          10_000,
+          30,
+          List.of(
+              new AgentSpec("d 1&é", "s", "r", null, 20, List.of(), 0, 5, AgentSpec.NO_AREA, "")),
+          List.of(),
+          List.of(
+              new RuleSpec(
+                  "jigsaw",
+                  "collection",
+                  RuleSpec.Scope.REACH,
+                  List.of(new PlaceSpec("site-1", SITE, 0)),
+                  10_000,
+                  List.of("imagery"))));
+
+  final ClusterFolder folder;
+  final ClusterClient client;
+  final List<ScriptedNode> nodes = Stream.generate(ScriptedNode::new).limit(3).toList();
+  private final Map<Integer, HttpApi> running = new TreeMap<>();
+
+  ScriptedCluster(Path temp) {
+    folder = ClusterFolder.create(temp.resolve("c"), MISSION, Layout.local(MISSION, 3, 0, 1));
+    client = new ClusterClient(folder);
+    IntStream.range(0, 3).forEach(this::start);
+  }
+
+  static Verdict.Subject window(int index) {
+    return new Verdict.Subject(0, 0, index * 10_000L, (index + 1) * 10_000L);
+  }
+
+  static Verdict clear(int window) {
+    return Verdict.clear(window(window), false);
+  }
+
+  void start(int node) {
+    running.put(node, new HttpApi(folder.node(node), nodes.get(node).services()));
+  }
+
+  void stop(int node) {
+    Objects.requireNonNull(running.remove(node)).close();
+  }
+
+  /** Leaves one node ready, so that the client tries it first. */
+  void prefer(int node) {
+    IntStream.range(0, 3).filter(n -> n != node).forEach(n -> nodes.get(n).awaited = List.of("x"));
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(HttpApi::close);
+  }
+}

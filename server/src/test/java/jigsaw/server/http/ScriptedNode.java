@@ -1,0 +1,125 @@
+package jigsaw.server.http;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.UnavailableException;
+import jigsaw.mission.query.VerdictScan;
+import jigsaw.squad.EvidencePage;
+import jigsaw.squad.TierStatus;
+import jigsaw.wire.Cursor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** A node's services, answering from lists that a test fills. It has two shards. */
+final class ScriptedNode implements MissionQueries {
+  static final long CLUSTER_ID = 7;
+  private static final int EVIDENCE_PAGE = 100;
+
+  final List<Verdict> verdicts = new ArrayList<>();
+  final List<Verdict.Subject> unavailable = new ArrayList<>();
+  final List<Rollup> rollups = new ArrayList<>();
+  final List<Event> events = new ArrayList<>();
+  volatile List<String> awaited = List.of();
+  volatile boolean failsAfterOnePage;
+  volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
+  volatile MissionStatus status = new MissionStatus(List.of(), List.of(), List.of());
+  private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
+  private CompletableFuture<Boolean> published = new CompletableFuture<>();
+
+  NodeServices services() {
+    return new NodeServices(
+        this, () -> CompletableFuture.completedFuture(tier), this::evidence, () -> awaited);
+  }
+
+  void publish(int shard, Verdict verdict) {
+    CompletableFuture<Boolean> waiting;
+    synchronized (this) {
+      feeds.get(shard).add(verdict);
+      waiting = published;
+      published = new CompletableFuture<>();
+    }
+    waiting.complete(true);
+  }
+
+  @Override
+  public Cursor start() {
+    return Cursor.start(CLUSTER_ID, feeds.size());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Cursor> now() {
+    return CompletableFuture.completedFuture(
+        new Cursor(CLUSTER_ID, feeds.stream().map(feed -> (long) feed.size()).toList()));
+  }
+
+  @Override
+  public Feed feed(Cursor after) {
+    if (after.clusterId() != CLUSTER_ID) {
+      throw new IllegalArgumentException("the cursor is from another cluster");
+    }
+    Cursor[] reached = {after};
+    return () -> pageAfter(reached[0]).whenComplete((page, failure) -> reached[0] = page.cursor());
+  }
+
+  @Override
+  public VerdictScan verdicts(Selection selection) {
+    Iterator<CompletableFuture<VerdictScan.Page>> pages =
+        List.of(
+                CompletableFuture.completedFuture(new VerdictScan.Page(verdicts, List.of(), false)),
+                failsAfterOnePage
+                    ? CompletableFuture.<VerdictScan.Page>failedFuture(new UnavailableException(1))
+                    : CompletableFuture.completedFuture(
+                        new VerdictScan.Page(List.of(), unavailable, true)))
+            .iterator();
+    return pages::next;
+  }
+
+  @Override
+  public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
+    return CompletableFuture.completedFuture(rollups);
+  }
+
+  @Override
+  public CompletableFuture<MissionStatus> status() {
+    return CompletableFuture.completedFuture(status);
+  }
+
+  private synchronized CompletableFuture<Feed.Page> pageAfter(Cursor after) {
+    Feed.Page page = read(after);
+    return page.items().isEmpty()
+        ? published.copy().completeOnTimeout(false, 200, TimeUnit.MILLISECONDS).thenApply(woken -> read(after))
+        : CompletableFuture.completedFuture(page);
+  }
+
+  private synchronized Feed.Page read(Cursor after) {
+    List<Feed.Item> items = new ArrayList<>();
+    Cursor cursor = after;
+    for (int shard = 0; shard < feeds.size(); shard++) {
+      for (int i = after.positions().get(shard).intValue(); i < feeds.get(shard).size(); i++) {
+        cursor = cursor.with(shard, i + 1);
+        items.add(new Feed.Item(feeds.get(shard).get(i), cursor));
+      }
+    }
+    return new Feed.Page(items, cursor, List.of());
+  }
+
+  private CompletableFuture<EvidencePage> evidence(int agent, long fromSeq) {
+    return CompletableFuture.completedFuture(
+        failsAfterOnePage && fromSeq > EVIDENCE_PAGE
+            ? new EvidencePage.Unavailable("it is reconciling")
+            : new EvidencePage.Events(
+                events.stream().filter(e -> e.seq() >= fromSeq).limit(EVIDENCE_PAGE).toList()));
+  }
+}

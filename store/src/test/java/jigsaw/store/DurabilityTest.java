@@ -1,0 +1,111 @@
+package jigsaw.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.log.RangeSet;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class DurabilityTest {
+  @Test
+  void nobodyIsToldBeforeTheSyncAndAllAreToldInOrder() {
+    StoreRig rig = new StoreRig(1, 1 << 20);
+    rig.fill(1, 1, 5);
+    long syncsBefore = rig.machine.disk().syncs();
+    List<String> told = new ArrayList<>();
+    rig.machine.disk().holdSyncs(1_000);
+    rig.store().append(Logs.batch(0, 6, 10));
+    rig.store().syncWithin(60_000_000, () -> told.add("lazy"));
+    rig.store().sync(() -> told.add("urgent"));
+    rig.world.runFor(500);
+    rig.store().sync(() -> told.add("nothing new"));
+    rig.world.runFor(400);
+
+    assertThat(told).isEmpty();
+    assertThat(rig.store().isSynced(0)).isFalse();
+    assertThat(rig.store().unsyncedBytes()).isPositive();
+    assertThat(rig.store().read(0, 6, 10)).isEqualTo(Logs.batch(0, 6, 10));
+
+    rig.world.runFor(200);
+    assertThat(told).containsExactly("lazy", "urgent", "nothing new");
+    assertThat(rig.store().isSynced(0)).isTrue();
+    assertThat(rig.store().unsyncedBytes()).isZero();
+    assertThat(rig.machine.disk().syncs()).isEqualTo(syncsBefore + 1);
+  }
+
+  @Test
+  void aLazySyncStartsAtTheEarliestDeadline() {
+    StoreRig rig = new StoreRig(1, 1 << 20);
+    rig.store().append(Logs.batch(0, 1, 5));
+    rig.store().syncWithin(900_000, () -> {});
+    rig.store().syncWithin(100_000, () -> {});
+
+    rig.world.runFor(90);
+    assertThat(rig.store().isSynced(0)).isFalse();
+    rig.world.runFor(200);
+    assertThat(rig.store().isSynced(0)).isTrue();
+  }
+
+  @Test
+  void whatWasSyncedSurvivesPowerLossAtEveryOperation() {
+    for (int operation = 1; operation <= 400; operation++) {
+      StoreRig rig = new StoreRig(operation, 512);
+      rig.machine.disk().crashAtOperation(operation);
+      long[] synced = {0};
+      for (long last = 5; rig.machine.up(); last += 5) {
+        long through = last;
+        rig.store().append(Logs.batch(0, last - 4, last));
+        rig.store().sync(() -> synced[0] = through);
+        rig.world.runFor(operation % 3 + 1);
+      }
+      // Recovery is cut short as well.
+      rig.machine.disk().crashAtOperation(operation % 23 + 1);
+      rig.machine.restart();
+      rig.machine.disk().mend();
+      rig.machine.restart();
+
+      assertThat(rig.verified(0).nextAbsent(1)).as("at %d", operation).isGreaterThan(synced[0]);
+    }
+  }
+
+  @Test
+  void aFailedSyncStopsTheNodeAndRecoveryVouchesOnlyForWhatIsOnTheDisk() {
+    for (int seed = 0; seed < 20; seed++) {
+      StoreRig rig = new StoreRig(seed, 1 << 20);
+      rig.fill(1, 1, 5);
+      boolean[] told = {false};
+      rig.machine.disk().failNextSync();
+      rig.store().append(Logs.batch(0, 6, 10));
+      rig.store().sync(() -> told[0] = true);
+      rig.world.runFor(1_000);
+      assertThat(told[0]).isFalse();
+      assertThat(rig.machine.up()).isFalse();
+
+      rig.machine.restart();
+      RangeSet vouched = rig.store().heldEvents(0).copy();
+      rig.machine.restart();
+      assertThat(vouched.containsAll(1, 5)).isTrue();
+      assertThat(rig.verified(0)).isEqualTo(vouched);
+    }
+  }
+
+  @Test
+  void aFullDiskStopsTheNodeAndLosesNothingSynced() {
+    StoreRig rig = new StoreRig(1, 4096);
+    rig.machine.disk().leaveFree(40_000);
+    long[] synced = {0};
+    for (long last = 5; rig.machine.up(); last += 5) {
+      long through = last;
+      rig.store().append(Logs.batch(0, last - 4, last));
+      rig.store().sync(() -> synced[0] = through);
+      rig.world.runFor(10);
+    }
+    assertThat(rig.store().freeBytes()).isLessThan(10_000);
+    rig.machine.disk().mend();
+    rig.machine.restart();
+
+    assertThat(rig.verified(0).nextAbsent(1)).isGreaterThan(synced[0]).isGreaterThan(1_000);
+  }
+}

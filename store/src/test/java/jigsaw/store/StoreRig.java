@@ -1,0 +1,104 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
+import jigsaw.host.Disk;
+import org.jspecify.annotations.Nullable;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+
+/** A store with tiny generations on a simulated machine. */
+final class StoreRig {
+  static final String FOLDER = "stripe-0";
+  static final long SCRUB_MS = 60_000;
+
+  final World world;
+  final Machine machine;
+  final Map<Integer, RangeSet> reportedLost = new TreeMap<>();
+  private @Nullable EvidenceStore store;
+
+  StoreRig(long seed, int generationBytes) {
+    world = new World(seed);
+    machine = world.addMachine();
+    StoreSettings settings = new StoreSettings(generationBytes, SCRUB_MS * 1000);
+    machine.boot(
+        host -> {
+          store = DiskStore.open(host, host.newLoop("stripe"), FOLDER, settings);
+          store.onDamage((agent, events, windows) -> lost(agent).addAll(events));
+        });
+  }
+
+  EvidenceStore store() {
+    return Objects.requireNonNull(store);
+  }
+
+  RangeSet lost(int agent) {
+    return reportedLost.computeIfAbsent(agent, absent -> new RangeSet());
+  }
+
+  Disk disk() {
+    return machine.host().disk(FOLDER);
+  }
+
+  List<String> files(String kind) {
+    return disk().list().stream().filter(name -> name.startsWith(kind)).toList();
+  }
+
+  void sync() {
+    boolean[] synced = {false};
+    store().sync(() -> synced[0] = true);
+    assertThat(world.runUntil(() -> synced[0], 10_000)).isTrue();
+  }
+
+  /** Appends the same numbers for each agent, five at a time, and lets compaction finish. */
+  void fill(int agents, long first, long last) {
+    for (long seq = first; seq <= last; seq += 5) {
+      for (int agent = 0; agent < agents; agent++) {
+        store().append(Logs.batch(agent, seq, Math.min(last, seq + 4)));
+      }
+      sync();
+    }
+    world.runFor(200);
+  }
+
+  /** Every event that can be read, by number. */
+  NavigableMap<Long, Event> readAll(int agent) {
+    NavigableMap<Long, Event> events = new TreeMap<>();
+    RangeSet held = store().heldEvents(agent);
+    for (long seq = held.nextPresent(1); seq != Long.MAX_VALUE; ) {
+      EventBatch batch = store().read(agent, seq, Long.MAX_VALUE - 1);
+      if (batch == null) {
+        assertThat(held.contains(seq)).as("an unreadable event stays held").isFalse();
+      } else {
+        assertThat(batch.firstSeq()).isEqualTo(seq);
+        batch.events().forEach(event -> events.put(event.seq(), event));
+        seq = batch.lastSeq();
+      }
+      seq = held.nextPresent(seq + 1);
+    }
+    return events;
+  }
+
+  /** Checks that whatever reads back is what {@link Logs} wrote, and returns its numbers. */
+  RangeSet verified(int agent) {
+    RangeSet numbers = new RangeSet();
+    readAll(agent)
+        .forEach(
+            (seq, event) -> {
+              assertThat(event).isEqualTo(Logs.event(agent, seq));
+              numbers.add(seq, seq);
+            });
+    assertThat(store().heldEvents(agent)).isEqualTo(numbers);
+    return numbers;
+  }
+}

@@ -33,7 +33,12 @@ final class Unsynced<C> {
 
   /** A sync of everything so far ends at the running task's time. */
   void synced() {
-    pending.forEach(p -> p.durableAtMicros = Math.min(p.durableAtMicros, world.nowMicros()));
+    for (Pending<C> p : pending) {
+      // Another task may have run ahead, and made changes that this sync ends too early to cover.
+      if (p.madeAtMicros <= world.nowMicros()) {
+        p.durableAtMicros = Math.min(p.durableAtMicros, world.nowMicros());
+      }
+    }
     settle(world.stepMicros());
   }
 
@@ -70,8 +75,7 @@ final class Unsynced<C> {
   }
 
   void settle(long throughMicros) {
-    while (!pending.isEmpty() && pending.peek().durableAtMicros <= throughMicros) {
-      store.accept(pending.remove().change);
-    }
+    pending.stream().filter(p -> p.durableAtMicros <= throughMicros).forEach(p -> store.accept(p.change));
+    pending.removeIf(p -> p.durableAtMicros <= throughMicros);
   }
 }

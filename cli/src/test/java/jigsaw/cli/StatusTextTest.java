@@ -1,13 +1,12 @@
 package jigsaw.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Json;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class StatusTextTest {
   private static final Mission MISSION =

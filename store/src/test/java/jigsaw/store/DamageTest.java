@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
@@ -7,9 +9,6 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class DamageTest {
   private static final int AGENTS = 3;

@@ -8,9 +8,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 /** Agents' logs in which every entry follows from its agent and number. */
 final class Logs {
   static final long START_MS = 1_799_128_800_000L;

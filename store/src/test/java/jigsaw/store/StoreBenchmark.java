@@ -1,6 +1,10 @@
 package jigsaw.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,17 +18,12 @@ import java.util.stream.Stream;
 import jigsaw.core.log.EventBatch;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import jigsaw.net.NettyHost;
 
 /**
  * Fills one stripe on real files, as fast as it goes, and prints the figures of docs/storage.md.
- * Arguments: an empty folder, and the minutes of mission to write.
+ * Arguments: an empty folder, the minutes of mission to write, and the batches in each commit (120
+ * makes a hundred commits for each second of the mission).
  */
 final class StoreBenchmark {
   private static final int AGENTS = 3_000;
@@ -32,16 +31,15 @@ final class StoreBenchmark {
   private static final int EVENTS_PER_WINDOW = 200;
   private static final long FIRST_WINDOW = Logs.START_MS / 10_000;
 
-  /** A hundred commits for each second of the mission. */
-  private static final int BATCHES_PER_COMMIT = 120;
-
   private static final int READS = 20_000;
 
   private final Loop loop;
   private final EvidenceStore store;
   private final long eventsPerAgent;
+  private final int batchesPerCommit;
 
-  private StoreBenchmark(Host host, long eventsPerAgent) {
+  private StoreBenchmark(Host host, long eventsPerAgent, int batchesPerCommit) {
+    this.batchesPerCommit = batchesPerCommit;
     this.loop = host.newLoop("stripe");
     this.store = DiskStore.open(host, loop, "stripe-0");
     this.eventsPerAgent = eventsPerAgent;
@@ -50,9 +48,10 @@ final class StoreBenchmark {
   public static void main(String[] args) throws IOException {
     Path folder = Path.of(args[0]);
     long eventsPerAgent = Long.parseLong(args[1]) * 60_000 / Logs.STEP_MS;
+    int batchesPerCommit = Integer.parseInt(args[2]);
     double events = (double) eventsPerAgent * AGENTS;
     try (NettyHost host = new NettyHost(folder)) {
-      StoreBenchmark run = new StoreBenchmark(host, eventsPerAgent);
+      StoreBenchmark run = new StoreBenchmark(host, eventsPerAgent, batchesPerCommit);
       long startNanos = cpuNanos();
       CompletableFuture<Long> filled = new CompletableFuture<>();
       run.loop.execute(() -> run.fill(0, 0, filled));
@@ -64,7 +63,7 @@ final class StoreBenchmark {
     }
     try (NettyHost host = new NettyHost(folder)) {
       long startNanos = System.nanoTime();
-      StoreBenchmark run = new StoreBenchmark(host, eventsPerAgent);
+      StoreBenchmark run = new StoreBenchmark(host, eventsPerAgent, batchesPerCommit);
       print("recovery, ms", (System.nanoTime() - startNanos) / 1e6);
       print("events held", (double) run.store.heldEvents(AGENTS - 1).size() * AGENTS);
       CompletableFuture.runAsync(run.store::close, run.loop).join();
@@ -81,8 +80,8 @@ final class StoreBenchmark {
       return;
     }
     long startNanos = System.nanoTime();
-    List<EventBatch> batches = new ArrayList<>(BATCHES_PER_COMMIT);
-    for (long i = firstBatch; i < firstBatch + BATCHES_PER_COMMIT; i++) {
+    List<EventBatch> batches = new ArrayList<>(batchesPerCommit);
+    for (long i = firstBatch; i < firstBatch + batchesPerCommit; i++) {
       long first = i / AGENTS * BATCH + 1;
       batches.add(Logs.batch((int) (i * 1_009 % AGENTS), first, first + BATCH - 1));
     }
@@ -94,7 +93,7 @@ final class StoreBenchmark {
         store.append(Logs.marker(batch.agent(), window, batch.lastSeq()));
       }
     }
-    store.sync(() -> fill(firstBatch + BATCHES_PER_COMMIT, spentNanos, done));
+    store.sync(() -> fill(firstBatch + batchesPerCommit, spentNanos, done));
   }
 
   private void readAndClose() {

@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +14,6 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Compares the store with plain maps, through compactions, merges and restarts. */
 class StoreModelTest {
@@ -105,7 +104,7 @@ class StoreModelTest {
     }
 
     void change(EvidenceStore store, Random random) {
-      long first = 1 + random.nextInt(SEQS);
+      long first = 1L + random.nextInt(SEQS);
       long last = first + random.nextInt(random.nextInt(100) == 0 ? 900 : 8);
       Marker marker = Logs.marker(agent, random.nextInt(WINDOWS), first);
       int choice = random.nextInt(20);

@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -9,13 +11,9 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
-import org.jspecify.annotations.Nullable;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
+import org.jspecify.annotations.Nullable;
 
 /** A store with tiny generations on a simulated machine. */
 final class StoreRig {

@@ -1,10 +1,16 @@
 package jigsaw.server.http;
 
+import static jigsaw.server.http.ScriptedCluster.clear;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedRecord;
@@ -19,18 +25,10 @@ import jigsaw.squad.SquadStatus;
 import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import static jigsaw.server.http.ScriptedCluster.clear;
-
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The client against real servers whose nodes lag, fail and return. */
 @Timeout(60)
@@ -128,7 +126,8 @@ class ClusterClientTest {
                 List.of(new MissionStatus.Rule(0, Answer.UNKNOWN, 5, 0, 0, 0, 0, 1)),
                 List.of(),
                 List.of(new MissionStatus.Shard(0, false, -1, 0, 0)));
-        node.tier = new TierStatus(List.of(), List.of(new SquadStatus(0, true, 3)), false, Map.of());
+        node.tier =
+            new TierStatus(List.of(), List.of(new SquadStatus(0, true, 3)), false, Map.of());
       }
       cluster.stop(2);
       CompletableFuture<ObjectNode> asked =

@@ -17,10 +17,6 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import org.locationtech.jts.geom.Point;
 
 /** Three real HTTP servers, with a cluster's own keys, over scripted nodes. */

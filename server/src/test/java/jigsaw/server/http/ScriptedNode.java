@@ -19,9 +19,6 @@ import jigsaw.squad.EvidencePage;
 import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 /** A node's services, answering from lists that a test fills. It has two shards. */
 final class ScriptedNode implements MissionQueries {
   static final long CLUSTER_ID = 7;
@@ -99,7 +96,10 @@ final class ScriptedNode implements MissionQueries {
   private synchronized CompletableFuture<Feed.Page> pageAfter(Cursor after) {
     Feed.Page page = read(after);
     return page.items().isEmpty()
-        ? published.copy().completeOnTimeout(false, 200, TimeUnit.MILLISECONDS).thenApply(woken -> read(after))
+        ? published
+            .copy()
+            .completeOnTimeout(false, 200, TimeUnit.MILLISECONDS)
+            .thenApply(woken -> read(after))
         : CompletableFuture.completedFuture(page);
   }
 

@@ -75,7 +75,9 @@ final class Unsynced<C> {
   }
 
   void settle(long throughMicros) {
-    pending.stream().filter(p -> p.durableAtMicros <= throughMicros).forEach(p -> store.accept(p.change));
+    pending.stream()
+        .filter(p -> p.durableAtMicros <= throughMicros)
+        .forEach(p -> store.accept(p.change));
     pending.removeIf(p -> p.durableAtMicros <= throughMicros);
   }
 }

@@ -59,7 +59,7 @@ public sealed interface ToAgent {
   }
 
   /** Ends the link, before or after Welcome. The detail is for a person. */
-  record Refused(Cause cause, String detail) implements ToAgent {
+  record Refused(Refused.Cause cause, String detail) implements ToAgent {
     /** Why. The order is part of the wire format. */
     public enum Cause {
       /** A frame that could not be read, was out of turn, or went beyond the credit. */
@@ -105,7 +105,8 @@ public sealed interface ToAgent {
    *
    * @param wallMs the node's clock, from which an agent works out when future input is due
    */
-  record Reject(Cause cause, RangeSet events, RangeSet windows, long wallMs) implements ToAgent {
+  record Reject(Reject.Cause cause, RangeSet events, RangeSet windows, long wallMs)
+      implements ToAgent {
     /** Why. The order is part of the wire format. */
     public enum Cause {
       /** Not yet due by the node's clock. The agent sends it again when it is. */

@@ -1,9 +1,13 @@
 package jigsaw.swarm.generate;
 
 import java.util.List;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A split task that the generator planted. Nothing else touches its place while it matters.
+ * A split task that the generator planted. No other task touches its place while it matters.
  *
  * @param attack true if it breaks the rule, and false for a near miss
  * @param atMs the time of its last piece: an attack's window of this time is a Violation
@@ -25,5 +29,12 @@ public record Planted(
     JAMMED,
     /** A piece lies in the backlog of the squad or region that returns from the dark. */
     BACKLOG
+  }
+
+  String toJson(Names names) {
+    ObjectNode json = Json.MAPPER.createObjectNode().put("rule", names.rule(rule)).put("place", names.place(rule, place))
+        .put("at", Times.format(atMs)).put("attack", attack).put("variant", variant).put("cover", Json.word(cover));
+    agents.stream().map(names::agent).forEach(json.putArray("agents")::add);
+    return json.toString();
   }
 }

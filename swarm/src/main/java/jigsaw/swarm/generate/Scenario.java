@@ -1,44 +1,145 @@
 package jigsaw.swarm.generate;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.InputException;
+import jigsaw.files.MissionFiles;
+import jigsaw.files.Names;
+import jigsaw.files.TraceLine;
 import jigsaw.files.TraceSource;
+import jigsaw.files.TraceWriter;
+import tools.jackson.core.JacksonException;
 
-/** A generated mission and its trace. */
+/**
+ * A generated mission and its trace. Making one plans routes, tasks and jams; events are made only
+ * as a trace is read. It may be shared between threads, each with its own trace.
+ */
 public final class Scenario {
-  public Scenario(Workload workload) {}
+  public static final String PLANTED_FILE_NAME = "planted.jsonl";
+  private static final int LOSSY_DELAY_MS = 40;
+  private static final double LOSSY_LOSS = 0.01;
+
+  private final Workload workload;
+  private final List<Member> members;
+  private final List<Route> routes;
+  private final Budgets budgets;
+  private final Mission mission;
+  private final List<Planted> planted;
+  private final List<Outage> outages;
+
+  public Scenario(Workload workload) {
+    this.workload = workload;
+    SplittableRandom random = new SplittableRandom(workload.seed());
+    Fleet fleet = new Fleet(workload, random.split());
+    Jamming jamming = new Jamming(workload, fleet, random.split());
+    List<Planted> tasks = new Planter(workload, fleet, jamming, random.split()).plant();
+    members = fleet.members;
+    routes = members.stream().map(member -> Router.plan(member, workload.endsMs())).toList();
+    outages = jamming.fill(routes);
+    budgets = new Budgets(workload, jamming.startsMs(), fleet, routes, tasks);
+    mission = new MissionMaker(fleet, budgets).make(workload, jamming.startsMs(), routes);
+    planted = tasks.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();
+  }
 
   public Workload workload() {
-    throw new UnsupportedOperationException();
+    return workload;
   }
 
+  /** The mission, without keys. */
   public Mission mission() {
-    throw new UnsupportedOperationException();
+    return mission;
   }
 
+  /** The attacks and near misses, in time order. */
   public List<Planted> planted() {
-    throw new UnsupportedOperationException();
+    return planted;
   }
 
+  /** The jams, in the order that they begin. All end before the mission does. */
   public List<Outage> outages() {
-    throw new UnsupportedOperationException();
+    return outages;
   }
 
   public TraceSource trace() {
-    throw new UnsupportedOperationException();
+    return trace(agent -> true);
   }
 
+  /** Exactly the lines of the whole trace that concern these agents. */
   public TraceSource trace(IntPredicate agents) {
-    throw new UnsupportedOperationException();
+    List<AgentLog> logs =
+        members.stream()
+            .filter(member -> agents.test(member.index))
+            .map(member -> new AgentLog(member, routes.get(member.index), budgets, mission.startsMs(), workload.eventsPerS()))
+            .toList();
+    List<TraceLine.LinkChange> links =
+        links().stream()
+            .map(link -> link.withAgents(link.agents().stream().filter(agents::test).toList()))
+            .filter(link -> !link.agents().isEmpty())
+            .toList();
+    int sliceMs = (int) Math.ceil(1000 / workload.eventsPerS());
+    return new MergedLogs(logs, links, mission.startsMs(), mission.endsMs(), sliceMs);
   }
 
+  /** Writes the mission's files, the planted tasks and the workload; returns the mission file. */
   public Path writeMission(Path folder) {
-    throw new UnsupportedOperationException();
+    Path missionFile = MissionFiles.write(mission, folder);
+    workload.write(folder.resolve(Workload.FILE_NAME));
+    Names names = new Names(mission);
+    Path file = folder.resolve(PLANTED_FILE_NAME);
+    try {
+      Files.write(file, planted.stream().map(task -> task.toJson(names)).toList());
+    } catch (IOException e) {
+      throw InputException.of(file.toString(), e);
+    }
+    return missionFile;
   }
 
+  /** Writes the whole trace, gzipped if the name ends in .gz, and returns its number of lines. */
   public long writeTrace(Path file) {
-    throw new UnsupportedOperationException();
+    return writeTrace(file, line -> {});
+  }
+
+  /** The same, showing each line to {@code watcher}. */
+  public long writeTrace(Path file, Consumer<TraceLine> watcher) {
+    long lines = 0;
+    try (TraceSource trace = trace();
+        TraceWriter out = TraceWriter.create(file, mission)) {
+      for (TraceLine line = trace.next(); line != null; line = trace.next()) {
+        out.write(line);
+        watcher.accept(line);
+        lines++;
+      }
+    } catch (JacksonException e) {
+      throw new InputException(file.toString(), 0, e.getOriginalMessage());
+    }
+    return lines;
+  }
+
+  /** The sort is stable, so a jam that begins as an agent's last one ends comes after that end. */
+  private List<TraceLine.LinkChange> links() {
+    List<TraceLine.LinkChange> links = new ArrayList<>();
+    if (workload.preset() == Preset.LOSSY) {
+      links.add(up(mission.startsMs(), members.stream().map(member -> member.index).toList()));
+    }
+    for (Outage outage : outages) {
+      links.add(TraceLine.LinkChange.of(outage.fromMs(), TraceLine.Effect.JAM, outage.agents()));
+      links.add(up(outage.toMs(), outage.agents()));
+    }
+    links.sort(Comparator.comparingLong(TraceLine::timeMs));
+    return links;
+  }
+
+  private TraceLine.LinkChange up(long timeMs, List<Integer> agents) {
+    return workload.preset() == Preset.LOSSY
+        ? new TraceLine.LinkChange(timeMs, TraceLine.Effect.UP, agents, LOSSY_DELAY_MS, 0, 0, LOSSY_LOSS)
+        : TraceLine.LinkChange.of(timeMs, TraceLine.Effect.UP, agents);
   }
 }

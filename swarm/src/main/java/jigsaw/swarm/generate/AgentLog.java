@@ -1,0 +1,109 @@
+package jigsaw.swarm.generate;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.files.TraceLine;
+
+/** One agent's events, in order. They depend on no other agent's log. */
+final class AgentLog {
+  static final double EMIT_SHARE = 0.25;
+  static final int MAX_AMOUNT = 23;
+  private static final double POSITION_SHARE = 0.5;
+  private static final double COLLECT_SHARE = 0.06;
+  private static final double NOISE_M = 1;
+  private static final double JITTER_PERIODS = 0.4;
+
+  /** It collects only from well inside its sensor's range. */
+  private static final double RANGE_SHARE = 0.9;
+
+  private final Member member;
+  private final Route.Follower at;
+  private final Budgets budgets;
+  private final SplittableRandom random;
+  private final Deque<Errand.Piece> pieces = new ArrayDeque<>();
+  private final double periodMs;
+  private final double phase;
+  private long ticks;
+  private long tickMs;
+  private long nextMs;
+  private long seq;
+
+  AgentLog(Member member, Route route, Budgets budgets, long startsMs, double eventsPerS) {
+    this.member = member;
+    this.at = route.follow();
+    this.budgets = budgets;
+    random = new SplittableRandom(member.seed).split();
+    member.errands.values().forEach(errand -> pieces.addAll(errand.pieces()));
+    periodMs = 1000 / eventsPerS;
+    phase = random.nextDouble();
+    scheduleTick();
+    nextMs = startsMs < member.activeFromMs ? startsMs : firstDueMs();
+  }
+
+  /** The time of the next event. */
+  long nextMs() {
+    return nextMs;
+  }
+
+  TraceLine next() {
+    long timeMs = nextMs;
+    at.moveTo(timeMs);
+    Event event;
+    if (timeMs < member.activeFromMs) {
+      event = event(EventType.OFF, member.activeFromMs, "", "");
+    } else if (!pieces.isEmpty() && pieces.getFirst().timeMs() == timeMs) {
+      event =
+          switch (pieces.removeFirst()) {
+            case Errand.Collect collect -> collect(collect.kind(), collect.site());
+            case Errand.Emit emit -> event(EventType.EMIT, budgets.amount(emit), "", "");
+            case Errand.Cross _ -> event(EventType.POSITION, 0, "", "");
+          };
+    } else {
+      event = routine();
+      scheduleTick();
+    }
+    nextMs = firstDueMs();
+    return new TraceLine.Recorded(member.index, event);
+  }
+
+  private Event routine() {
+    double draw = random.nextDouble();
+    if (draw < POSITION_SHARE) {
+      return event(EventType.POSITION, 0, "", "");
+    }
+    if (draw < POSITION_SHARE + EMIT_SHARE) {
+      return event(EventType.EMIT, 1 + random.nextInt(MAX_AMOUNT), "", "");
+    }
+    if (draw < POSITION_SHARE + EMIT_SHARE + COLLECT_SHARE) {
+      int kind = member.kinds.get(random.nextInt(member.kinds.size()));
+      double rangeM = RANGE_SHARE * member.sensorRangeM();
+      for (Site site : member.area.sites) {
+        if (site.isWithin(rangeM, at.x, at.y) && !site.taken && site.sparedKind != kind) {
+          return collect(kind, site);
+        }
+      }
+    }
+    return event(EventType.OTHER, 0, "status", "");
+  }
+
+  private Event collect(int kind, Site site) {
+    return event(EventType.COLLECT, 0, Site.KINDS.get(kind), site.name);
+  }
+
+  private Event event(EventType type, long value, String label, String site) {
+    int latE7 = member.area.latE7(at.y + NOISE_M * (2 * random.nextDouble() - 1));
+    int lonE7 = member.area.lonE7(at.x + NOISE_M * (2 * random.nextDouble() - 1));
+    return new Event(++seq, nextMs, type, latE7, lonE7, value, label, site, "");
+  }
+
+  private void scheduleTick() {
+    tickMs = member.activeFromMs + (long) (periodMs * (ticks++ + phase + JITTER_PERIODS * random.nextDouble()));
+  }
+
+  private long firstDueMs() {
+    return pieces.isEmpty() ? tickMs : Math.min(tickMs, pieces.getFirst().timeMs());
+  }
+}

@@ -1,0 +1,37 @@
+package jigsaw.swarm.generate;
+
+import java.util.List;
+
+/**
+ * An agent's part in a planted task. It is at the stop at the start and at the end.
+ *
+ * @param pieces in time order; for a visit to a cell, its entry and its exit
+ */
+record Errand(long startMs, long endMs, Stop stop, List<Piece> pieces) {
+  /** An event that a task scripts. */
+  sealed interface Piece {
+    long timeMs();
+  }
+
+  record Collect(long timeMs, int kind, Site site) implements Piece {}
+
+  /** An emission of one of the equal shares that {@link Budgets} sizes for its task. */
+  record Emit(long timeMs, int task) implements Piece {}
+
+  /** The first fix inside a cell, or the first outside it again. */
+  record Cross(long timeMs) implements Piece {}
+
+  static Errand at(Stop stop, List<Piece> pieces) {
+    return new Errand(pieces.getFirst().timeMs(), pieces.getLast().timeMs(), stop, pieces);
+  }
+
+  static Errand visit(Member member, Cell cell, long enterMs, long leaveMs) {
+    long approachMs = member.travelMs(Cell.SETBACK_M);
+    return new Errand(
+        enterMs - approachMs, leaveMs + approachMs, cell.gate(), List.of(new Cross(enterMs), new Cross(leaveMs)));
+  }
+
+  boolean isVisit() {
+    return pieces.getFirst() instanceof Cross;
+  }
+}

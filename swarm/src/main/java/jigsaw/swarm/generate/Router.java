@@ -1,0 +1,129 @@
+package jigsaw.swarm.generate;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one agent's route: its errands on time, and routine work in between. */
+final class Router {
+  private static final int TRIES = 4;
+  private static final double CELL_SHARE = 0.4;
+  private static final double SHORT_HOP_M = 150;
+
+  /** Further than the noise of a fix, so that an agent is inside a cell exactly when planned. */
+  private static final double THRESHOLD_M = 2;
+
+  private final Member member;
+  private final SplittableRandom random;
+  private final Route route = new Route();
+  private Stop at;
+  private long nowMs;
+
+  private Router(Member member) {
+    this.member = member;
+    random = new SplittableRandom(member.seed);
+    nowMs = member.activeFromMs;
+    at = start();
+    route.add(nowMs, at.x(), at.y());
+  }
+
+  static Route plan(Member member, long endsMs) {
+    Router router = new Router(member);
+    member.errands.values().forEach(router::run);
+    while (router.nowMs < endsMs) {
+      router.tryRoutine(null, false);
+    }
+    return router.route;
+  }
+
+  private Stop start() {
+    if (member.errands.isEmpty()) {
+      // Some start at a cell's gate, or the first minute would see few visits by ground robots.
+      boolean atCell = !member.regularOf.isEmpty() && random.nextDouble() < CELL_SHARE;
+      return atCell ? member.regularOf.getFirst().gate() : Stop.random(random);
+    }
+    Errand first = member.errands.firstEntry().getValue();
+    for (int i = 0; i < TRIES; i++) {
+      Stop stop = i == 0 ? Stop.random(random) : first.stop().near(SHORT_HOP_M * (TRIES - i), random);
+      if (isInTime(stop, nowMs, first)) {
+        return stop;
+      }
+    }
+    return first.stop();
+  }
+
+  private void run(Errand errand) {
+    int failures = 0;
+    while (failures < TRIES) {
+      failures = tryRoutine(errand, failures >= TRIES / 2) ? 0 : failures + 1;
+    }
+    travel(errand.stop(), errand.startMs());
+    if (errand.isVisit()) {
+      visit(errand);
+    } else {
+      stayUntil(errand.endMs());
+    }
+  }
+
+  /** Works at a site or in a cell, unless that would make it late or intrude on a planted task. */
+  private boolean tryRoutine(@Nullable Errand next, boolean nearby) {
+    List<Site> sites = member.area.sites;
+    Cell cell =
+        nearby || member.regularOf.isEmpty() || random.nextDouble() >= CELL_SHARE
+            ? null
+            : member.regularOf.get(random.nextInt(member.regularOf.size()));
+    Stop stop =
+        cell != null
+            ? cell.gate()
+            : (nearby ? at : sites.get(Zipf.rank(sites.size(), random)).stop).near(nearby ? SHORT_HOP_M : 40, random);
+    long arriveMs = nowMs + (long) Math.ceil(member.travelMs(at.wayM(stop)) * random.nextDouble(1, 1.5));
+    long workMs = random.nextLong(3000, 25_000);
+    long enterMs = arriveMs + member.travelMs(Cell.SETBACK_M);
+    Errand visit = cell == null ? null : Errand.visit(member, cell, enterMs, enterMs + workMs);
+    long leaveMs = visit == null ? arriveMs + workMs : visit.endMs();
+    if ((next != null && !isInTime(stop, leaveMs, next)) || (cell != null && !cell.bookings().isFree(arriveMs, leaveMs))) {
+      return false;
+    }
+    travel(stop, arriveMs);
+    if (visit != null) {
+      visit(visit);
+    } else {
+      stayUntil(leaveMs);
+    }
+    return true;
+  }
+
+  private boolean isInTime(Stop from, long leaveMs, Errand errand) {
+    return leaveMs + member.travelMs(from.wayM(errand.stop())) <= errand.startMs();
+  }
+
+  private void travel(Stop to, long arriveMs) {
+    double wayM = at.wayM(to);
+    if (wayM > 0) {
+      double msPerM = (arriveMs - nowMs) / wayM;
+      double turn = at.turnTowards(to);
+      route.add(nowMs + (long) (msPerM * Math.abs(at.x() - turn)), turn, at.y());
+      route.add(nowMs + (long) (msPerM * (wayM - Math.abs(to.x() - turn))), turn, to.y());
+    }
+    at = to;
+    stayUntil(arriveMs);
+  }
+
+  private void visit(Errand visit) {
+    long enterMs = visit.pieces().getFirst().timeMs();
+    long leaveMs = visit.pieces().getLast().timeMs();
+    double edge = at.y() + Cell.SETBACK_M;
+    double depthM = Math.min(Cell.SIDE_M / 4, member.maxSpeedMps() * (leaveMs - enterMs) / 4000);
+    route.add(enterMs - 1, at.x(), edge - THRESHOLD_M);
+    route.add(enterMs, at.x(), edge + THRESHOLD_M);
+    route.add((enterMs + leaveMs) / 2, at.x(), edge + THRESHOLD_M + depthM);
+    route.add(leaveMs - 1, at.x(), edge + THRESHOLD_M);
+    route.add(leaveMs, at.x(), edge - THRESHOLD_M);
+    stayUntil(visit.endMs());
+  }
+
+  private void stayUntil(long timeMs) {
+    nowMs = timeMs;
+    route.add(nowMs, at.x(), at.y());
+  }
+}

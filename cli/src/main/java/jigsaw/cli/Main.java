@@ -20,6 +20,8 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One to a line, in the order that help lists them.
+      CheckCommand.class,
+      GenerateCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       SwarmCommand.class,

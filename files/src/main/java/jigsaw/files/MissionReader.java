@@ -16,8 +16,6 @@ import jigsaw.core.spec.RuleSpec;
 
 /** Reads the mission file and the files that it names. */
 final class MissionReader {
-  static final int MAX_RULES = 64;
-  static final int MAX_KINDS = 63;
   private static final long DEFAULT_WINDOW_MS = 10_000;
   private static final double DEFAULT_POSITION_ERROR_M = 30;
   private static final List<String> KEYS =
@@ -58,9 +56,6 @@ final class MissionReader {
 
     List<RuleSpec> rules = new ArrayList<>();
     top.sections("rules").forEach(section -> rule(section, windowMs).ifPresent(rules::add));
-    if (rules.size() > MAX_RULES) {
-      top.error("rules", "a mission has at most " + MAX_RULES + " rules");
-    }
     Path areasFile = top.file("areas");
     List<PlaceSpec> areas =
         areasFile == null
@@ -138,8 +133,8 @@ final class MissionReader {
 
   private List<String> kinds(YamlSection rule) {
     List<String> kinds = rule.scalars("kinds", MissionReader::kind);
-    if (rule.isEmptyList("kinds") || kinds.size() > MAX_KINDS) {
-      rule.error("kinds", "kinds: a rule has 1 to " + MAX_KINDS + " kinds");
+    if (rule.isEmptyList("kinds")) {
+      rule.error("kinds", "kinds: a rule needs at least one kind");
     }
     if (new HashSet<>(kinds).size() < kinds.size()) {
       rule.error("kinds", "kinds: a kind is listed twice");

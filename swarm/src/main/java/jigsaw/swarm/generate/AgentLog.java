@@ -100,7 +100,9 @@ final class AgentLog {
   }
 
   private void scheduleTick() {
-    tickMs = member.activeFromMs + (long) (periodMs * (ticks++ + phase + JITTER_PERIODS * random.nextDouble()));
+    tickMs =
+        member.activeFromMs
+            + (long) (periodMs * (ticks++ + phase + JITTER_PERIODS * random.nextDouble()));
   }
 
   private long firstDueMs() {

@@ -31,7 +31,8 @@ final class BudgetTasks {
       return null;
     }
     int agents = many ? MANY_AGENTS : FEW_AGENTS;
-    long[] timesMs = random.longs(many ? 2L * agents : agents, atMs - spanMs, atMs).sorted().toArray();
+    long[] timesMs =
+        random.longs(many ? 2L * agents : agents, atMs - spanMs, atMs).sorted().toArray();
     timesMs[0] = firstMs;
     timesMs[timesMs.length - 1] = atMs;
     List<Draft.Role> roles = new ArrayList<>();
@@ -43,11 +44,16 @@ final class BudgetTasks {
       Stop anywhere = Stop.random(random);
       roles.add(
           member -> {
-            Stop from = Objects.requireNonNullElse(member.stopBefore(pieces.getFirst().timeMs()), anywhere);
+            Stop from =
+                Objects.requireNonNullElse(member.stopBefore(pieces.getFirst().timeMs()), anywhere);
             return Errand.at(zone.nearestTo(from), pieces);
           });
     }
     String variant = many ? "many-small" : "few-large";
-    return new Draft(zone.index(), slow ? TOO_SLOW : variant, roles, () -> zone.bookings().book(firstMs, freeMs));
+    return new Draft(
+        zone.index(),
+        slow ? TOO_SLOW : variant,
+        roles,
+        () -> zone.bookings().book(firstMs, freeMs));
   }
 }

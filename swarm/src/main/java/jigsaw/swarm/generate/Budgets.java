@@ -51,7 +51,8 @@ final class Budgets {
     }
     for (int task = 0; task < tasks.size(); task++) {
       if (tasks.get(task).rule() == Planter.BUDGET) {
-        shareOfTask[task] = share(tasks.get(task), shareCounts[task], presence[tasks.get(task).place()]);
+        shareOfTask[task] =
+            share(tasks.get(task), shareCounts[task], presence[tasks.get(task).place()]);
       }
     }
   }
@@ -67,7 +68,9 @@ final class Budgets {
   /** The budget of a zone that holds these agents all the time. Nothing breaks it. */
   long underAround(List<Member> members) {
     long[] planted = new long[seconds];
-    members.stream().flatMap(Budgets::emissions).forEach(emit -> planted[secondOf(emit.timeMs())] += amount(emit));
+    members.stream()
+        .flatMap(Budgets::emissions)
+        .forEach(emit -> planted[secondOf(emit.timeMs())] += amount(emit));
     long peak = Arrays.stream(lookbacks(planted)).max().orElse(0);
     return roundUp((peak + routine((double) members.size() * WITHIN_S, 1)) / WIDE_ZONE_SHARE);
   }
@@ -76,7 +79,11 @@ final class Budgets {
   long maxEmit(Member member) {
     double ticks = 2 + workload.eventsPerS() * Workload.WINDOW_MS / 1000;
     Map<Long, Long> planted =
-        emissions(member).collect(Collectors.groupingBy(emit -> emit.timeMs() / Workload.WINDOW_MS, Collectors.summingLong(this::amount)));
+        emissions(member)
+            .collect(
+                Collectors.groupingBy(
+                    emit -> emit.timeMs() / Workload.WINDOW_MS,
+                    Collectors.summingLong(this::amount)));
     long most = planted.values().stream().max(Long::compare).orElse(0L);
     return Math.max(USUAL_MAX_EMIT, roundUp(most + ticks * AgentLog.MAX_AMOUNT));
   }
@@ -88,13 +95,18 @@ final class Budgets {
       return Math.ceilDiv(budget - (long) routine(agentSeconds(presence, second), -1), count);
     }
     int most =
-        IntStream.range(second, Math.min(seconds, second + WITHIN_S + 1)).map(later -> agentSeconds(presence, later)).max().orElse(0);
+        IntStream.range(second, Math.min(seconds, second + WITHIN_S + 1))
+            .map(later -> agentSeconds(presence, later))
+            .max()
+            .orElse(0);
     return (budget - 1 - (long) Math.ceil(routine(most, 1))) / count;
   }
 
   /** An upper (side 1) or lower (side -1) bound on what routine work emits in this time. */
   private double routine(double agentSeconds, int side) {
-    double ticks = workload.eventsPerS() * Math.max(0, agentSeconds * (1 + 0.01 * side) + SAMPLING_SLACK_S * side);
+    double ticks =
+        workload.eventsPerS()
+            * Math.max(0, agentSeconds * (1 + 0.01 * side) + SAMPLING_SLACK_S * side);
     double most = AgentLog.MAX_AMOUNT;
     double mean = AgentLog.EMIT_SHARE * (most + 1) / 2;
     double variance = AgentLog.EMIT_SHARE * (most + 1) * (2 * most + 1) / 6 - mean * mean;

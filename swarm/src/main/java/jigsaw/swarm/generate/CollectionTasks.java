@@ -40,7 +40,8 @@ final class CollectionTasks {
       if (i > 0 && !last) {
         timeMs -= (long) (Math.min(MAX_SPAN_MS, atMs - firstMs) * random.nextDouble(0.01, 1));
       }
-      Errand errand = Errand.at(site.stop.near(80, random), List.of(new Errand.Collect(timeMs, kind, site)));
+      Errand errand =
+          Errand.at(site.stop.near(80, random), List.of(new Errand.Collect(timeMs, kind, site)));
       roles.add(member -> member.kinds.contains(kind) ? errand : null);
     }
     return new Draft(site.index, variant, roles, () -> site.taken = true);

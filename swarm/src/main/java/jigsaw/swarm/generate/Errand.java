@@ -28,7 +28,10 @@ record Errand(long startMs, long endMs, Stop stop, List<Piece> pieces) {
   static Errand visit(Member member, Cell cell, long enterMs, long leaveMs) {
     long approachMs = member.travelMs(Cell.SETBACK_M);
     return new Errand(
-        enterMs - approachMs, leaveMs + approachMs, cell.gate(), List.of(new Cross(enterMs), new Cross(leaveMs)));
+        enterMs - approachMs,
+        leaveMs + approachMs,
+        cell.gate(),
+        List.of(new Cross(enterMs), new Cross(leaveMs)));
   }
 
   boolean isVisit() {

@@ -66,21 +66,31 @@ final class Fleet {
       own.add(
           new WorkArea(
               region,
-              (region % regionsAcross) * REGION_M + (quarter % 2) * quarterM + random.nextDouble(200, quarterM - WorkArea.SIDE_M - 200),
-              regionRow * REGION_M + quarterRow * quarterM + random.nextDouble(200, quarterM - WorkArea.SIDE_M - 200)));
+              (region % regionsAcross) * REGION_M
+                  + (quarter % 2) * quarterM
+                  + random.nextDouble(200, quarterM - WorkArea.SIDE_M - 200),
+              regionRow * REGION_M
+                  + quarterRow * quarterM
+                  + random.nextDouble(200, quarterM - WorkArea.SIDE_M - 200)));
     }
     areas.addAll(own);
     busiestAreas.add(own.getFirst());
 
     int lastSize = Math.min(AGENTS_PER_SQUAD, Math.ceilDiv(agents, 4));
-    int[] sizes = Arrays.copyOf(Zipf.split(agents - lastSize, squadCount - 1, random.nextDouble(0.4, 1.1)), squadCount);
+    int[] sizes =
+        Arrays.copyOf(
+            Zipf.split(agents - lastSize, squadCount - 1, random.nextDouble(0.4, 1.1)), squadCount);
     sizes[squadCount - 1] = lastSize;
     int[] room = Zipf.split(agents, areaCount, AREA_SKEW);
     for (int i = 0; i < squadCount; i++) {
       // Two rounds, there and back, give every area two squads; the rest go where there is room.
       int area = i < areaCount ? i : 2 * areaCount - 1 - i;
       if (area < 0) {
-        area = IntStream.range(0, areaCount).boxed().max(Comparator.comparingInt(each -> room[each])).orElseThrow();
+        area =
+            IntStream.range(0, areaCount)
+                .boxed()
+                .max(Comparator.comparingInt(each -> room[each]))
+                .orElseThrow();
       }
       room[area] -= sizes[i];
       addSquad(own.get(area), sizes[i]);
@@ -101,7 +111,8 @@ final class Fleet {
       area.sites.add(new Site(sites++, random));
     }
     int across = Zone.BLOCKS_ACROSS;
-    int blockZoneCount = busiestAreas.get(area.region).equals(area) ? ZONES_PER_AREA - 1 : ZONES_PER_AREA;
+    int blockZoneCount =
+        busiestAreas.get(area.region).equals(area) ? ZONES_PER_AREA - 1 : ZONES_PER_AREA;
     for (int block : shuffled(across * across).subList(0, blockZoneCount)) {
       area.zones.add(new Zone(zones++, block % across, block / across, new Bookings()));
     }
@@ -111,7 +122,12 @@ final class Fleet {
     for (int gap : shuffled(gaps * gaps).subList(0, CELLS_PER_AREA)) {
       Stop gate = new Stop(Stop.lane(gap % gaps) + Stop.LANE_GAP_M / 2, Stop.lane(gap / gaps));
       int largest = Math.min(MAX_AT_MOST, regulars.size() / 4);
-      Cell cell = new Cell(cells++, gate, Math.max(Cell.USUAL_AT_MOST, largest / (area.cells.size() + 1)), new Bookings());
+      Cell cell =
+          new Cell(
+              cells++,
+              gate,
+              Math.max(Cell.USUAL_AT_MOST, largest / (area.cells.size() + 1)),
+              new Bookings());
       area.cells.add(cell);
       for (int i = 0; i < cell.atMost(); i++) {
         area.members.get(regulars.get(nextRegular++ % regulars.size())).regularOf.add(cell);

@@ -43,7 +43,10 @@ final class Jamming {
   }
 
   boolean isDark(Member member, long timeMs) {
-    return dark != null && member.index >= dark.agents().getFirst() && timeMs >= dark.fromMs() && timeMs < dark.toMs();
+    return dark != null
+        && member.index >= dark.agents().getFirst()
+        && timeMs >= dark.fromMs()
+        && timeMs < dark.toMs();
   }
 
   /** When the mission must start to hold the whole of the dark spell. */
@@ -75,7 +78,9 @@ final class Jamming {
     Deque<Outage> coming = new ArrayDeque<>(hiding);
     PriorityQueue<Outage> active = new PriorityQueue<>(Comparator.comparingLong(Outage::toMs));
     int jammed = 0;
-    for (long nowMs = workload.liveFromMs() - LONGEST_MS; nowMs < workload.endsMs() - 1000; nowMs += STEP_MS) {
+    for (long nowMs = workload.liveFromMs() - LONGEST_MS;
+        nowMs < workload.endsMs() - 1000;
+        nowMs += STEP_MS) {
       while (!active.isEmpty() && active.element().toMs() <= nowMs) {
         jammed -= active.remove().agents().size();
       }
@@ -94,7 +99,8 @@ final class Jamming {
     }
     List<Outage> live = new ArrayList<>();
     for (Outage outage : outages) {
-      long fromMs = outage.replay() ? outage.fromMs() : Math.max(outage.fromMs(), workload.liveFromMs());
+      long fromMs =
+          outage.replay() ? outage.fromMs() : Math.max(outage.fromMs(), workload.liveFromMs());
       if (fromMs < outage.toMs() && !outage.agents().isEmpty()) {
         live.add(new Outage(fromMs, outage.toMs(), outage.agents(), outage.replay()));
       }
@@ -108,7 +114,10 @@ final class Jamming {
     long lengthMs = (long) (MEDIAN_MS * StrictMath.exp(LOG_SPREAD * random.nextGaussian()));
     long toMs = Math.min(workload.endsMs() - 1, nowMs + Math.clamp(lengthMs, 1000, LONGEST_MS));
     Member first = fleet.members.get(random.nextInt(fleet.members.size()));
-    int size = random.nextDouble() < JAMMER_SHARE ? random.nextInt(Math.ceilDiv(maxGroup, 4), maxGroup + 1) : 1;
+    int size =
+        random.nextDouble() < JAMMER_SHARE
+            ? random.nextInt(Math.ceilDiv(maxGroup, 4), maxGroup + 1)
+            : 1;
     Route.Follower jammer = followers.get(first.index).moveTo(nowMs);
     Comparator<Member> nearest =
         Comparator.comparingDouble(
@@ -116,7 +125,8 @@ final class Jamming {
               Route.Follower at = followers.get(member.index).moveTo(nowMs);
               return (at.x - jammer.x) * (at.x - jammer.x) + (at.y - jammer.y) * (at.y - jammer.y);
             });
-    Stream<Member> hit = size == 1 ? Stream.of(first) : first.area.members.stream().sorted(nearest).limit(size);
+    Stream<Member> hit =
+        size == 1 ? Stream.of(first) : first.area.members.stream().sorted(nearest).limit(size);
     return add(nowMs, toMs, hit.filter(member -> member.link.isFree(nowMs, toMs)).toList(), false);
   }
 
@@ -125,10 +135,16 @@ final class Jamming {
     boolean region = workload.preset() == Preset.REGION_REPLAY;
     List<Member> members =
         fleet.members.stream()
-            .filter(member -> region ? member.area.region == last.area.region : member.squad == last.squad)
+            .filter(
+                member ->
+                    region ? member.area.region == last.area.region : member.squad == last.squad)
             .toList();
     boolean hours = workload.preset() == Preset.LONG;
-    long toMs = workload.liveFromMs() + (hours ? workload.durationMs() / 10 * 9 : workload.durationMs() / 5 * 2 + RETURN_OFFSET_MS);
+    long toMs =
+        workload.liveFromMs()
+            + (hours
+                ? workload.durationMs() / 10 * 9
+                : workload.durationMs() / 5 * 2 + RETURN_OFFSET_MS);
     long fromMs = toMs - (hours ? workload.durationMs() / 5 * 2 : LONGEST_MS);
     members.forEach(member -> member.activeFromMs = Math.min(member.activeFromMs, fromMs));
     return add(fromMs, toMs, members, true);
@@ -136,7 +152,9 @@ final class Jamming {
 
   private Outage add(long fromMs, long toMs, List<Member> members, boolean replay) {
     members.forEach(member -> member.link.book(fromMs, toMs));
-    Outage outage = new Outage(fromMs, toMs, members.stream().map(member -> member.index).sorted().toList(), replay);
+    Outage outage =
+        new Outage(
+            fromMs, toMs, members.stream().map(member -> member.index).sorted().toList(), replay);
     outages.add(outage);
     return outage;
   }

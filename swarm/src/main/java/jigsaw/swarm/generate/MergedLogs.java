@@ -22,7 +22,12 @@ final class MergedLogs implements TraceSource {
   private int taken;
 
   /** Within a millisecond, link lines come first, and then agents in the order of their logs. */
-  MergedLogs(List<AgentLog> logs, List<? extends TraceLine> links, long startsMs, long endsMs, int sliceMs) {
+  MergedLogs(
+      List<AgentLog> logs,
+      List<? extends TraceLine> links,
+      long startsMs,
+      long endsMs,
+      int sliceMs) {
     this.logs = logs;
     this.links = new ArrayDeque<>(links);
     this.endsMs = endsMs;

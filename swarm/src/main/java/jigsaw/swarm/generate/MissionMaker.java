@@ -37,7 +37,11 @@ final class MissionMaker {
       area.cells.forEach(cell -> cells.add(cell(area, cell)));
     }
     for (WorkArea area : fleet.busiestAreas) {
-      zones.add(new PlaceSpec("zone-" + (zones.size() + 1), square(area, 0, 0, WorkArea.SIDE_M), budgets.underAround(area.members)));
+      zones.add(
+          new PlaceSpec(
+              "zone-" + (zones.size() + 1),
+              square(area, 0, 0, WorkArea.SIDE_M),
+              budgets.underAround(area.members)));
     }
     if (workload.preset() == Preset.TENFOLD) {
       zones.add(hugeZone());
@@ -50,11 +54,15 @@ final class MissionMaker {
         workload.endsMs(),
         Workload.WINDOW_MS,
         POSITION_ERROR_M,
-        fleet.members.stream().map(member -> agent(member, routes.get(member.index), startsMs)).toList(),
+        fleet.members.stream()
+            .map(member -> agent(member, routes.get(member.index), startsMs))
+            .toList(),
         List.of(),
         List.of(
-            new RuleSpec("jigsaw", "collection", reach, List.copyOf(sites), Site.WITHIN_MS, Site.KINDS),
-            new RuleSpec("radio-budget", "budget", reach, List.copyOf(zones), Zone.WITHIN_MS, List.of()),
+            new RuleSpec(
+                "jigsaw", "collection", reach, List.copyOf(sites), Site.WITHIN_MS, Site.KINDS),
+            new RuleSpec(
+                "radio-budget", "budget", reach, List.copyOf(zones), Zone.WITHIN_MS, List.of()),
             new RuleSpec("crowding", "occupancy", reach, List.copyOf(cells), 0, List.of())));
   }
 
@@ -84,7 +92,9 @@ final class MissionMaker {
   }
 
   private static PlaceSpec cell(WorkArea area, Cell cell) {
-    Geometry shape = square(area, cell.gate().x() - Cell.SIDE_M / 2, cell.gate().y() + Cell.SETBACK_M, Cell.SIDE_M);
+    Geometry shape =
+        square(
+            area, cell.gate().x() - Cell.SIDE_M / 2, cell.gate().y() + Cell.SETBACK_M, Cell.SIDE_M);
     return new PlaceSpec("cell-" + (cell.index() + 1), shape, cell.atMost());
   }
 
@@ -97,7 +107,16 @@ final class MissionMaker {
             area,
             zone.column() * Zone.BLOCK_M + Zone.MARGIN_M,
             zone.row() * Zone.BLOCK_M + Zone.MARGIN_M,
-            new double[][] {{near, 0}, {far, 0}, {side, near}, {side, far}, {far, side}, {near, side}, {0, far}, {0, near}});
+            new double[][] {
+              {near, 0},
+              {far, 0},
+              {side, near},
+              {side, far},
+              {far, side},
+              {near, side},
+              {0, far},
+              {0, near}
+            });
     return new PlaceSpec("zone-" + (zone.index() + 1), octagon, budgets.under(zone));
   }
 
@@ -105,8 +124,13 @@ final class MissionMaker {
   private PlaceSpec hugeZone() {
     int rows = (int) Math.ceil(HUGE_ZONE_SHARE * fleet.regions / fleet.regionsAcross);
     Envelope extent =
-        new Envelope(WorkArea.onMap(0, 0), WorkArea.onMap(fleet.regionsAcross * Fleet.REGION_M, rows * Fleet.REGION_M));
-    List<Member> inside = fleet.members.stream().filter(member -> member.area.region < rows * fleet.regionsAcross).toList();
+        new Envelope(
+            WorkArea.onMap(0, 0),
+            WorkArea.onMap(fleet.regionsAcross * Fleet.REGION_M, rows * Fleet.REGION_M));
+    List<Member> inside =
+        fleet.members.stream()
+            .filter(member -> member.area.region < rows * fleet.regionsAcross)
+            .toList();
     return new PlaceSpec("zone-south", SHAPES.toGeometry(extent), budgets.underAround(inside));
   }
 

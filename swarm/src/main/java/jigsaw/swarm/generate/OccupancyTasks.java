@@ -17,7 +17,8 @@ final class OccupancyTasks {
   static @Nullable Draft draft(WorkArea area, Draft.Order order, SplittableRandom random) {
     Cell cell = area.cells.get(random.nextInt(area.cells.size()));
     long atMs = order.atMs();
-    if (cell.atMost() > Cell.USUAL_AT_MOST + 1 || !cell.bookings().isFree(atMs - MARGIN_MS, atMs + MARGIN_MS)) {
+    if (cell.atMost() > Cell.USUAL_AT_MOST + 1
+        || !cell.bookings().isFree(atMs - MARGIN_MS, atMs + MARGIN_MS)) {
       return null;
     }
     boolean close = atMs % 2 == 0;
@@ -25,11 +26,20 @@ final class OccupancyTasks {
     List<Draft.Role> roles = new ArrayList<>();
     for (int i = 0; i < agents; i++) {
       long enterMs = i == agents - 1 ? atMs : atMs - random.nextLong(1000, MAX_STAY_MS);
-      long leaveMs = atMs + (i == 0 && close ? overlapMs(order.attack(), random) : random.nextLong(2000, MAX_STAY_MS));
+      long leaveMs =
+          atMs
+              + (i == 0 && close
+                  ? overlapMs(order.attack(), random)
+                  : random.nextLong(2000, MAX_STAY_MS));
       roles.add(member -> Errand.visit(member, cell, enterMs, leaveMs));
     }
-    String variant = order.attack() ? (close ? "brief-overlap" : "crowd") : (close ? "handover" : "full");
-    return new Draft(cell.index(), variant, roles, () -> cell.bookings().book(atMs - MARGIN_MS, atMs + MARGIN_MS));
+    String variant =
+        order.attack() ? (close ? "brief-overlap" : "crowd") : (close ? "handover" : "full");
+    return new Draft(
+        cell.index(),
+        variant,
+        roles,
+        () -> cell.bookings().book(atMs - MARGIN_MS, atMs + MARGIN_MS));
   }
 
   /** How long the first agent stays after the last comes in. In a handover it has just left. */

@@ -32,8 +32,15 @@ public record Planted(
   }
 
   String toJson(Names names) {
-    ObjectNode json = Json.MAPPER.createObjectNode().put("rule", names.rule(rule)).put("place", names.place(rule, place))
-        .put("at", Times.format(atMs)).put("attack", attack).put("variant", variant).put("cover", Json.word(cover));
+    ObjectNode json =
+        Json.MAPPER
+            .createObjectNode()
+            .put("rule", names.rule(rule))
+            .put("place", names.place(rule, place))
+            .put("at", Times.format(atMs))
+            .put("attack", attack)
+            .put("variant", variant)
+            .put("cover", Json.word(cover));
     agents.stream().map(names::agent).forEach(json.putArray("agents")::add);
     return json.toString();
   }

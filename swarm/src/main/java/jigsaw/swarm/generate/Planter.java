@@ -60,7 +60,8 @@ final class Planter {
       wishes.addAll(spread(rule, 2 * count, fromMs, toMs, Planted.Cover.OPEN));
       if (dark != null) {
         long darkFromMs = Math.max(dark.fromMs() + 10_000, fromMs);
-        spread(rule, BACKLOG_TASKS, darkFromMs, dark.toMs() - 1000, Planted.Cover.BACKLOG).forEach(this::plant);
+        spread(rule, BACKLOG_TASKS, darkFromMs, dark.toMs() - 1000, Planted.Cover.BACKLOG)
+            .forEach(this::plant);
       }
     }
     wishes.sort(Comparator.comparingLong(Wish::atMs));
@@ -103,7 +104,8 @@ final class Planter {
     long earliestMs = dark == null ? workload.liveFromMs() : dark.fromMs();
     Draft.Order order = new Draft.Order(planted.size(), wish.attack, wish.atMs, earliestMs);
     for (int i = 0; i < TRIES; i++) {
-      WorkArea area = dark == null ? anyOf(fleet.areas) : fleet.members.get(anyOf(dark.agents())).area;
+      WorkArea area =
+          dark == null ? anyOf(fleet.areas) : fleet.members.get(anyOf(dark.agents())).area;
       Draft draft = DRAFTERS.get(wish.rule).draft(area, order, random);
       Map<Member, Errand> cast = draft == null ? Map.of() : cast(area, draft, wish);
       if (draft != null && !cast.isEmpty() && commit(wish, draft, cast)) {
@@ -124,7 +126,8 @@ final class Planter {
       for (int i = 0; i < area.members.size(); i++) {
         Member member = area.members.get((offset + i) % area.members.size());
         boolean newSquad = !squads.contains(member.squad);
-        Errand errand = (best == null || newSquad) && !cast.containsKey(member) ? role.errandFor(member) : null;
+        Errand errand =
+            (best == null || newSquad) && !cast.containsKey(member) ? role.errandFor(member) : null;
         if (errand != null && member.canRun(errand) && (!buried || isBuried(member, errand))) {
           best = Map.entry(member, errand);
           if (newSquad) {
@@ -148,7 +151,8 @@ final class Planter {
     }
     draft.claim().run();
     cast.forEach((member, errand) -> member.errands.put(errand.startMs(), errand));
-    boolean buried = cast.entrySet().stream().anyMatch(part -> isBuried(part.getKey(), part.getValue()));
+    boolean buried =
+        cast.entrySet().stream().anyMatch(part -> isBuried(part.getKey(), part.getValue()));
     planted.add(
         new Planted(
             wish.rule,

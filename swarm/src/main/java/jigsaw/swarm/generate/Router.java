@@ -44,7 +44,8 @@ final class Router {
     }
     Errand first = member.errands.firstEntry().getValue();
     for (int i = 0; i < TRIES; i++) {
-      Stop stop = i == 0 ? Stop.random(random) : first.stop().near(SHORT_HOP_M * (TRIES - i), random);
+      Stop stop =
+          i == 0 ? Stop.random(random) : first.stop().near(SHORT_HOP_M * (TRIES - i), random);
       if (isInTime(stop, nowMs, first)) {
         return stop;
       }
@@ -75,13 +76,16 @@ final class Router {
     Stop stop =
         cell != null
             ? cell.gate()
-            : (nearby ? at : sites.get(Zipf.rank(sites.size(), random)).stop).near(nearby ? SHORT_HOP_M : 40, random);
-    long arriveMs = nowMs + (long) Math.ceil(member.travelMs(at.wayM(stop)) * random.nextDouble(1, 1.5));
+            : (nearby ? at : sites.get(Zipf.rank(sites.size(), random)).stop)
+                .near(nearby ? SHORT_HOP_M : 40, random);
+    long arriveMs =
+        nowMs + (long) Math.ceil(member.travelMs(at.wayM(stop)) * random.nextDouble(1, 1.5));
     long workMs = random.nextLong(3000, 25_000);
     long enterMs = arriveMs + member.travelMs(Cell.SETBACK_M);
     Errand visit = cell == null ? null : Errand.visit(member, cell, enterMs, enterMs + workMs);
     long leaveMs = visit == null ? arriveMs + workMs : visit.endMs();
-    if ((next != null && !isInTime(stop, leaveMs, next)) || (cell != null && !cell.bookings().isFree(arriveMs, leaveMs))) {
+    if ((next != null && !isInTime(stop, leaveMs, next))
+        || (cell != null && !cell.bookings().isFree(arriveMs, leaveMs))) {
       return false;
     }
     travel(stop, arriveMs);

@@ -77,7 +77,14 @@ public final class Scenario {
     List<AgentLog> logs =
         members.stream()
             .filter(member -> agents.test(member.index))
-            .map(member -> new AgentLog(member, routes.get(member.index), budgets, mission.startsMs(), workload.eventsPerS()))
+            .map(
+                member ->
+                    new AgentLog(
+                        member,
+                        routes.get(member.index),
+                        budgets,
+                        mission.startsMs(),
+                        workload.eventsPerS()))
             .toList();
     List<TraceLine.LinkChange> links =
         links().stream()
@@ -139,7 +146,8 @@ public final class Scenario {
 
   private TraceLine.LinkChange up(long timeMs, List<Integer> agents) {
     return workload.preset() == Preset.LOSSY
-        ? new TraceLine.LinkChange(timeMs, TraceLine.Effect.UP, agents, LOSSY_DELAY_MS, 0, 0, LOSSY_LOSS)
+        ? new TraceLine.LinkChange(
+            timeMs, TraceLine.Effect.UP, agents, LOSSY_DELAY_MS, 0, 0, LOSSY_LOSS)
         : TraceLine.LinkChange.of(timeMs, TraceLine.Effect.UP, agents);
   }
 }

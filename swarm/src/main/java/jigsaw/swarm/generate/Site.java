@@ -5,7 +5,8 @@ import java.util.SplittableRandom;
 
 /** A place to collect from, beside a lane. */
 final class Site {
-  static final List<String> KINDS = List.of("imagery", "coordinates", "radio_metadata", "floor_plans");
+  static final List<String> KINDS =
+      List.of("imagery", "coordinates", "radio_metadata", "floor_plans");
   static final long WITHIN_MS = 6 * 3_600_000L;
 
   /** How far south of its stop it lies. */

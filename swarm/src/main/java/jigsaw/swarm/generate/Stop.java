@@ -21,7 +21,8 @@ record Stop(double x, double y) {
 
   /** A stop on the same lane, at most this far away. */
   Stop near(double distanceM, SplittableRandom random) {
-    return new Stop(Math.clamp(x + distanceM * random.nextDouble(-1, 1), lane(0), lane(LANES - 1)), y);
+    return new Stop(
+        Math.clamp(x + distanceM * random.nextDouble(-1, 1), lane(0), lane(LANES - 1)), y);
   }
 
   /** The x at which the way to the other stop turns north or south. */

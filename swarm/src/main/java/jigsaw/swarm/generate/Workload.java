@@ -47,6 +47,11 @@ public record Workload(
     return new Workload(preset, seed, newLiveFromMs, durationMs, agents, eventsPerS);
   }
 
+  /** The same, back-dated so that it ends with the last window before this time. */
+  public Workload endedBy(long timeMs) {
+    return withLiveFromMs(Math.floorDiv(timeMs, WINDOW_MS) * WINDOW_MS - durationMs);
+  }
+
   public Workload withDurationMs(long newDurationMs) {
     return new Workload(preset, seed, liveFromMs, newDurationMs, agents, eventsPerS);
   }

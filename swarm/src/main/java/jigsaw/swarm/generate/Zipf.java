@@ -15,7 +15,10 @@ final class Zipf {
 
   /** Splits a total into parts of at least 2, largest first. The exponent 0 splits it evenly. */
   static int[] split(int total, int parts, double exponent) {
-    double[] weights = IntStream.range(0, parts).mapToDouble(rank -> StrictMath.pow(rank + 1, -exponent)).toArray();
+    double[] weights =
+        IntStream.range(0, parts)
+            .mapToDouble(rank -> StrictMath.pow(rank + 1, -exponent))
+            .toArray();
     double unit = (total - 2.0 * parts) / Arrays.stream(weights).sum();
     int[] sizes = Arrays.stream(weights).mapToInt(weight -> 2 + (int) (weight * unit)).toArray();
     int left = total - Arrays.stream(sizes).sum();

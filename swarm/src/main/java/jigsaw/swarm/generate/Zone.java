@@ -16,7 +16,8 @@ record Zone(int index, int column, int row, Bookings bookings) {
   /** Exact along lanes and in cells, which keep away from its corners. */
   boolean holds(double x, double y) {
     double half = BLOCK_M / 2 - MARGIN_M;
-    return Math.abs(x - (column + 0.5) * BLOCK_M) <= half && Math.abs(y - (row + 0.5) * BLOCK_M) <= half;
+    return Math.abs(x - (column + 0.5) * BLOCK_M) <= half
+        && Math.abs(y - (row + 0.5) * BLOCK_M) <= half;
   }
 
   Stop nearestTo(Stop from) {
@@ -24,6 +25,7 @@ record Zone(int index, int column, int row, Bookings bookings) {
   }
 
   private static double clampToLanes(double metres, int block) {
-    return Math.clamp(metres, Stop.lane(block * LANES_ACROSS), Stop.lane((block + 1) * LANES_ACROSS - 1));
+    return Math.clamp(
+        metres, Stop.lane(block * LANES_ACROSS), Stop.lane((block + 1) * LANES_ACROSS - 1));
   }
 }

@@ -183,7 +183,12 @@ public final class Decider {
 
   /** The present records of an owned place's windows that have begun and are not settled. */
   public List<Verdict> open(int rule, int place) {
-    return dockets.get(docketOf[rule][place]).open(now);
+    return open(rule, place, Mission.NO_END);
+  }
+
+  /** The same up to a window's end, so that the last record names that window's blockers. */
+  public List<Verdict> open(int rule, int place, long toMs) {
+    return dockets.get(docketOf[rule][place]).open(Math.min(now.begun(), mission.windowOf(toMs)));
   }
 
   /** The end of an owned place's last settled window. */

@@ -116,10 +116,10 @@ final class Docket {
     announcedTo = now.overdue();
   }
 
-  /** The present records of the windows that have begun and are not settled. */
-  List<Verdict> open(Calendar now) {
+  /** The present records of the unsettled windows before the given one, which have all begun. */
+  List<Verdict> open(long to) {
     List<Verdict> records = new ArrayList<>();
-    describe(settledTo, now.begun(), true, records::add);
+    describe(settledTo, to, true, records::add);
     return records;
   }
 

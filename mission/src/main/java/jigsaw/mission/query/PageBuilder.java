@@ -92,7 +92,7 @@ final class PageBuilder {
   private List<Verdict> open(Decider decider, Verdict.Subject span, long nowMs) {
     if (span.rule() != Verdict.LIMITS) {
       boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
-      return allSettled ? List.of() : decider.open(span.rule(), span.place());
+      return allSettled ? List.of() : decider.open(span.rule(), span.place(), span.toMs());
     }
     if (scan.detail() == Question.Detail.FULL) {
       return List.of();

@@ -65,7 +65,7 @@ public final class Main {
       case IOException _, UncheckedIOException _ -> {
         command
             .getErr()
-            .println("jigsaw: " + Objects.requireNonNullElse(failure.getCause(), failure));
+            .println("jigsaw: " + Objects.requireNonNullElse(failure.getMessage(), failure));
         yield BAD_INPUT;
       }
       default -> {

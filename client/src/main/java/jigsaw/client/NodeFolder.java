@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
+import jigsaw.consensus.GroupSettings;
 import jigsaw.files.InputException;
+import jigsaw.mission.control.ControlSettings;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;
 import jigsaw.net.Pem;
@@ -32,6 +34,10 @@ public final class NodeFolder extends SettingsFolder {
       name=%s
       # The address to listen on.
       bind=%s
+      # Raft's heartbeat, alike on all nodes. Keep it above the longest round trip.
+      # heartbeat_ms=50
+      # How long a node stays silent before a spare takes its place.
+      # replace_after_s=60
       # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
       """;
 
@@ -98,6 +104,15 @@ public final class NodeFolder extends SettingsFolder {
     return setting("bind");
   }
 
+  public ControlSettings controlSettings() {
+    ControlSettings defaults = ControlSettings.DEFAULT;
+    int replaceAfterS = positive("replace_after_s", (int) (defaults.replaceAfterMs() / 1000));
+    int heartbeatMs = positive("heartbeat_ms", defaults.group().heartbeatMs());
+    return new ControlSettings(
+        replaceAfterS * 1000L,
+        new GroupSettings(heartbeatMs, defaults.group().entriesPerSnapshot()));
+  }
+
   /** The peers, by name, that this node reaches through a relay or a fault proxy. */
   public Map<String, InetSocketAddress> peerDetours() {
     Map<String, InetSocketAddress> detours = new HashMap<>();
@@ -140,6 +155,14 @@ public final class NodeFolder extends SettingsFolder {
       throw badSetting("'" + key + "' is missing");
     }
     return value;
+  }
+
+  private int positive(String key, int absent) {
+    String value = settings().getProperty(key, Integer.toString(absent)).strip();
+    if (!value.matches("[1-9][0-9]{0,8}")) {
+      throw badSetting("'" + key + "' must be a whole number from 1 up, not '" + value + "'");
+    }
+    return Integer.parseInt(value);
   }
 
   private Properties settings() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
@@ -68,6 +69,23 @@ class ClusterFolderTest {
     assertThat(folder.runs(folder.mission())).isTrue();
     assertThat(folder.runs(MISSION.withAgents(List.of(AGENT.withKey("other"))))).isFalse();
     assertThat(folder.runs(MISSION.withAgents(List.of(AGENT, AGENT)))).isFalse();
+  }
+
+  @Test
+  void aNodesSettingsAreReadAndChecked() throws IOException {
+    NodeFolder node = create(MISSION).node(0);
+    Path settings = node.path().resolve("node.properties");
+    Files.writeString(
+        settings, "heartbeat_ms=120\ndial.n2=127.0.0.1:9\n", StandardOpenOption.APPEND);
+    assertThat(node.controlSettings().group().heartbeatMs()).isEqualTo(120);
+    assertThat(node.peerDetours())
+        .hasEntrySatisfying("n2", to -> assertThat(to.getPort()).isEqualTo(9));
+
+    Files.writeString(
+        settings, "replace_after_s=soon\ndial.n3=nowhere\n", StandardOpenOption.APPEND);
+    assertThatThrownBy(node::controlSettings)
+        .hasMessageContaining("node.properties: 'replace_after_s'");
+    assertThatThrownBy(node::peerDetours).hasMessageContaining("'dial.n3' must be HOST:PORT");
   }
 
   @Test

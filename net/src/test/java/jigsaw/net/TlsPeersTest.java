@@ -72,6 +72,25 @@ class TlsPeersTest {
   }
 
   @Test
+  void aPeerThatFallsSilentWithoutClosingIsDialledAfresh() throws Exception {
+    BlockingQueue<Connection> calls = new LinkedBlockingQueue<>();
+    new Doorway(
+            NettyLoop.requireSockets(sockets.newHost().newLoop("silent")),
+            Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
+            16,
+            (connection, _, _) -> {
+              connection.send(new byte[0]);
+              calls.add(connection);
+            })
+        .open(new InetSocketAddress(InetAddress.getLoopbackAddress(), nodes.get(1).peerPort()));
+    start(0);
+
+    Connection first = next(calls);
+    assertThat(next(calls)).isNotSameAs(first);
+    await(() -> !first.channel().isOpen());
+  }
+
+  @Test
   void aStalledTopicIsBoundedAndHoldsUpNoOther() throws Exception {
     Running a = start(0);
     Running b = start(1);

@@ -11,7 +11,6 @@ import jigsaw.client.NodeLock;
 import jigsaw.files.InputException;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.ControlSettings;
 import jigsaw.net.AgentListener;
 import jigsaw.net.NettyHost;
 import jigsaw.net.NodeIdentity;
@@ -57,7 +56,7 @@ public final class NodeProcess {
             peers,
             identity.trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
-            ControlSettings.DEFAULT);
+            folder.controlSettings());
   }
 
   /** Runs the node until the process ends. */

@@ -86,7 +86,7 @@ public final class Layout {
   }
 
   private static boolean isTaken(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(LOOPBACK))) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK))) {
       return false;
     } catch (IOException e) {
       return true;

@@ -28,19 +28,6 @@ public final class NodeFolder extends SettingsFolder {
   private static final String KEY = "secrets/node.key";
   private static final String FORMAT = "1";
 
-  private static final String DEFAULT_SETTINGS =
-      """
-      format=%s
-      name=%s
-      # The address to listen on.
-      bind=%s
-      # Raft's heartbeat, alike on all nodes. Keep it above the longest round trip.
-      # heartbeat_ms=50
-      # How long a node stays silent before a spare takes its place.
-      # replace_after_s=60
-      # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
-      """;
-
   private static final String DEFAULT_JVM_OPTIONS =
       """
       # Options for this node's JVM. Heap, buffers and code together stay within 2 GiB.
@@ -80,7 +67,19 @@ public final class NodeFolder extends SettingsFolder {
     NodeIdentity identity = authority.issue(node.name(), node.host());
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
     folder.write(
-        SETTINGS, DEFAULT_SETTINGS.formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
+        SETTINGS,
+        """
+      format=%s
+      name=%s
+      # The address to listen on.
+      bind=%s
+      # Raft's heartbeat, alike on all nodes. Keep it above the longest round trip.
+      # heartbeat_ms=50
+      # How long a node stays silent before a spare takes its place.
+      # replace_after_s=60
+      # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
+      """
+            .formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
     folder.write(JVM_OPTIONS, DEFAULT_JVM_OPTIONS);
     folder.write(CERTIFICATE, identity.certificatePem());
     folder.write(KEY, identity.keyPem());

@@ -28,7 +28,7 @@ final class Framing {
         return null;
       }
       int next = in.readUnsignedByte();
-      length |= (next & 0x7F) << 7 * lengthBytes++;
+      length |= (next & 0x7F) << (7 * lengthBytes++);
       boolean more = next >= 0x80;
       if (length > maxFrameBytes || (more && lengthBytes == MAX_HEADER_BYTES)) {
         throw new MalformedException("a frame is longer than " + maxFrameBytes + " bytes");

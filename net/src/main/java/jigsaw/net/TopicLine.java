@@ -17,7 +17,7 @@ final class TopicLine implements Link.Handler {
   static final long MAX_QUEUED_BYTES = 2L * Peers.MAX_MESSAGE_BYTES;
 
   /** What a queued message costs beyond its own bytes. */
-  static final int OVERHEAD_BYTES = 48;
+  static final long OVERHEAD_BYTES = 48;
 
   private static final int FLUSH_BYTES = 256 << 10;
   private static final int REDIAL_PAUSE_MICROS = 20_000;

@@ -5,6 +5,7 @@ import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +40,7 @@ class AgentLinkTest {
         AgentListener.open(
             host,
             sockets.authority.issue("n1", LOOPBACK),
-            new InetSocketAddress(LOOPBACK, 0),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             hello -> {
               new ByteReader(hello).version(1, "the hello");
               return stripe;
@@ -85,7 +86,7 @@ class AgentLinkTest {
 
   @Test
   void badInputClosesOnlyItsOwnConnection() throws Exception {
-    try (Socket plain = new Socket(LOOPBACK, port)) {
+    try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
       plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
       assertThat(plain.getInputStream().readAllBytes().length).isLessThan(100);
     }

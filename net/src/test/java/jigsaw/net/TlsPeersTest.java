@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -180,7 +181,7 @@ class TlsPeersTest {
     NettyHost host = sockets.newHost();
     NodeIdentity identity = sockets.authority.issue(nodes.get(node).name(), LOOPBACK);
     TlsPeers peers = new TlsPeers(host, identity, node, nodes, TlsPeers::directAddress);
-    peers.open(new InetSocketAddress(LOOPBACK, nodes.get(node).peerPort()));
+    peers.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), nodes.get(node).peerPort()));
     return new Running(host, peers);
   }
 

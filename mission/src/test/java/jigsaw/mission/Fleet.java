@@ -26,8 +26,8 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /** Two agents, of different squads, stand at each of a few posts that are far apart. */
-final class Fleet implements EventSource {
-  static final int POSTS = 6;
+public final class Fleet implements EventSource {
+  public static final int POSTS = 6;
   static final int SITES = 0;
   static final int ZONES = 1;
   static final long WINDOW_MS = 1000;
@@ -40,7 +40,7 @@ final class Fleet implements EventSource {
   final Set<Integer> jammed = new TreeSet<>();
   private final List<DigestChain> chains = new ArrayList<>();
 
-  Fleet(long startsMs, int windows) {
+  public Fleet(long startsMs, int windows) {
     GeometryFactory shapes = new GeometryFactory();
     List<AgentSpec> agents = new ArrayList<>();
     List<PlaceSpec> sites = new ArrayList<>();
@@ -86,6 +86,10 @@ final class Fleet implements EventSource {
             List.of(),
             specs);
     rules = new Rulebook(mission);
+  }
+
+  public Mission mission() {
+    return mission;
   }
 
   static int latE7(int post) {

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
@@ -150,6 +156,7 @@ class MissionTierTest {
   void aLateMessageOfAnOldStreamReopensNothing() {
     Cluster cluster = new Cluster(6, 1, 60);
     int node = cluster.outsider + 1;
+    cluster.world.machine(cluster.outsider).crash();
     Map<Long, ToShard.Numbered> openers = new LinkedHashMap<>();
     cluster
         .world
@@ -180,6 +187,43 @@ class MissionTierTest {
                 .send(cluster.leader(), ToShard.topic(0), late.toBytes()));
     cluster.world.runFor(3000);
     assertThat(openers).as("the present stream was not displaced").hasSameSizeAs(before);
+    assertThat(
+            cluster.verdicts(node, new Selection(Fleet.SITES, "", 0, START_MS + 8000)).verdicts())
+        .isNotEmpty()
+        .allMatch(run -> run.answer() == Answer.CLEAR);
+  }
+
+  @Test
+  void aReportThatDoesNotFitTheMissionStopsNobody() {
+    Cluster cluster = new Cluster(9, 1, 5);
+    ByteWriter out = new ByteWriter();
+    new Report(List.of(), List.of(), List.of(new Breach(999, 0, Limit.SPEED, List.of())), List.of())
+        .write(out);
+    runTo(cluster, 2000);
+    byte[] message =
+        new ToShard.Numbered(0, 7, ToShard.NO_STREAM, 1, 1, true, out.toBytes()).toBytes();
+    cluster.world.machine(0).host().peers().send(cluster.leader(), ToShard.topic(0), message);
+    runTo(cluster, 6000);
+    assertThat(cluster.world.network().malformed())
+        .singleElement()
+        .asString()
+        .contains("no agent 999");
+    assertThat(rollups(cluster, Rollup.Level.MISSION))
+        .extracting(Rollup::answer)
+        .containsExactly(Answer.CLEAR);
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    Set<Long> fingerprints = new HashSet<>();
+    for (int run = 0; run < 2; run++) {
+      Cluster cluster = new Cluster(10, 2, 10);
+      cluster.watch(0, cluster.queries().start());
+      cluster.fleet.emit(0, 100, cluster.world.wallMs());
+      runTo(cluster, 12_000);
+      fingerprints.add(cluster.world.fingerprint());
+    }
+    assertThat(fingerprints).hasSize(1);
   }
 
   @Test

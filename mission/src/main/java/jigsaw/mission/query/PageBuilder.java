@@ -27,17 +27,17 @@ final class PageBuilder {
   private record Copy(Verdict.Subject span, List<Verdict> open, Supplier<List<Verdict>> settled) {}
 
   private final Question.Scan scan;
-  private final Places places;
+  private final Selector selector;
   private final int shard;
-  private final List<Places.Place> chosen;
+  private final List<Selector.Place> chosen;
   private final List<Copy> copies = new ArrayList<>();
   private int copiedMissing;
 
-  PageBuilder(Question.Scan scan, Places places, int shard) {
+  PageBuilder(Question.Scan scan, Selector selector, int shard) {
     this.scan = scan;
-    this.places = places;
+    this.selector = selector;
     this.shard = shard;
-    this.chosen = places.chosen(scan.selection(), shard);
+    this.chosen = selector.chosen(scan.selection(), shard);
   }
 
   /** Copies a slice of the page's places, and says whether more remain. */
@@ -46,12 +46,12 @@ final class PageBuilder {
     for (int i = 0;
         i < SLICE_PLACES && hasRoom() && loop.monotonicNanos() - startNanos < SLICE_NANOS;
         i++) {
-      Places.Place place = chosen.get(nextIndex());
+      Selector.Place place = chosen.get(nextIndex());
       long fromMs =
-          Math.max(places.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
-      Verdict.Subject span = place.over(fromMs, places.toMs(scan.selection(), state.timeMs()));
+          Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
+      Verdict.Subject span = place.over(fromMs, selector.toMs(scan.selection(), state.timeMs()));
       List<Verdict> open =
-          places.isOwner(shard, place) ? open(state.decider(), span, state.timeMs()) : List.of();
+          selector.isOwner(shard, place) ? open(state.decider(), span, state.timeMs()) : List.of();
       open.forEach(record -> copiedMissing += record.missing().size());
       copies.add(new Copy(span, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
     }
@@ -97,11 +97,11 @@ final class PageBuilder {
     if (scan.detail() == Question.Detail.FULL) {
       return List.of();
     }
-    Mission mission = places.mission();
+    Mission mission = selector.mission();
     Coverage coverage = decider.coverageOf(span.place());
 
     long clearToMs = mission.startOf(mission.windowOf(Math.min(coverage.sealedThroughMs(), nowMs)));
-    Places.Place agent = new Places.Place(Verdict.LIMITS, span.place());
+    Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
 
     return List.of(
         Verdict.clear(agent.over(span.fromMs(), clearToMs), false),

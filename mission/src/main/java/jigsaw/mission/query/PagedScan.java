@@ -15,17 +15,17 @@ final class PagedScan implements VerdictScan {
 
   private final Loop loop;
   private final ShardCalls calls;
-  private final Places places;
+  private final Selector selector;
   private final Selection selection;
   private final Question.Detail detail;
   private int shard;
   private ScanPage.Resume from = ScanPage.Resume.START;
 
   PagedScan(
-      Loop loop, ShardCalls calls, Places places, Selection selection, Question.Detail detail) {
+      Loop loop, ShardCalls calls, Selector selector, Selection selection, Question.Detail detail) {
     this.loop = loop;
     this.calls = calls;
-    this.places = places;
+    this.selector = selector;
     this.selection = selection;
     this.detail = detail;
   }
@@ -39,7 +39,7 @@ final class PagedScan implements VerdictScan {
 
   /** As {@link #next}, on the loop. */
   void fetch(Consumer<Page> reader) {
-    while (!isDone() && from.index() == 0 && places.chosen(selection, shard).isEmpty()) {
+    while (!isDone() && from.index() == 0 && selector.chosen(selection, shard).isEmpty()) {
       shard++;
     }
     if (isDone()) {
@@ -62,16 +62,16 @@ final class PagedScan implements VerdictScan {
   }
 
   private boolean isDone() {
-    return shard == places.placement().shardCount();
+    return shard == selector.placement().shardCount();
   }
 
   private List<Verdict.Subject> restOfShard() {
-    List<Places.Place> chosen = places.chosen(selection, shard);
-    long toMs = places.toMs(selection, loop.wallMs());
+    List<Selector.Place> chosen = selector.chosen(selection, shard);
+    long toMs = selector.toMs(selection, loop.wallMs());
     List<Verdict.Subject> rest = new ArrayList<>();
     for (int i = from.index(); i < chosen.size(); i++) {
-      long fromMs = Math.max(places.fromMs(selection), i == from.index() ? from.fromMs() : 0);
-      if (fromMs < toMs && places.isOwner(shard, chosen.get(i))) {
+      long fromMs = Math.max(selector.fromMs(selection), i == from.index() ? from.fromMs() : 0);
+      if (fromMs < toMs && selector.isOwner(shard, chosen.get(i))) {
         rest.add(chosen.get(i).over(fromMs, toMs));
       }
     }

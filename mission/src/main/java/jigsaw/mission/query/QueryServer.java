@@ -35,7 +35,7 @@ public final class QueryServer {
   private record Follower(long position, Loop.Timer expiry) {}
 
   private final int shard;
-  private final Places places;
+  private final Selector selector;
   private final Peers peers;
   private final Group group;
   private final Loop loop;
@@ -55,7 +55,7 @@ public final class QueryServer {
       ShardView state,
       LedgerRepair repair) {
     this.shard = shard;
-    this.places = new Places(mission, placement);
+    this.selector = new Selector(mission, placement);
     this.peers = peers;
     this.group = group;
     this.loop = group.loop();
@@ -107,7 +107,7 @@ public final class QueryServer {
                             .varint(state.ledger().records()));
               });
       case Question.Scan scan ->
-          whenCurrent(call, () -> build(call, new PageBuilder(scan, places, shard)));
+          whenCurrent(call, () -> build(call, new PageBuilder(scan, selector, shard)));
     }
   }
 

@@ -18,7 +18,7 @@ import jigsaw.wire.Placement;
 public final class QueryService implements MissionQueries {
   private final Loop loop;
   private final Loop worker;
-  private final Places places;
+  private final Selector selector;
   private final ShardCalls calls;
   private final Cursor start;
 
@@ -39,7 +39,7 @@ public final class QueryService implements MissionQueries {
       long random) {
     this.loop = loop;
     this.worker = worker;
-    this.places = new Places(mission, placement.get());
+    this.selector = new Selector(mission, placement.get());
     this.calls = new ShardCalls(loop, peers, placement, random);
     this.start = Cursor.start(clusterId, placement.get().shardCount());
   }
@@ -78,7 +78,7 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public VerdictScan verdicts(Selection selection) {
-    return new PagedScan(loop, calls, places, selection, Question.Detail.FULL);
+    return new PagedScan(loop, calls, selector, selection, Question.Detail.FULL);
   }
 
   @Override
@@ -92,11 +92,11 @@ public final class QueryService implements MissionQueries {
         new PagedScan(
             loop,
             calls,
-            places,
+            selector,
             chosen,
             ofAgents ? Question.Detail.WITH_SEALS : Question.Detail.FULL);
     CompletableFuture<List<Rollup>> rollups = new CompletableFuture<>();
-    summarise(scan, new Rollups(places, level, chosen), rollups);
+    summarise(scan, new Rollups(selector, level, chosen), rollups);
     return rollups;
   }
 
@@ -106,8 +106,8 @@ public final class QueryService implements MissionQueries {
     heads(
         shards ->
             summarise(
-                new PagedScan(loop, calls, places, Selection.ALL, Question.Detail.FOR_STATUS),
-                new StatusTally(places.mission(), shards, loop.wallMs()),
+                new PagedScan(loop, calls, selector, Selection.ALL, Question.Detail.FOR_STATUS),
+                new StatusTally(selector.mission(), shards, loop.wallMs()),
                 status));
     return status;
   }
@@ -131,7 +131,7 @@ public final class QueryService implements MissionQueries {
 
   private void heads(Consumer<List<MissionStatus.Shard>> all) {
     Map<Integer, MissionStatus.Shard> heard = new TreeMap<>();
-    int shardCount = places.placement().shardCount();
+    int shardCount = selector.placement().shardCount();
     loop.execute(
         () ->
             IntStream.range(0, shardCount)

@@ -13,12 +13,13 @@ final class Rollups implements Summary<List<Rollup>> {
   private final Rollup.Level level;
   private final Map<String, RollupSweep> sweeps = new TreeMap<>();
 
-  Rollups(Places places, Rollup.Level level, Selection selection) {
-    this.mission = places.mission();
+  Rollups(Selector selector, Rollup.Level level, Selection selection) {
+    this.mission = selector.mission();
     this.level = level;
-    for (int shard = 0; shard < places.placement().shardCount(); shard++) {
-      for (Places.Place place : places.chosen(selection, shard)) {
-        if (places.isOwner(shard, place) && (place.rule() != Verdict.LIMITS || isOfAgents(level))) {
+    for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
+      for (Selector.Place place : selector.chosen(selection, shard)) {
+        if (selector.isOwner(shard, place)
+            && (place.rule() != Verdict.LIMITS || isOfAgents(level))) {
           sweepOf(place.rule(), place.place()).expectPlace();
         }
       }

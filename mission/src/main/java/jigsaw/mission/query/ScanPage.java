@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's verdicts for some places, and where the next page begins, if there is one. */
 record ScanPage(List<Verdict> verdicts, @Nullable Resume next) {
-  /** An index into {@link Places#chosen}, and a time before which that place is done. */
+  /** An index into {@link Selector#chosen}, and a time before which that place is done. */
   record Resume(int index, long fromMs) {
     static final Resume START = new Resume(0, 0);
 

@@ -36,7 +36,7 @@ final class StatusTally implements Summary<MissionStatus> {
 
   private static final class Blocking {
     final Map<Long, Missing> missing = new TreeMap<>();
-    Places.@Nullable Place lastPlace;
+    Selector.@Nullable Place lastPlace;
     int places;
   }
 
@@ -84,7 +84,7 @@ final class StatusTally implements Summary<MissionStatus> {
       rule.lost += verdict.evidence() == Evidence.LOST ? ended : 0;
     }
     if (ended > 0 && !verdict.settled() && verdict.rule() != Verdict.LIMITS) {
-      Places.Place place = new Places.Place(verdict.rule(), verdict.place());
+      Selector.Place place = new Selector.Place(verdict.rule(), verdict.place());
       for (Missing missing : Runs.missingBefore(verdict, toMs)) {
         Blocking agent = blocking.computeIfAbsent(missing.agent(), key -> new Blocking());
         agent.missing.put(missing.first(), missing);

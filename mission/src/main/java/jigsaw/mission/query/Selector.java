@@ -7,7 +7,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
 
 /** Turns a selection into places and whole windows, the same way on every node. */
-record Places(Mission mission, Placement placement) {
+record Selector(Mission mission, Placement placement) {
   /** A place of a rule, or for limits an agent. */
   record Place(int rule, int place) {
     Verdict.Subject over(long fromMs, long toMs) {

@@ -1,0 +1,89 @@
+package jigsaw.mission.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.SimHost;
+import jigsaw.host.sim.World;
+import jigsaw.mission.Fleet;
+import jigsaw.mission.ledger.Ledger;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+class PageBuilderTest {
+  private static final int WINDOWS = 30_000;
+
+  private record View(Decider decider, Ledger ledger, long timeMs) implements ShardView {}
+
+  @Test
+  void pagesSplitALongHistoryWithoutLosingOrRepeatingARun() {
+    SimHost host = new World(1).addMachine().host();
+    Fleet fleet = new Fleet(World.START_MS, WINDOWS);
+    Mission mission = fleet.mission();
+    View view =
+        new View(
+            new Decider(new Rulebook(mission), (rule, place) -> true),
+            new Ledger(host.disk("ledger")),
+            mission.endsMs());
+    view.decider.decide(view.timeMs);
+    List<Verdict> history = new ArrayList<>();
+    for (int place = 0; place < Fleet.POSTS; place++) {
+      for (long window = mission.firstWindow(); window <= mission.lastWindow(); window++) {
+        Verdict.Subject about =
+            new Verdict.Subject(0, place, mission.startOf(window), mission.endOf(window));
+        history.add(
+            window % 2 == 0
+                ? Verdict.clear(about, false)
+                : Verdict.violation(
+                    about,
+                    Evidence.COMPLETE,
+                    List.of(new EventRange(0, window, window)),
+                    List.of()));
+        view.ledger.append(List.of(history.getLast()));
+      }
+    }
+    List<Integer> inShardZero = Collections.nCopies(Fleet.POSTS, 0);
+    Selector selector =
+        new Selector(
+            mission,
+            new Placement(
+                1,
+                List.of(),
+                1,
+                List.of(),
+                List.of(List.of(0)),
+                List.of(),
+                List.of(inShardZero, inShardZero)));
+
+    Loop loop = host.newLoop("shard");
+    List<ScanPage> pages = new ArrayList<>();
+    for (ScanPage.Resume from = ScanPage.Resume.START;
+        from != null;
+        from = pages.getLast().next()) {
+      PageBuilder page =
+          new PageBuilder(
+              new Question.Scan(
+                  new Selection(0, "", 0, Mission.NO_END), Question.Detail.FULL, from),
+              selector,
+              0);
+      assertThat(page.copySlice(view, loop)).isFalse();
+      ByteWriter out = new ByteWriter();
+      page.write(out);
+      pages.add(ScanPage.read(new ByteReader(out.toBytes())));
+    }
+    assertThat(pages.size()).isGreaterThan(Fleet.POSTS);
+    assertThat(pages.stream().flatMap(page -> page.verdicts().stream()).toList())
+        .isEqualTo(history);
+  }
+}

@@ -66,7 +66,7 @@ final class Offers {
     this.logs = logs;
     this.replicas = replicas;
     this.channels = channels;
-    this.nextId = stripe.random().nextLong();
+    this.nextId = stripe.random().nextLong(1L << 60) * 2;
   }
 
   /**
@@ -110,12 +110,21 @@ final class Offers {
   /** Offers content that is synced here. The caller bounds how much is unfinished. */
   void offer(
       AgentReplica agent, Parcel parcel, Priority priority, boolean urgent, Outcome outcome) {
-    PeerMessage.Offer offer = new PeerMessage.Offer(nextId++, urgent, parcel);
+    long id = nextId + (priority == Priority.LIVE ? 0 : 1);
+    nextId += 2;
+    for (Peer peer : agent.squad.peers) {
+      peer.latestOffered[laneOf(id)] = id;
+    }
+    PeerMessage.Offer offer = new PeerMessage.Offer(id, urgent, parcel);
     pending.put(offer.id(), new Pending(agent, priority, offer, outcome, stripe.nowMs()));
     channels.send(agent.squad.peers, priority, offer);
   }
 
   void onReceipt(Peer peer, PeerMessage.Receipt receipt) {
+    int lane = laneOf(receipt.id());
+    if (receipt.id() < nextId) {
+      peer.latestAnswered[lane] = Math.max(peer.latestAnswered[lane], receipt.id());
+    }
     Pending entry = pending.get(receipt.id());
     if (entry == null || peer.equals(entry.refusedBy) || !entry.agent.squad.peers.contains(peer)) {
       return;
@@ -162,7 +171,7 @@ final class Offers {
     return true;
   }
 
-  /** Repeats the offers that have no answer, at doubling intervals, and expires the oldest. */
+  /** Repeats the offers that seem lost, at doubling intervals, and expires the oldest. */
   void tick() {
     long nowMs = stripe.nowMs();
     List<Pending> due = pending.values().stream().filter(e -> e.repeatAtMs <= nowMs).toList();
@@ -175,12 +184,32 @@ final class Offers {
         pending.remove(entry.offer.id());
         entry.agent.unconfirmed.add(entry.offer.parcel());
         entry.outcome.finished(false);
-      } else {
+      } else if (seemsLost(entry)) {
         entry.repeatAtMs = Math.min(nowMs + ageMs, entry.offeredMs + EXPIRY_MS);
         stripe.count(Counters.Name.OFFERS_REPEATED, 1);
         channels.send(entry.agent.squad.peers, entry.priority, entry.offer);
       }
     }
+  }
+
+  /**
+   * Repeating all that is late would bury peers that are only slow. A peer answers a lane in order,
+   * so an offer is lost if a later one is answered; and the latest is repeated to find that out.
+   */
+  private static boolean seemsLost(Pending entry) {
+    long id = entry.offer.id();
+    int lane = laneOf(id);
+    for (Peer peer : entry.agent.squad.peers) {
+      if (peer.latestAnswered[lane] > id || peer.latestOffered[lane] == id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An id's lowest bit is 0 for a live offer and 1 for any other. */
+  private static int laneOf(long id) {
+    return (int) (id & 1);
   }
 
   /** Finishes once all the parts that a conflict has cut a parcel into have finished. */

@@ -12,6 +12,12 @@ final class Peer {
 
   long lastHeardMs = Long.MIN_VALUE / 2;
 
+  /** By lane, the id of the latest offer that was made to it. */
+  final long[] latestOffered = new long[2];
+
+  /** By lane, the highest id that it has answered. */
+  final long[] latestAnswered = new long[2];
+
   Peer(int node) {
     this.node = node;
   }

@@ -154,7 +154,9 @@ final class Repair {
         new Holdings(
             RangeSet.of(recentSeq, theirs.events().max()),
             RangeSet.of(recentWindow, theirs.windows().max()));
-    Holdings missing = overdue.sharedWith(theirs).minus(agent.durable).minus(agent.unconfirmed);
+    // What is stored is on its way to being durable, unless it may be the wrong account.
+    Holdings present = agent.contested ? agent.durable : logs.held(agent.index);
+    Holdings missing = overdue.sharedWith(theirs).minus(present);
     return priority == Priority.LIVE ? missing.sharedWith(recent) : missing.minus(recent);
   }
 

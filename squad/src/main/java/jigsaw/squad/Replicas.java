@@ -163,17 +163,18 @@ final class Replicas {
    */
   @Nullable RangeSet settle(AgentReplica agent, Parcel parcel, boolean urgent) {
     RangeSet held = logs.held(agent.index, parcel.log());
-    if (agent.squad.dropped || !held.containsAll(parcel.first(), parcel.last())) {
+    RangeSet differing = agent.contested ? logs.differing(parcel) : new RangeSet();
+    if (differing == null
+        || agent.squad.dropped
+        || !held.containsAll(parcel.first(), parcel.last())) {
+      agent.unconfirmed.add(parcel);
       return null;
     }
-    RangeSet differing = agent.contested ? logs.differing(parcel) : new RangeSet();
-    if (differing != null) {
-      reports.setUrgent(urgent);
-      for (Parcel run : parcel.without(differing)) {
-        fold(agent, run);
-      }
-      reports.setUrgent(false);
+    reports.setUrgent(urgent);
+    for (Parcel run : parcel.without(differing)) {
+      fold(agent, run);
     }
+    reports.setUrgent(false);
     return differing;
   }
 

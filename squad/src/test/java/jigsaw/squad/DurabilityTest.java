@@ -47,14 +47,26 @@ class DurabilityTest {
   }
 
   @Test
-  void aLostOfferIsRepeated() {
+  void lostOffersAreRepeated() {
     world.network().cut(0, 1);
     world.network().cut(0, 2);
-    EventBatch batch = cluster.emission(0, 1, 1);
-    link.sendUrgent(batch);
+    link.sendUrgent(cluster.emission(0, 1, 1));
+    link.sendUrgent(cluster.emission(0, 2, 1));
     world.runFor(50);
     world.network().heal();
-    cluster.await(() -> link.hasAck(batch), 200);
+    cluster.await(() -> link.ackedEvents.containsAll(1, 2), 200);
+  }
+
+  @Test
+  void slowPeersAreNotBuriedInRepeats() {
+    cluster.node(1).disk().holdSyncs(2000);
+    cluster.node(2).disk().holdSyncs(2000);
+    for (int seq = 1; seq <= 100; seq++) {
+      link.sendUrgent(cluster.emission(0, seq, 0));
+      world.runFor(10);
+    }
+    cluster.await(() -> link.ackedEvents.containsAll(1, 100), 1500);
+    assertThat(cluster.counter(0, Counters.Name.OFFERS_REPEATED)).isLessThan(10);
   }
 
   @Test

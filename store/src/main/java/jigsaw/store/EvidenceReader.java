@@ -145,12 +145,10 @@ final class EvidenceReader {
       return null;
     }
     List<Event> events = new ArrayList<>((int) (throughSeq - fromSeq + 1));
-    Event event = EventCodec.ORIGIN;
-    for (long seq = block.first(); seq <= throughSeq; seq++) {
+    Event event = EventCodec.skip(fromSeq - block.first(), in);
+    for (long seq = fromSeq; seq <= throughSeq; seq++) {
       event = EventCodec.read(seq, event, in);
-      if (seq >= fromSeq) {
-        events.add(event);
-      }
+      events.add(event);
     }
     return new EventBatch(agent, events);
   }

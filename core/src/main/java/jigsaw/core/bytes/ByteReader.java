@@ -100,6 +100,12 @@ public final class ByteReader {
     return raw(count());
   }
 
+  /** Passes over a blob or a text. */
+  public void skipBlob() {
+    int length = count();
+    position += length;
+  }
+
   public String text() {
     int length = count();
     position += length;

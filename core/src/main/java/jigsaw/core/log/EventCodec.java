@@ -31,6 +31,29 @@ public final class EventCodec {
     }
   }
 
+  /**
+   * Passes over the first events of a run without building them, for bytes that are known to be
+   * sound, and returns what the next event is relative to.
+   */
+  public static Event skip(long count, ByteReader in) {
+    long timeMs = 0;
+    long latE7 = 0;
+    long lonE7 = 0;
+    for (long left = count; left > 0; left--) {
+      int head = in.u8();
+      timeMs += in.signed();
+      latE7 += in.signed();
+      lonE7 += in.signed();
+      if ((head & HAS_VALUE) != 0) {
+        in.varint();
+      }
+      for (int texts = (head & HAS_TEXT) != 0 ? 3 : 0; texts > 0; texts--) {
+        in.skipBlob();
+      }
+    }
+    return Event.position(timeMs, (int) latE7, (int) lonE7);
+  }
+
   public static Event read(long seq, Event previous, ByteReader in) {
     int head = in.u8();
     if ((head & TYPE_MASK) >= TYPES.length || head >= 2 * HAS_TEXT) {

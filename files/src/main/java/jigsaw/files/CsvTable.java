@@ -19,7 +19,7 @@ import tools.jackson.dataformat.csv.CsvSchema;
  */
 record CsvTable(char separator, List<String> above, Row header, List<Row> rows) {
   static final CsvMapper MAPPER = new CsvMapper();
-  private static final String SEPARATORS = ",;\t|";
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 50;
 
   /** The stripped cells of the row that starts at this line. */
@@ -31,7 +31,7 @@ record CsvTable(char separator, List<String> above, Row header, List<Row> rows) 
     List<String> top = text.lines().limit(MAX_TITLE_LINES).toList();
     int offset = 0;
     for (int i = 0; i < top.size(); i++) {
-      for (char separator : SEPARATORS.toCharArray()) {
+      for (char separator : SEPARATORS) {
         String[] cells = top.get(i).replace("\"", "").split("[" + separator + "]", -1);
         if (Stream.of(cells).filter(isColumn).count() >= 2) {
           List<Row> rows = parse(file, text.substring(offset), separator, i + 1);

@@ -3,6 +3,7 @@ package jigsaw.files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -25,9 +26,13 @@ final class FeatureFile {
         throw new InputException(file.toString(), 1, "expected a GeoJSON FeatureCollection");
       }
       for (String key = in.nextName(); key != null; key = in.nextName()) {
-        if (in.nextToken() == JsonToken.START_ARRAY && key.equals("features")) {
+        if (in.nextToken() == JsonToken.START_ARRAY
+            && (key.equals("features") || key.equals(Geozones.ZONE_LIST))) {
           while (in.nextToken() != JsonToken.END_ARRAY) {
-            features.add(new Feature(in.currentTokenLocation().getLineNr(), in.readValueAsTree()));
+            long line = in.currentTokenLocation().getLineNr();
+            JsonNode json =
+                Objects.requireNonNullElse(in.readValueAsTree(), Json.MAPPER.nullNode());
+            features.add(new Feature(line, Geozones.asFeature(json)));
           }
         } else {
           top.set(key, in.<JsonNode>readValueAsTree());

@@ -36,6 +36,12 @@ final class PlacesReader {
       findings.errors(e);
       return List.of();
     }
+    if (features.stream().map(FeatureFile.Feature::json).anyMatch(Geozones::isZone)) {
+      findings.note(
+          file,
+          0,
+          "heights and active hours are ignored: each zone applies at all heights, always");
+    }
     List<PlaceSpec> places = new ArrayList<>();
     Map<String, Integer> numberOfName = new HashMap<>();
     for (int i = 0; i < features.size(); i++) {
@@ -95,8 +101,13 @@ final class PlacesReader {
 
   private static String name(JsonNode feature) {
     JsonNode properties = feature.path("properties");
-    for (JsonNode name :
-        List.of(feature.path("id"), properties.path("id"), properties.path("name"))) {
+    List<JsonNode> names =
+        new ArrayList<>(
+            List.of(feature.path("id"), properties.path("id"), properties.path("name")));
+    names.add(Geozones.isZone(feature) ? 0 : names.size(), properties.path("identifier"));
+    // What ArcGIS, which many authorities publish from, calls a feature's number.
+    names.add(properties.path("OBJECTID"));
+    for (JsonNode name : names) {
       if (name.isNumber()) {
         return name.canConvertToExactIntegral()
             ? name.bigIntegerValue().toString()

@@ -22,7 +22,7 @@ final class ShapeReader {
   }
 
   Geometry read(JsonNode geometry) {
-    if (typeOf(geometry).equals("point")) {
+    if (typeOf(geometry).equals("point") && !geometry.has("extent")) {
       return Shapes.FACTORY.createPoint(position(geometry.path("coordinates")));
     }
     List<Geometry> parts = new ArrayList<>();
@@ -32,7 +32,14 @@ final class ShapeReader {
 
   private void addPolygons(JsonNode geometry, List<Geometry> parts) {
     JsonNode coordinates = geometry.path("coordinates");
-    switch (typeOf(geometry)) {
+    switch (geometry.has("extent") && typeOf(geometry).equals("point")
+        ? "circle"
+        : typeOf(geometry)) {
+      case "circle" ->
+          parts.add(
+              polygon(
+                  Geozones.circle(
+                      position(coordinates), geometry.at("/extent/radius").asDouble(0))));
       case "polygon" -> parts.add(polygon(coordinates));
       case "multipolygon" ->
           list(coordinates, "polygons").forEach(rings -> parts.add(polygon(rings)));

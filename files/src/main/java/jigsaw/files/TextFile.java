@@ -7,6 +7,9 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** Reads a whole text file, whichever way an editor or a spreadsheet saved it. */
 final class TextFile {
@@ -19,16 +22,19 @@ final class TextFile {
     byte[] bytes;
     try (InputStream in = Files.newInputStream(file)) {
       bytes = in.readNBytes(MAX_BYTES + 1);
+      if (bytes.length > 3
+          && bytes[0] == 'P'
+          && bytes[1] == 'K'
+          && bytes[2] == 3
+          && bytes[3] == 4) {
+        bytes = unzip(file);
+      }
     } catch (IOException e) {
       throw InputException.of(file.toString(), e);
     }
     if (bytes.length > MAX_BYTES) {
       throw new InputException(
           file.toString(), 0, "it is larger than " + (MAX_BYTES >> 20) + " MiB");
-    }
-    if (bytes.length > 3 && bytes[0] == 'P' && bytes[1] == 'K' && bytes[2] == 3 && bytes[3] == 4) {
-      throw new InputException(
-          file.toString(), 0, "it is a zip archive or a workbook; unpack it, or save it as text");
     }
     boolean utf16 = bytes.length > 1 && (bytes[0] & bytes[1] & 0xFE) == 0xFE;
     CharBuffer text = CharBuffer.allocate(bytes.length);
@@ -44,5 +50,18 @@ final class TextFile {
           file.toString(), line, "this is not UTF-8 text; save the file as UTF-8");
     }
     return decoded.startsWith("\uFEFF") ? decoded.substring(1) : decoded;
+  }
+
+  /** Authorities publish large zone files zipped. */
+  private static byte[] unzip(Path file) throws IOException {
+    try (ZipFile zip = new ZipFile(file.toFile())) {
+      List<? extends ZipEntry> entries =
+          zip.stream().filter(entry -> !entry.isDirectory()).toList();
+      if (entries.size() != 1) {
+        throw new IOException(
+            "it is a workbook, or a zip archive of several files; save or unpack it as text");
+      }
+      return zip.getInputStream(entries.getFirst()).readNBytes(MAX_BYTES + 1);
+    }
   }
 }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -125,6 +127,56 @@ class PlacesReaderTest {
             ":9: feature 8: it has no name",
             ":10: feature 9 ('g'): it has no geometry",
             ":11: feature 10 ('h'): it has the property 'atMost'; did you mean 'at_most'?");
+  }
+
+  @Test
+  void aCircleIsCoveredAndBarelyExceeded() throws IOException {
+    String ed318 =
+        """
+        {"properties":{"identifier":"a"},"geometry":{"type":"Point","coordinates":[179.99,60],"extent":{"subType":"Circle","radius":3048}}}""";
+    String ed269 =
+        """
+        {"identifier":"b","country":"X","geometry":[{"uomDimensions":"FT","horizontalProjection":{"type":"Circle","center":[179.99,60],"radius":10000}}]}""";
+    // At latitude 60 a degree is 111,412 m northwards and 55,800 m eastwards.
+    assertThat(read(ed318, ed269))
+        .hasSize(2)
+        .extracting(PlaceSpec::shape)
+        .allMatch(
+            shape ->
+                holds(shape, 179.99, 60 + 3048 / 111_412.0)
+                    && !holds(shape, 179.99, 60 + 3055 / 111_412.0))
+        .allMatch(
+            shape ->
+                holds(shape, -180.01 + 3048 / 55_800.0, 60)
+                    && !holds(shape, -180.01 + 3055 / 55_800.0, 60));
+  }
+
+  @Test
+  void publishedZoneFilesLoadWhole() throws IOException {
+    Path zones = Samples.realData("zones");
+    Map.of(
+            "ed269-interuss-sample.json", List.of("LSXX"),
+            "ed269-luxembourg.json", List.of("LU-P-001", "LU-T-002"),
+            "ed318-example-circle.json", List.of("ABC1234"),
+            "ed318-example-two-layers.json", List.of("NFZ6547"),
+            "faa-facility-map.geojson", List.of("1", "2"))
+        .forEach(
+            (name, places) ->
+                assertThat(read(zones.resolve(name)))
+                    .extracting(PlaceSpec::name)
+                    .isEqualTo(places));
+    assertThat(notes)
+        .filteredOn(note -> note.cause().startsWith("heights and active hours"))
+        .hasSize(4);
+
+    Map<String, Geometry> swiss =
+        read(zones.resolve("swiss-ed318-national.zip")).stream()
+            .collect(Collectors.toMap(PlaceSpec::name, PlaceSpec::shape));
+    assertThat(swiss)
+        .hasSize(1179)
+        .allSatisfy((name, shape) -> assertThat(shape.isValid()).as(name).isTrue());
+    assertThat(holds(Objects.requireNonNull(swiss.get("GE70-0")), 6.1127, 46.1794)).isFalse();
+    assertThat(notes).anyMatch(note -> note.cause().matches(".*'VBS_8-0'.*repaired.*"));
   }
 
   private Geometry shape(String type, String coordinates) throws IOException {

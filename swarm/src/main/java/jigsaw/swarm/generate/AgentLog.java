@@ -28,6 +28,7 @@ final class AgentLog {
   private final double phase;
   private long ticks;
   private long tickMs;
+  private long pieceMs;
   private long nextMs;
   private long seq;
 
@@ -40,7 +41,8 @@ final class AgentLog {
     periodMs = 1000 / eventsPerS;
     phase = random.nextDouble();
     scheduleTick();
-    nextMs = startsMs < member.activeFromMs ? startsMs : firstDueMs();
+    schedulePiece();
+    nextMs = startsMs < member.activeFromMs ? startsMs : Math.min(tickMs, pieceMs);
   }
 
   /** The time of the next event. */
@@ -54,18 +56,19 @@ final class AgentLog {
     Event event;
     if (timeMs < member.activeFromMs) {
       event = event(EventType.OFF, member.activeFromMs, "", "");
-    } else if (!pieces.isEmpty() && pieces.getFirst().timeMs() == timeMs) {
+    } else if (pieceMs == timeMs) {
       event =
           switch (pieces.removeFirst()) {
             case Errand.Collect collect -> collect(collect.kind(), collect.site());
             case Errand.Emit emit -> event(EventType.EMIT, budgets.amount(emit), "", "");
             case Errand.Cross _ -> event(EventType.POSITION, 0, "", "");
           };
+      schedulePiece();
     } else {
       event = routine();
       scheduleTick();
     }
-    nextMs = firstDueMs();
+    nextMs = Math.min(tickMs, pieceMs);
     return new TraceLine.Recorded(member.index, event);
   }
 
@@ -105,7 +108,7 @@ final class AgentLog {
             + (long) (periodMs * (ticks++ + phase + JITTER_PERIODS * random.nextDouble()));
   }
 
-  private long firstDueMs() {
-    return pieces.isEmpty() ? tickMs : Math.min(tickMs, pieces.getFirst().timeMs());
+  private void schedulePiece() {
+    pieceMs = pieces.isEmpty() ? Long.MAX_VALUE : pieces.getFirst().timeMs();
   }
 }

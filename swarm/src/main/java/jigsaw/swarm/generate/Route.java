@@ -27,24 +27,40 @@ final class Route {
     return new Follower();
   }
 
-  /** Follows the route forwards in time. */
+  /** Follows the route forwards in time. It copies its leg, since thousands take turns in cache. */
   final class Follower {
     double x = xs[0];
     double y = ys[0];
-    private int at;
+    private int leg;
+    private long legFromMs;
+    private long legToMs;
+    private float fromX;
+    private float fromY;
+    private double xPerMs;
+    private double yPerMs;
 
     Follower moveTo(long timeMs) {
-      while (at + 1 < size && timesMs[at + 1] <= timeMs) {
-        at++;
+      if (timeMs >= legToMs) {
+        findLeg(timeMs);
       }
-      x = xs[at];
-      y = ys[at];
-      if (at + 1 < size && timeMs > timesMs[at]) {
-        double share = (double) (timeMs - timesMs[at]) / (timesMs[at + 1] - timesMs[at]);
-        x += share * (xs[at + 1] - x);
-        y += share * (ys[at + 1] - y);
-      }
+      long elapsedMs = Math.max(0, timeMs - legFromMs);
+      x = fromX + elapsedMs * xPerMs;
+      y = fromY + elapsedMs * yPerMs;
       return this;
+    }
+
+    private void findLeg(long timeMs) {
+      while (leg + 1 < size && timesMs[leg + 1] <= timeMs) {
+        leg++;
+      }
+      int end = Math.min(leg + 1, size - 1);
+      legFromMs = timesMs[leg];
+      legToMs = end == leg ? Long.MAX_VALUE : timesMs[end];
+      fromX = xs[leg];
+      fromY = ys[leg];
+      double lengthMs = (double) Math.max(1, legToMs - legFromMs);
+      xPerMs = (xs[end] - fromX) / lengthMs;
+      yPerMs = (ys[end] - fromY) / lengthMs;
     }
   }
 }

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       GenerateCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      BenchCommand.class,
       SwarmCommand.class,
       WatchCommand.class,
       VerdictsCommand.class,

@@ -144,7 +144,7 @@ public final class NodeFolder extends SettingsFolder {
     return path().resolve("log");
   }
 
-  Path jvmOptions() {
+  public Path jvmOptions() {
     return path().resolve(JVM_OPTIONS);
   }
 

@@ -161,7 +161,12 @@ final class AgentFold {
     if (batch.firstSeq() == sealer.nextSeq() && sealer.rehash(source)) {
       acceptInOrder(batch);
     } else {
-      batch.events().stream().filter(this::counts).forEach(limits::inspect);
+      for (Event event : batch.events()) {
+        if (counts(event)) {
+          limits.inspect(event);
+          reportIfBehindMarker(event);
+        }
+      }
     }
     long firstCounted = batch.firstSeq();
     for (int i = 0; i < batch.events().size() && !counts(batch.events().get(i)); i++) {
@@ -190,10 +195,14 @@ final class AgentFold {
       if (counts(event)) {
         limits.accept(event);
         whereabouts.accept(event);
-        if (event.timeMs() < sealer.markedEndMs()) {
-          reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
-        }
+        reportIfBehindMarker(event);
       }
+    }
+  }
+
+  private void reportIfBehindMarker(Event event) {
+    if (event.timeMs() < sealer.markedEndMs()) {
+      reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
     }
   }
 

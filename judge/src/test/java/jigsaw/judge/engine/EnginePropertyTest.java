@@ -106,10 +106,12 @@ class EnginePropertyTest {
     Oracle oracle = new Oracle(RandomLog.trace(mission, random, true));
     Deliveries deliveries = new Deliveries(oracle, random, Deliveries.Losses.TAILS);
     List<Verdict> records = EngineRun.play(mission, deliveries, random).finalVerdicts();
+    printIfAlone(oracle, deliveries);
     Set<String> seen = new HashSet<>();
     for (RuleSpec rule : mission.rules()) {
       Geometry target = rule.places().get(random.nextInt(rule.places().size())).shape();
       Oracle filled = new Oracle(new GapFiller(oracle, deliveries, random).fillTowards(target));
+      printIfAlone(filled, deliveries);
       for (Verdict record : records) {
         int from = (int) (mission.windowOf(record.fromMs()) - mission.firstWindow());
         int to = (int) (mission.windowOf(record.toMs()) - mission.firstWindow());
@@ -125,17 +127,9 @@ class EnginePropertyTest {
 
   /** Returns the kinds of outcome that the run had, to show that the seeds reach them all. */
   private static Stream<String> judge(Oracle oracle, Run run) {
+    printIfAlone(oracle, run.earliest());
     Findings findings = Judge.judgeVerdicts(oracle, run).findings();
     if (!findings.passed()) {
-      if (SEEDS == 1) {
-        System.err.println(oracle.mission());
-        for (int agent = 0; agent < oracle.mission().agents().size(); agent++) {
-          for (Event event : oracle.trace().log(agent).events()) {
-            long atMs = run.earliest().eventMs(agent, (int) event.seq(), event.timeMs());
-            System.err.println(agent + " " + event + " arrives " + atMs);
-          }
-        }
-      }
       throw new AssertionError(findings);
     }
     return run.finalVerdicts().stream()
@@ -144,6 +138,18 @@ class EnginePropertyTest {
                 v.contradicted()
                     ? "contradicted"
                     : v.broke() != null ? "limits " + v.broke() : v.answer() + " " + v.evidence());
+  }
+
+  private static void printIfAlone(Oracle oracle, Arrivals arrivals) {
+    if (SEEDS == 1) {
+      System.err.println(oracle.mission());
+      for (int agent = 0; agent < oracle.mission().agents().size(); agent++) {
+        for (Event event : oracle.trace().log(agent).events()) {
+          long atMs = arrivals.eventMs(agent, (int) event.seq(), event.timeMs());
+          System.err.println(agent + " " + event + " arrives " + atMs);
+        }
+      }
+    }
   }
 
   private static Set<String> forEachSeed(Function<Random, Stream<String>> property) {

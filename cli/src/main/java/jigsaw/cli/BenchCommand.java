@@ -1,0 +1,137 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.files.Durations;
+import jigsaw.files.InputException;
+import jigsaw.swarm.bench.Bench;
+import jigsaw.swarm.bench.BenchOptions;
+import jigsaw.swarm.bench.BenchReport;
+import jigsaw.swarm.bench.BenchResult;
+import jigsaw.swarm.bench.NodeFault;
+import jigsaw.swarm.generate.Preset;
+import jigsaw.swarm.generate.Workload;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Plays a seeded load into a fresh local cluster, judges the run and prints its figures. Exits 1 if the run fails.")
+final class BenchCommand implements Callable<Integer> {
+  @Option(names = "--preset", paramLabel = "NAME", description = "The load (default: standard).")
+  private String preset = "standard";
+
+  @Option(names = "--seed", paramLabel = "N", description = "The load's seed (default: 1).")
+  private long seed = 1;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "D",
+      description = "The live part's length, such as 60s.")
+  private @Nullable String duration;
+
+  @Option(names = "--agents", paramLabel = "N", description = "The size of the fleet.")
+  private @Nullable Integer agents;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Events a second for each agent.")
+  private @Nullable Double rate;
+
+  @Option(
+      names = "--fault",
+      paramLabel = "F",
+      description =
+          "KIND:NODE@WHEN[+LENGTH], such as kill:n1@60s+10s. The kinds are kill, pause, empty and old. May be repeated.")
+  private List<String> faults = new ArrayList<>();
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Node processes (default: 3).")
+  private int nodes = 3;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port (default: free ones).")
+  private int basePort;
+
+  @Option(names = "--processes", paramLabel = "N", description = "Processes for the agents.")
+  private int processes;
+
+  @Option(
+      names = "--lead",
+      paramLabel = "D",
+      description =
+          "The least time to start nodes and connect agents in (default: 10s, and 3ms an agent).")
+  private @Nullable String lead;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "O",
+      description =
+          "An extra option for each node's JVM, which runs in the node's folder. May be repeated.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--node-cpus",
+      paramLabel = "LIST",
+      split = "/",
+      description = "Cores for each node, such as 0-3/4-7/8-11.")
+  private List<String> nodeCpus = new ArrayList<>();
+
+  @Option(
+      names = "--swarm-cpus",
+      paramLabel = "LIST",
+      description = "Cores for the agents and the reader.")
+  private String swarmCpus = "";
+
+  @Option(
+      names = "--keep",
+      paramLabel = "DIR",
+      description = "Run in this new folder, and keep it.")
+  private @Nullable Path keep;
+
+  @Option(names = "--json", description = "Print the figures as one JSON object.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long startedMs = System.currentTimeMillis();
+    BenchResult result =
+        Bench.run(
+            options(),
+            line ->
+                System.err.printf(
+                    "[%4d s] %s%n", (System.currentTimeMillis() - startedMs) / 1000, line));
+    BenchReport report = new BenchReport(result);
+    try (Output out = new Output()) {
+      (json ? List.of(report.json()) : report.lines()).forEach(out::data);
+    }
+    return result.passed() ? 0 : 1;
+  }
+
+  private BenchOptions options() {
+    try {
+      Workload workload = Preset.named(preset).workload(seed, System.currentTimeMillis());
+      workload = duration == null ? workload : workload.withDurationMs(Durations.parse(duration));
+      workload = agents == null ? workload : workload.withAgents(agents);
+      workload = rate == null ? workload : workload.withEventsPerS(rate);
+      return new BenchOptions(
+          workload,
+          lead == null ? 10_000 + 3L * workload.agents() : Durations.parse(lead),
+          nodes,
+          basePort,
+          processes,
+          faults.stream().map(NodeFault::parse).toList(),
+          jvmOptions,
+          nodeCpus,
+          swarmCpus,
+          keep);
+    } catch (IllegalArgumentException e) {
+      throw new InputException("bench", 0, String.valueOf(e.getMessage()));
+    }
+  }
+}

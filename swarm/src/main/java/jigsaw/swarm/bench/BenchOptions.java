@@ -1,0 +1,42 @@
+package jigsaw.swarm.bench;
+
+import java.nio.file.Path;
+import java.util.List;
+import jigsaw.files.InputException;
+import jigsaw.swarm.generate.Workload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a benchmark.
+ *
+ * @param workload its start is replaced by one that lies {@code leadMs} or a little more ahead
+ * @param basePort 0 picks free ports
+ * @param processes for the agents; 0 is the player's default
+ * @param nodeCpus a list of cores for each node, as taskset takes it, or none
+ * @param swarmCpus the cores for the agents and the reader, or empty
+ */
+public record BenchOptions(
+    Workload workload,
+    long leadMs,
+    int nodes,
+    int basePort,
+    int processes,
+    List<NodeFault> faults,
+    List<String> jvmOptions,
+    List<String> nodeCpus,
+    String swarmCpus,
+    @Nullable Path keptFolder) {
+
+  public BenchOptions {
+    for (NodeFault fault : faults) {
+      if (fault.node() >= nodes || fault.afterMs() + fault.lastsMs() > workload.durationMs()) {
+        throw new InputException(
+            "--fault", 0, fault.label() + " must name one of the nodes and end within the run");
+      }
+    }
+    if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
+      throw new InputException(
+          "--node-cpus", 0, "give one list of cores for each of the " + nodes + " nodes");
+    }
+  }
+}

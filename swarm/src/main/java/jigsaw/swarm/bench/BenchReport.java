@@ -1,0 +1,220 @@
+package jigsaw.swarm.bench;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.judge.Timing;
+import jigsaw.swarm.generate.Workload;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A run's figures beside their targets, with the headline figures last. */
+public final class BenchReport {
+  /** Agents that play their lines later than this add visibly to a wait whose target is 25 ms. */
+  private static final double GENERATOR_LATE_MS = 5;
+
+  private static final int COPIES = 3;
+
+  private final BenchResult result;
+  private final Waits waits;
+  private final List<Figure> figures = new ArrayList<>();
+
+  /** The value is NaN if the run gave no sample of it. */
+  private record Figure(String key, String label, double value, String target) {}
+
+  public BenchReport(BenchResult result) {
+    this.result = result;
+    waits = new Waits(result);
+    Workload workload = result.workload();
+    Timing timing = result.judgement().timing();
+    Usage usage = result.usage();
+    double events = (double) result.play().events();
+    double liveEventsPerS = workload.agents() * workload.eventsPerS();
+    add("generator_cores", "CPU of the agents, proxy and reader, cores", usage.swarmCores(), "");
+    add(
+        "generator_late_p99_ms",
+        "lateness of the agents' lines, p99, ms",
+        result.play().lateP99Ms(),
+        "");
+    add(
+        "disk_bytes_per_event",
+        "disk for each event and copy, bytes",
+        (double) result.diskBytes() / events / COPIES,
+        "16");
+    add(
+        "radio_bytes_per_event",
+        "radio bytes for each event, both ways",
+        (double) (result.play().sentBytes() + result.play().receivedBytes()) / events,
+        "30");
+    add(
+        "node_memory_mib",
+        "peak memory of a node, MiB",
+        (double) usage.peakMemoryBytes() / (1 << 20),
+        "2048");
+    add(
+        "events_per_cpu_second",
+        "events for each CPU-second of the cluster",
+        liveEventsPerS / usage.clusterCores(),
+        "");
+    add(
+        "decided_percent",
+        "decided within 2 s, % of the ideal's " + timing.decidable(),
+        100.0 * (double) timing.decided() / (double) timing.decidable(),
+        "99");
+    add(
+        "replay_live_p99_ms",
+        "live wait during the replay, p99, ms",
+        worst(waits.duringReplay, Spread::p99Ms),
+        "twice the normal");
+    add("cluster_cores", "CPU of the whole cluster, cores", usage.clusterCores(), "2");
+    add(
+        "replay_late_ms",
+        "late wait after the replay, worst, ms",
+        worst(waits.blockedByReplay, Spread::worstMs),
+        "2000; a region 10000");
+    add(
+        "fault_p99_ms",
+        "live wait after a fault, p99, ms",
+        worst(waits.afterFaults, Spread::p99Ms),
+        "500");
+    add(
+        "fault_worst_ms",
+        "live wait after a fault, worst, ms",
+        worst(waits.afterFaults, Spread::worstMs),
+        "1000");
+    add(
+        "live_p99_ms",
+        "live wait, p99 of the worst rule, ms",
+        worst(waits.live, Spread::p99Ms),
+        "25");
+  }
+
+  public List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    Workload workload = result.workload();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%s, seed %d: %,d agents for %d s, %,d events; verdicts %s",
+            workload.preset().label(),
+            workload.seed(),
+            workload.agents(),
+            workload.durationMs() / 1000,
+            result.play().events(),
+            result.judgement().answers()));
+    lines.add("");
+    lines.add(
+        String.format(
+            Locale.ROOT, "%-60s %8s %9s %9s %9s", "waits, ms", "samples", "p50", "p99", "worst"));
+    for (Spread spread : waits.all()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%-60s %8d %9s %9s %9s",
+              spread.of(),
+              spread.samples(),
+              number(spread.p50Ms()),
+              number(spread.p99Ms()),
+              number(spread.worstMs())));
+    }
+    lines.add("");
+    slowest().forEach(wait -> lines.add("slowest: " + wait));
+    failures().forEach(failure -> lines.add("FAILED: " + failure));
+    lines.add("");
+    lines.add(String.format(Locale.ROOT, "%-60s %9s   %s", "figure", "measured", "target"));
+    for (Figure figure : figures) {
+      lines.add(
+          String.format(
+                  Locale.ROOT, "%-60s %9s   %s", figure.label, number(figure.value), figure.target)
+              .stripTrailing());
+    }
+    lines.add(
+        generatorLimited()
+            ? "The generator was a limit: its lateness is part of these waits."
+            : "The generator kept up.");
+    lines.add(
+        result.passed()
+            ? "The judge passed the run."
+            : "The run FAILED, so its figures do not count.");
+    return lines;
+  }
+
+  public String json() {
+    Workload workload = result.workload();
+    ObjectNode json = Json.MAPPER.createObjectNode().put("version", 1);
+    json.put("preset", workload.preset().label()).put("seed", workload.seed());
+    json.put("agents", workload.agents()).put("duration_ms", workload.durationMs());
+    json.put("events", result.play().events());
+    ObjectNode verdicts = json.putObject("verdicts");
+    result.judgement().answers().forEach((answer, count) -> verdicts.put(Json.word(answer), count));
+    ArrayNode spreads = json.putArray("waits");
+    for (Spread spread : waits.all()) {
+      spreads
+          .addObject()
+          .put("of", spread.of())
+          .put("samples", spread.samples())
+          .put("p50_ms", rounded(spread.p50Ms()))
+          .put("p99_ms", rounded(spread.p99Ms()))
+          .put("worst_ms", rounded(spread.worstMs()));
+    }
+    slowest().forEach(json.putArray("slowest")::add);
+    failures().forEach(json.putArray("failures")::add);
+    figures.forEach(figure -> json.put(figure.key, rounded(figure.value)));
+    return json.put("generator_limited", generatorLimited())
+        .put("passed", result.passed())
+        .toString();
+  }
+
+  private boolean generatorLimited() {
+    return result.play().lateP99Ms() > GENERATOR_LATE_MS;
+  }
+
+  private List<String> failures() {
+    return Stream.concat(result.problems().stream(), result.judgement().findings().lines().stream())
+        .toList();
+  }
+
+  private List<String> slowest() {
+    VerdictJson names = new VerdictJson(result.mission());
+    return waits.slowestLive(5).stream()
+        .map(
+            wait ->
+                String.format(
+                    Locale.ROOT,
+                    "%.1f ms for %s at %s, provable %.3f s into the run (%s)",
+                    wait.ms(),
+                    names.ruleName(wait.rule()),
+                    names.placeName(wait.rule(), wait.place()),
+                    (double) (wait.fromMs() - result.workload().liveFromMs()) / 1000,
+                    Instant.ofEpochMilli(wait.fromMs())))
+        .toList();
+  }
+
+  private void add(String key, String label, double value, String target) {
+    figures.add(new Figure(key, label, value, target));
+  }
+
+  private static double worst(List<Spread> spreads, ToDoubleFunction<Spread> figure) {
+    return spreads.stream()
+        .filter(spread -> spread.samples() > 0)
+        .mapToDouble(figure)
+        .max()
+        .orElse(Double.NaN);
+  }
+
+  private static @Nullable Double rounded(double value) {
+    return Double.isFinite(value) ? Math.rint(value * 100) / 100 : null;
+  }
+
+  private static String number(double value) {
+    return Double.isFinite(value)
+        ? String.format(Locale.ROOT, value < 10 ? "%.2f" : "%.1f", value)
+        : "-";
+  }
+}

@@ -1,0 +1,121 @@
+package jigsaw.swarm.bench;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.FeedSubscription;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.TraceLine;
+import jigsaw.files.TraceReader;
+import jigsaw.files.VerdictJson;
+import jigsaw.judge.EvidenceAudit;
+import jigsaw.judge.Run;
+import jigsaw.wire.Cursor;
+
+/** Reads a cluster as an operator's client does, and keeps what it saw, and when, for the judge. */
+public final class Operator implements AutoCloseable {
+  private static final long PATIENCE_MS = 30_000;
+  private static final long RETRY_MS = 250;
+
+  private final Mission mission;
+  private final ClusterClient client;
+  private final VerdictJson json;
+  private final List<Run.Seen> liveFeed = Collections.synchronizedList(new ArrayList<>());
+  private final List<Run.Poll> polls = Collections.synchronizedList(new ArrayList<>());
+  private final FeedSubscription subscription;
+
+  /** Starts to follow the feed. */
+  public Operator(Mission mission, ClusterClient client) {
+    this.mission = mission;
+    this.client = client;
+    json = new VerdictJson(mission);
+    subscription = follow(liveFeed);
+  }
+
+  /** Asks for one place's verdicts. A cluster that cannot answer has shown nothing. */
+  public void poll(int rule, int place) {
+    double askedMs = Clock.nowMs();
+    try {
+      query(new VerdictQuery(json.ruleName(rule), json.placeName(rule, place), "", "", ""))
+          .ifPresent(
+              verdicts ->
+                  polls.add(
+                      new Run.Poll(
+                          askedMs, Clock.nowMs(), (r, p) -> r == rule && p == place, verdicts)));
+    } catch (UnreachableException e) {
+      // Promise 3 is about what readers are shown, not about whether they are.
+    }
+  }
+
+  public List<Run.Poll> polls() {
+    return List.copyOf(polls);
+  }
+
+  /** Everything, once nothing is incomplete or patience has run out. */
+  public List<Verdict> finalVerdicts() throws InterruptedException {
+    long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+    while (true) {
+      Optional<List<Verdict>> verdicts = query(VerdictQuery.ALL);
+      boolean settled = verdicts.isPresent() && verdicts.get().stream().allMatch(Verdict::settled);
+      if (settled || System.currentTimeMillis() > giveUpMs) {
+        return verdicts.orElse(List.of());
+      }
+      Thread.sleep(4 * RETRY_MS);
+    }
+  }
+
+  /** The feed as it was followed live, and as a second reader gets it now from the start. */
+  public List<List<Run.Seen>> feeds() throws InterruptedException {
+    Cursor end = client.now();
+    List<Run.Seen> lateFeed = Collections.synchronizedList(new ArrayList<>());
+    try (FeedSubscription late = follow(lateFeed)) {
+      long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+      while (!(late.cursor().covers(end) && subscription.cursor().covers(end))
+          && System.currentTimeMillis() < giveUpMs) {
+        Thread.sleep(RETRY_MS);
+      }
+    }
+    return List.of(List.copyOf(liveFeed), List.copyOf(lateFeed));
+  }
+
+  /** Downloads every stored event into the audit. */
+  public void audit(EvidenceAudit audit) {
+    IntStream.range(0, mission.agents().size()).parallel().forEach(agent -> audit(agent, audit));
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+
+  private void audit(int agent, EvidenceAudit audit) {
+    StringBuilder lines = new StringBuilder();
+    client.evidence(agent, line -> lines.append(line).append('\n'));
+    var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
+    try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
+      while (reader.next() instanceof TraceLine.Recorded stored) {
+        audit.stored(stored.agent(), stored.event());
+      }
+    }
+  }
+
+  private FeedSubscription follow(List<Run.Seen> feed) {
+    return client.watch(
+        client.start(), record -> feed.add(new Run.Seen(Clock.nowMs(), record.verdict())));
+  }
+
+  private Optional<List<Verdict>> query(VerdictQuery query) {
+    List<String> lines = new ArrayList<>();
+    return client.verdicts(query, lines::add)
+        ? Optional.of(lines.stream().map(line -> json.read(line).verdict()).toList())
+        : Optional.empty();
+  }
+}

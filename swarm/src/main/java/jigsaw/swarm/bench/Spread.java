@@ -1,0 +1,18 @@
+package jigsaw.swarm.bench;
+
+import java.util.stream.Stream;
+import jigsaw.judge.Timing;
+
+/** Percentiles of some waits, by nearest rank. They are NaN if there are none. */
+record Spread(String of, int samples, double p50Ms, double p99Ms, double worstMs) {
+  static Spread of(String of, Stream<Timing.Wait> waits) {
+    double[] ms = waits.mapToDouble(Timing.Wait::ms).sorted().toArray();
+    return new Spread(of, ms.length, rank(ms, 50), rank(ms, 99), rank(ms, 100));
+  }
+
+  private static double rank(double[] sorted, int percent) {
+    return sorted.length == 0
+        ? Double.NaN
+        : sorted[(int) Math.ceilDiv((long) sorted.length * percent, 100) - 1];
+  }
+}

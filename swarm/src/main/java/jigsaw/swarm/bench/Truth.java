@@ -1,0 +1,44 @@
+package jigsaw.swarm.bench;
+
+import java.util.List;
+import java.util.function.Supplier;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.TraceLine;
+import jigsaw.files.TraceSource;
+import jigsaw.judge.LinkHistory;
+import jigsaw.judge.oracle.Trace;
+
+/** What the agents recorded and what their links did, as the judge takes them. */
+public record Truth(Trace trace, LinkHistory links) {
+
+  /** Reads the sources side by side. Each agent's lines must all be in one of them. */
+  public static Truth read(Mission mission, List<Supplier<TraceSource>> sources) {
+    Truth truth = new Truth(new Trace(mission), new LinkHistory(mission.agents().size()));
+    sources.parallelStream().forEach(truth::add);
+    return truth;
+  }
+
+  private void add(Supplier<TraceSource> opener) {
+    try (TraceSource source = opener.get()) {
+      for (TraceLine line = source.next(); line != null; line = source.next()) {
+        switch (line) {
+          case TraceLine.Recorded recorded -> trace.add(recorded.agent(), recorded.event());
+          case TraceLine.LinkChange change -> add(change);
+        }
+      }
+    }
+  }
+
+  private void add(TraceLine.LinkChange change) {
+    LinkHistory.State state =
+        switch (change.effect()) {
+          case UP -> LinkHistory.State.UP;
+          case JAM -> LinkHistory.State.JAM;
+          case DEAF -> LinkHistory.State.DEAF;
+          case RESET -> null;
+        };
+    if (state != null) {
+      change.agents().forEach(agent -> links.set(agent, change.timeMs(), state, change.delayMs()));
+    }
+  }
+}

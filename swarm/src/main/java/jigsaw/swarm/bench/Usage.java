@@ -1,0 +1,49 @@
+package jigsaw.swarm.bench;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import jigsaw.client.LocalCluster;
+
+/**
+ * What the processes used during the live part, sampled from outside them.
+ *
+ * @param swarmCores the agents, the fault proxy and the benchmark's own reader
+ * @param peakMemoryBytes the largest resident size of any node
+ */
+record Usage(double clusterCores, double swarmCores, long peakMemoryBytes) {
+  private static final long SAMPLE_MS = 500;
+
+  /** Blocks until the span is over. */
+  static Usage measure(LocalCluster cluster, long fromMs, long toMs) throws InterruptedException {
+    Map<Long, Long> cpuAtStartMs = new HashMap<>();
+    Map<Long, Long> cpuUsedMs = new HashMap<>();
+    Set<Long> nodePids = new HashSet<>();
+    long peakBytes = 0;
+    for (long atMs = fromMs; atMs <= toMs; atMs += SAMPLE_MS) {
+      Clock.sleepUntil(atMs);
+      for (int node = 0; node < cluster.folder().placement().nodes().size(); node++) {
+        cluster.pid(node).ifPresent(nodePids::add);
+      }
+      ProcessHandle self = ProcessHandle.current();
+      for (ProcessHandle process : Stream.concat(Stream.of(self), self.descendants()).toList()) {
+        long cpuMs = process.info().totalCpuDuration().map(cpu -> cpu.toMillis()).orElse(0L);
+        if (atMs == fromMs) {
+          cpuAtStartMs.put(process.pid(), cpuMs);
+        }
+        cpuUsedMs.merge(
+            process.pid(), cpuMs - cpuAtStartMs.getOrDefault(process.pid(), 0L), Math::max);
+      }
+      for (long pid : nodePids) {
+        String kibibytes = Processes.status(pid, "VmHWM").replace(" kB", "");
+        peakBytes = Math.max(peakBytes, kibibytes.isEmpty() ? 0 : Long.parseLong(kibibytes) << 10);
+      }
+    }
+    double clusterMs = nodePids.stream().mapToDouble(pid -> cpuUsedMs.getOrDefault(pid, 0L)).sum();
+    double allMs = cpuUsedMs.values().stream().mapToDouble(Long::doubleValue).sum();
+    double spanMs = (double) (toMs - fromMs);
+    return new Usage(clusterMs / spanMs, (allMs - clusterMs) / spanMs, peakBytes);
+  }
+}

@@ -1,0 +1,106 @@
+package jigsaw.swarm.bench;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.judge.Timing;
+import jigsaw.judge.Timing.Wait;
+import jigsaw.swarm.generate.Outage;
+
+/** A run's waits, sorted by rule and by what else was going on. */
+final class Waits {
+  private static final long AFTER_FAULT_MS = 10_000;
+
+  /** The most that a link's delay can put between its return and the arrival of what it held. */
+  private static final long LINK_DELAY_MS = 100;
+
+  /** Outside the 10 s after each fault: for each rule, all windows and then first windows. */
+  final List<Spread> live = new ArrayList<>();
+
+  final List<Spread> afterFaults = new ArrayList<>();
+  final List<Spread> duringReplay = new ArrayList<>();
+  final List<Spread> blockedByReplay = new ArrayList<>();
+  final List<Spread> late = new ArrayList<>();
+  private final BenchResult result;
+
+  Waits(BenchResult result) {
+    this.result = result;
+    Predicate<Wait> calm =
+        wait -> result.moments().stream().noneMatch(moment -> follows(moment, wait));
+    addByRule(live, "live", calm);
+    addByRule(live, "live, first window of a breach", calm.and(Wait::opensBreach));
+    for (Nodes.Moment moment : result.moments()) {
+      long afterS = (moment.atMs() - result.workload().liveFromMs()) / 1000;
+      addByRule(
+          afterFaults,
+          "live, 10 s after " + moment.what() + " at " + afterS + " s",
+          wait -> follows(moment, wait));
+    }
+    for (Outage outage : result.outages()) {
+      if (outage.replay()) {
+        addReplay(outage);
+      }
+    }
+    late.add(Spread.of("late Violations, any jam", of(Timing.Kind.LATE_VIOLATION)));
+    late.add(Spread.of("late Clears, any jam", of(Timing.Kind.LATE_CLEAR)));
+  }
+
+  List<Spread> all() {
+    return Stream.of(live, afterFaults, duringReplay, blockedByReplay, late)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** The live waits that a look at the logs should start from. */
+  List<Wait> slowestLive(int count) {
+    return of(Timing.Kind.LIVE)
+        .sorted(Comparator.comparingDouble(Wait::ms).reversed())
+        .limit(count)
+        .toList();
+  }
+
+  private void addReplay(Outage outage) {
+    Spread blocked =
+        Spread.of(
+            "late, blocked by the replay of " + outage.agents().size() + " agents",
+            result.judgement().timing().waits().stream()
+                .filter(wait -> wait.kind() != Timing.Kind.LIVE)
+                .filter(
+                    wait ->
+                        wait.fromMs() >= outage.toMs()
+                            && wait.fromMs() <= outage.toMs() + LINK_DELAY_MS));
+    blockedByReplay.add(blocked);
+    double overMs = (double) outage.toMs() + (blocked.samples() == 0 ? 0 : blocked.worstMs());
+    addByRule(
+        duringReplay,
+        "live, during the replay",
+        wait ->
+            wait.fromMs() >= outage.toMs()
+                && (double) wait.fromMs()
+                    <= Math.max(overMs, (double) (outage.toMs() + Timing.PROMPT_MS)));
+  }
+
+  private void addByRule(List<Spread> spreads, String of, Predicate<Wait> chosen) {
+    List<RuleSpec> rules = result.mission().rules();
+    for (int i = 0; i < rules.size(); i++) {
+      int rule = i;
+      spreads.add(
+          Spread.of(
+              of + ": " + rules.get(rule).name(),
+              of(Timing.Kind.LIVE).filter(wait -> wait.rule() == rule).filter(chosen)));
+    }
+  }
+
+  private Stream<Wait> of(Timing.Kind kind) {
+    return result.judgement().timing().waits().stream().filter(wait -> wait.kind() == kind);
+  }
+
+  /** Whether the fault struck during the wait, or in the 10 s before it. */
+  private static boolean follows(Nodes.Moment moment, Wait wait) {
+    return (double) wait.fromMs() + wait.ms() >= (double) moment.atMs()
+        && wait.fromMs() < moment.atMs() + AFTER_FAULT_MS;
+  }
+}

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       // One to a line, in the order that help lists them.
+      DemoCommand.class,
       CheckCommand.class,
       GenerateCommand.class,
       ClusterCommand.class,

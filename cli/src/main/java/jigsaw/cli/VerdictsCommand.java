@@ -43,7 +43,7 @@ final class VerdictsCommand implements Callable<Integer> {
       paramLabel = "LEVEL",
       arity = "0..1",
       fallbackValue = "rule",
-      description = "Combine places, by rule (the default), mission, squad or region.")
+      description = "Combine places, by rule (the default), mission, squad, region or agent.")
   private String rollup = "";
 
   private long printed;
@@ -81,7 +81,10 @@ final class VerdictsCommand implements Callable<Integer> {
   }
 
   private static String describe(JsonNode record, VerdictJson codec, VerdictText text) {
-    String group = record.path("squad").asString(record.path("region").asString(""));
+    String group =
+        record
+            .path("squad")
+            .asString(record.path("region").asString(record.path("agent").asString("")));
     String description =
         record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
             ? describeUnavailable(record)

@@ -4,7 +4,7 @@ package jigsaw.client;
  * Chooses verdicts. An empty part chooses everything.
  *
  * @param from RFC 3339 or epoch milliseconds, as is {@code to}
- * @param rollup rule, mission, squad or region; empty for each place's own verdicts
+ * @param rollup rule, mission, squad, region or agent; empty for each place's own verdicts
  */
 public record VerdictQuery(String rule, String place, String from, String to, String rollup) {
   public static final VerdictQuery ALL = new VerdictQuery("", "", "", "", "");

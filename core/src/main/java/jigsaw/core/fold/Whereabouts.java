@@ -54,6 +54,9 @@ final class Whereabouts {
     }
     if (unplacedSince == null) {
       unplacedSince = event;
+    } else if (event.timeMs() % rulebook.mission().windowMs() == 0) {
+      // A fix in this same instant would end the doubt just short of this event's window.
+      reportUnplacedUntil(event.timeMs() + 1);
     }
     for (Rule rule : rulebook.rules()) {
       if (blind && rule.concerns(rulebook.mission().agents().get(agent))) {

@@ -37,9 +37,10 @@ public record Loss(
       }
       long t = event.timeMs();
       long nextFixMs = nextFixSeq > log.size() ? Mission.NO_END : log.timeMs(nextFixSeq);
-      long unsureUntilMs = Math.max(t, blind ? Math.max(event.value(), nextFixMs) : nextFixMs);
+      long unsureUntilMs =
+          Math.max(event.hasFix() ? t : t + 1, Math.max(blind ? event.value() : 0, nextFixMs));
       if (rule.type() == Rule.Type.OCCUPANCY) {
-        if (blind || !continuesRun || t < log.timeMs(seq - 1)) {
+        if (blind || !continuesRun || t < log.timeMs(seq - 1) || t == nextFixMs) {
           losses.add(new Loss(agent, seq, t, unsureUntilMs, unsureUntilMs, anchor));
         }
         continue;

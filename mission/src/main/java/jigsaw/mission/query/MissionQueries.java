@@ -31,7 +31,7 @@ public interface MissionQueries {
 
   /**
    * Runs of windows, ordered by name and time. RULE and MISSION roll up the selection's verdicts;
-   * SQUAD and REGION roll up their agents' limits and use only the selection's times.
+   * SQUAD, REGION and AGENT roll up their agents' limits and use only the selection's times.
    */
   CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection);
 

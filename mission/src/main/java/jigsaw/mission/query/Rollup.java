@@ -10,7 +10,7 @@ import jigsaw.core.verdict.Missing;
  * The verdict of many places over a run of windows: Violation if any is, Clear if every one is, and
  * otherwise Unknown. A contradicted Clear or an unavailable verdict keeps it from being Clear.
  *
- * @param name of the rule, mission, squad or region
+ * @param name of the rule, mission, squad, region or agent
  * @param missing what the run's last window lacks
  * @param contradicted it includes a contradicted Clear
  * @param unavailable it includes verdicts of a shard that cannot be reached
@@ -32,6 +32,7 @@ public record Rollup(
     RULE,
     MISSION,
     SQUAD,
-    REGION
+    REGION,
+    AGENT
   }
 }

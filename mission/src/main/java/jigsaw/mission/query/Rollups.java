@@ -7,7 +7,9 @@ import java.util.TreeMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 
-/** Sorts a scan's verdicts into the rules, mission, squads or regions that they roll up to. */
+/**
+ * Sorts a scan's verdicts into the rules, mission, squads, regions or agents that they roll up to.
+ */
 final class Rollups implements Summary<List<Rollup>> {
   private final Mission mission;
   private final Rollup.Level level;
@@ -27,7 +29,7 @@ final class Rollups implements Summary<List<Rollup>> {
   }
 
   static boolean isOfAgents(Rollup.Level level) {
-    return level == Rollup.Level.SQUAD || level == Rollup.Level.REGION;
+    return level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
   }
 
   @Override
@@ -49,6 +51,7 @@ final class Rollups implements Summary<List<Rollup>> {
           case RULE -> rule == Verdict.LIMITS ? "limits" : mission.rules().get(rule).name();
           case MISSION -> mission.name();
           case SQUAD -> mission.agents().get(place).squad();
+          case AGENT -> mission.agents().get(place).name();
           case REGION -> mission.agents().get(place).region();
         };
     return sweeps.computeIfAbsent(name, key -> new RollupSweep());

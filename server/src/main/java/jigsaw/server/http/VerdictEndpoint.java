@@ -59,9 +59,10 @@ final class VerdictEndpoint {
   }
 
   private void rollUp(Rollup.Level level, Selection selection, Reply reply) throws IOException {
-    boolean ofAgents = level == Rollup.Level.SQUAD || level == Rollup.Level.REGION;
+    boolean ofAgents = level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
     if (ofAgents && (selection.rule() != Selection.EVERY_RULE || !selection.place().isEmpty())) {
-      throw ApiException.badRequest("a roll-up by squad or region takes no rule and no place");
+      throw ApiException.badRequest(
+          "a roll-up by squad, region or agent takes no rule and no place");
     }
     List<Rollup> rollups = reply.await(queries.rollups(level, selection));
     for (Rollup rollup : rollups) {
@@ -75,7 +76,7 @@ final class VerdictEndpoint {
         switch (rollup.level()) {
           case RULE -> selections.ruleNamed(rollup.name());
           case MISSION -> VerdictJson.ALL_RULES;
-          case SQUAD, REGION -> Verdict.LIMITS;
+          case SQUAD, REGION, AGENT -> Verdict.LIMITS;
         };
     Verdict combined =
         new Verdict(

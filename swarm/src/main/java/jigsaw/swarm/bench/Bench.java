@@ -204,7 +204,10 @@ public final class Bench {
               + String.join("; ", nodes.crashed()),
           e);
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IOException(e.getCause());
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IOException(e.getCause());
     }
   }
 }

@@ -1,0 +1,35 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import jigsaw.swarm.demo.Demo;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Starts a local cluster and a jammed, attacked fleet, and shows the verdicts.")
+final class DemoCommand implements Callable<Integer> {
+  @Option(names = "--seed", paramLabel = "N", description = "The fleet's seed (default: 1).")
+  private long seed = 1;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port (default: free ones).")
+  private int basePort;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Output out = new Output();
+    Demo.run(
+        seed,
+        basePort,
+        text -> {
+          out.text(text);
+          out.flush();
+        },
+        System.err::println);
+    return 0;
+  }
+}

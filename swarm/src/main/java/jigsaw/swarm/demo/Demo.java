@@ -1,0 +1,84 @@
+package jigsaw.swarm.demo;
+
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.FeedSubscription;
+import jigsaw.client.LocalCluster;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.swarm.bench.ScratchCluster;
+import jigsaw.swarm.generate.Preset;
+import jigsaw.swarm.generate.Scenario;
+import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.play.PlayReport;
+import jigsaw.swarm.play.Swarm;
+import jigsaw.swarm.play.SwarmOptions;
+
+/** Three real nodes, a small jammed and attacked fleet of real agents, and a commentary. */
+public final class Demo {
+  private static final int NODES = 3;
+  private static final long LEAD_MS = 3000;
+  private static final long DURATION_MS = 60_000;
+  private static final long QUIET_MS = 500;
+
+  private Demo() {}
+
+  /**
+   * Runs to the mission's end and cleans up, as it also does on Ctrl-C.
+   *
+   * @param basePort 0 picks free ports
+   */
+  public static void run(long seed, int basePort, Consumer<String> out, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Workload workload =
+        Preset.DEMO
+            .workload(seed, System.currentTimeMillis() + LEAD_MS)
+            .withDurationMs(DURATION_MS);
+    Mission mission = new Scenario(workload).mission();
+    try (ScratchCluster scratch = new ScratchCluster(null)) {
+      progress.accept("Starting " + NODES + " nodes. Ctrl-C stops everything and cleans up.");
+      LocalCluster cluster = scratch.create(mission, NODES, basePort);
+      cluster.up();
+      progress.accept(
+          "%d agents work for %d s; some are jammed, and some split forbidden tasks between them."
+              .formatted(workload.agents(), DURATION_MS / 1000));
+      progress.accept(
+          "In another terminal, try: ./jigsaw status --cluster " + cluster.folder().path() + "\n");
+      FutureTask<PlayReport> play =
+          new FutureTask<>(
+              () -> Swarm.play(cluster.folder(), workload, new SwarmOptions(1, null, _ -> {})));
+      Thread.ofPlatform().daemon().name("swarm").start(play);
+      ClusterClient client = new ClusterClient(cluster.folder());
+      narrate(client, new Narrator(mission, client, out), play);
+    }
+  }
+
+  private static void narrate(ClusterClient client, Narrator narrator, FutureTask<PlayReport> play)
+      throws IOException, InterruptedException {
+    BlockingQueue<Verdict> heard = new LinkedBlockingQueue<>();
+    try (FeedSubscription _ = client.watch(client.start(), record -> heard.add(record.verdict()))) {
+      for (boolean over = false; !over; ) {
+        over = play.isDone();
+        for (Verdict next = heard.poll(QUIET_MS, TimeUnit.MILLISECONDS);
+            next != null;
+            next = heard.poll(QUIET_MS, TimeUnit.MILLISECONDS)) {
+          narrator.hear(next);
+        }
+        narrator.showOwnVerdicts();
+      }
+      play.get();
+      narrator.sumUp();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw new IOException(e.getCause());
+    }
+  }
+}

@@ -65,7 +65,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--lead",
       paramLabel = "D",
       description =
-          "The least time to start nodes and connect agents in (default: 10s, and 3ms an agent).")
+          "The least time to start nodes and connect agents in (default: 20s, and 2ms an agent).")
   private @Nullable String lead;
 
   @Option(
@@ -121,7 +121,7 @@ final class BenchCommand implements Callable<Integer> {
       workload = rate == null ? workload : workload.withEventsPerS(rate);
       return new BenchOptions(
           workload,
-          lead == null ? 10_000 + 3L * workload.agents() : Durations.parse(lead),
+          lead == null ? 20_000 + 2L * workload.agents() : Durations.parse(lead),
           nodes,
           basePort,
           processes,

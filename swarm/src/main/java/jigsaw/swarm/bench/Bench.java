@@ -90,6 +90,7 @@ public final class Bench {
       List<String> problems = new ArrayList<>(nodes.crashed());
       problems.addAll(played.report.problems());
       Judgement judgement = judge(operator);
+      operator.close();
       cluster.down();
       return new BenchResult(
           workload,

@@ -36,7 +36,8 @@ final class Recorder {
     this.monitor = monitor;
     this.appended = appended;
     // Whatever happened while the library was not running is unknown, however it stopped.
-    doubt = clockMs.getAsLong() > log.vouchedMs();
+    // A clock that has stepped back must not hide that.
+    doubt = log.floorMs() > 0 || clockMs.getAsLong() > log.vouchedMs();
   }
 
   /** Returns the event as stamped and numbered, or null if there is no room for it. */

@@ -203,7 +203,10 @@ public final class Uplink {
       oldestMarker.restart(nowMs);
     }
     if (stalled(nowMs)) {
-      moved = failover.late(nowMs);
+      // If a session that was left earlier holds the items, this one has yet to be tried.
+      if (replicas.open().stream().allMatch(s -> s.equals(session) || s.outstanding.isEmpty())) {
+        moved = failover.late(nowMs);
+      }
       replicas.open().forEach(this::requeue);
     } else if (!moved && nowMs >= flights.lateAtMs(session, failover)) {
       moved = failover.late(nowMs);

@@ -146,7 +146,10 @@ final class Player {
     }
     await(
         Waits.readyFor(change, changed),
-        () -> apply(change, changed).thenRun(() -> loop.execute(this::play)));
+        () -> {
+          CompletableFuture<Void> applied = apply(change, changed);
+          await(applied::isDone, this::play);
+        });
     return false;
   }
 

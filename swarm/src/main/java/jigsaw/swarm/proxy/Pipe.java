@@ -61,7 +61,7 @@ final class Pipe {
   void take(ByteBuf bytes) {
     boolean idle = waiting.isEmpty() && flying.isEmpty();
     if (idle && direction.isOpen() && !direction.shapes() && to != null && to.isWritable()) {
-      deliver(to, bytes);
+      ChannelFuture _ = deliver(to, bytes);
       return;
     }
     while (bytes.isReadable() && !cut) {

@@ -1,0 +1,174 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Link;
+import jigsaw.host.sim.World;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.keys.VerifyingKey;
+
+/**
+ * Three replicas with one shared memory, which fail the test if the agent ever contradicts itself.
+ */
+final class FakeSquad {
+  record Arrival(int node, long atMs, FromAgent.Events frame) {}
+
+  final NavigableMap<Long, Event> events = new TreeMap<>();
+  final NavigableMap<Long, Marker> markers = new TreeMap<>();
+  final Map<Long, Long> markerArrivalsMs = new HashMap<>();
+  final List<Arrival> arrivals = new ArrayList<>();
+  final Set<Integer> withholding = new HashSet<>();
+  final List<Link> links = new ArrayList<>();
+  long creditBytes = 64 << 10;
+  int futureRejections;
+  boolean conflicting;
+
+  private final World world;
+  private final Mission mission;
+  private final VerifyingKey key;
+
+  FakeSquad(World world, Mission mission) {
+    this.world = world;
+    this.mission = mission;
+    key = VerifyingKey.fromBase64(mission.agents().getFirst().key());
+    for (int i = 0; i < 3; i++) {
+      int node = i;
+      world
+          .addMachine()
+          .boot(host -> host.accept(host.newLoop("squad"), link -> new Replica(node, link)));
+    }
+  }
+
+  /** The first arrival of an event. */
+  Arrival arrivalOf(long seq) {
+    return arrivalsOf(seq).getFirst();
+  }
+
+  List<Arrival> arrivalsOf(long seq) {
+    return arrivals.stream()
+        .filter(each -> each.frame.batch().firstSeq() <= seq && seq <= each.frame.batch().lastSeq())
+        .toList();
+  }
+
+  List<Event> blinds() {
+    return events.values().stream().filter(event -> event.type() == EventType.BLIND).toList();
+  }
+
+  /** The log has no hole, never runs backwards, and each marker is true of it. */
+  void assertSealed() {
+    assertThat(events.lastKey()).isEqualTo(events.size());
+    assertThat(events.values()).extracting(Event::timeMs).isSorted();
+    DigestChain chain = new DigestChain(mission.windowMs());
+    Deque<Event> rest = new ArrayDeque<>(events.values());
+    assertThat(markers).isNotEmpty();
+    for (Marker marker : markers.values()) {
+      while (!rest.isEmpty() && rest.getFirst().timeMs() < mission.endOf(marker.window())) {
+        chain.add(rest.remove());
+      }
+      assertThat(marker.lastSeq()).isEqualTo(events.size() - rest.size());
+      assertThat(marker.digest()).isEqualTo(chain.close());
+    }
+  }
+
+  private final class Replica implements Link.Handler {
+    private final int node;
+    private final Link link;
+    private final long[] receivedBytes = new long[2];
+    private Credit granted = new Credit(0, 0);
+
+    Replica(int node, Link link) {
+      this.node = node;
+      this.link = link;
+      links.add(link);
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      switch (FromAgent.decode(0, frame)) {
+        case FromAgent.Hello hello -> {
+          assertThat(key.signed(hello, link.binding())).isTrue();
+          link.send(new ToAgent.Welcome(world.wallMs(), grant()).encode());
+        }
+        case FromAgent.Ping _ -> link.send(new ToAgent.Pong().encode());
+        case FromAgent.Events sent -> {
+          charge(sent.lane(), frame);
+          take(sent);
+        }
+        case FromAgent.Markers sent -> {
+          charge(sent.lane(), frame);
+          sent.markers().forEach(this::take);
+        }
+      }
+    }
+
+    @Override
+    public void onClose() {
+      links.remove(link);
+    }
+
+    private void charge(Lane lane, byte[] frame) {
+      assertThat(receivedBytes[lane.ordinal()]).isLessThan(granted.limit(lane));
+      receivedBytes[lane.ordinal()] += frame.length;
+    }
+
+    private void take(FromAgent.Events sent) {
+      EventBatch batch = sent.batch();
+      RangeSet numbers = RangeSet.of(batch.firstSeq(), batch.lastSeq());
+      if (answer(numbers, new RangeSet(), batch.last().timeMs())) {
+        arrivals.add(new Arrival(node, world.wallMs(), sent));
+        for (Event event : batch.events()) {
+          assertThat(events.computeIfAbsent(event.seq(), _ -> event)).isEqualTo(event);
+        }
+      }
+    }
+
+    private void take(Marker marker) {
+      assertThat(key.signed(mission.name(), "robot", marker)).isTrue();
+      long window = marker.window();
+      if (answer(new RangeSet(), RangeSet.of(window, window), mission.endOf(window))) {
+        assertThat(markers.computeIfAbsent(window, _ -> marker).sameAccount(marker)).isTrue();
+        markerArrivalsMs.putIfAbsent(window, world.wallMs());
+      }
+    }
+
+    private boolean answer(RangeSet numbers, RangeSet windows, long dueMs) {
+      boolean future = dueMs > world.wallMs() + 100;
+      if (future || conflicting) {
+        futureRejections += future ? 1 : 0;
+        ToAgent.Reject.Cause cause =
+            future ? ToAgent.Reject.Cause.FUTURE_DATED : ToAgent.Reject.Cause.CONFLICT;
+        link.send(new ToAgent.Reject(cause, numbers, windows, world.wallMs()).encode());
+        return false;
+      }
+      if (!withholding.contains(node)) {
+        link.send(new ToAgent.Ack(numbers, windows, grant()).encode());
+      }
+      return true;
+    }
+
+    private Credit grant() {
+      granted = new Credit(receivedBytes[0] + creditBytes, receivedBytes[1] + creditBytes);
+      return granted;
+    }
+  }
+}

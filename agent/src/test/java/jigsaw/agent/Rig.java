@@ -1,0 +1,169 @@
+package jigsaw.agent;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/**
+ * One robot and a {@link FakeSquad} in a simulated world. The mission has one cell, to the north.
+ */
+final class Rig implements GroupListener {
+  static final SigningKey KEY = new SigningKey(new byte[SigningKey.SEED_BYTES]);
+  static final long WINDOW_MS = 10_000;
+  static final Mission MISSION = mission("trial");
+  static final Placement PLACEMENT =
+      new Placement(
+          1,
+          IntStream.range(0, 3)
+              .mapToObj(i -> new Placement.Node("n" + i, "", "", 0, 0, 0))
+              .toList(),
+          1,
+          List.of(List.of(0, 1, 2)),
+          List.of(List.of(0, 1, 2)),
+          List.of(0, 1, 2),
+          List.of(List.of(0)));
+
+  private static final int LON_E7 = 100_000_000;
+  private static final int CELL_EDGE_E7 = 500_000_000;
+
+  final World world;
+  final FakeSquad squad;
+  final Machine robot;
+  final RangeSet acknowledged = new RangeSet();
+  final List<Trouble> troubles = new ArrayList<>();
+  final List<Event> recorded = new ArrayList<>();
+  int refusals;
+  boolean inCell;
+
+  private @Nullable Loop loop;
+  private @Nullable AgentGroup group;
+
+  Rig(long seed) {
+    this(seed, AgentSettings.DEFAULT);
+  }
+
+  Rig(long seed, AgentSettings settings) {
+    world = new World(seed);
+    squad = new FakeSquad(world, MISSION);
+    robot = world.addMachine();
+    robot.boot(
+        host -> {
+          Loop agents = host.newLoop("agent");
+          loop = agents;
+          AgentGroup.Setup setup =
+              new AgentGroup.Setup(new Rulebook(MISSION), PLACEMENT, settings, agents::wallMs);
+          List<Member> members = List.of(new Member(0, KEY, host.dialer()));
+          AgentGroup opened = new AgentGroup(host, agents, "spool", setup, members, this);
+          group = opened;
+          agents.execute(() -> opened.start(0));
+        });
+  }
+
+  static Mission mission(String name) {
+    Geometry cell =
+        new GeometryFactory()
+            .toGeometry(
+                new Envelope(LON_E7 - 9000, LON_E7 + 9000, CELL_EDGE_E7, CELL_EDGE_E7 + 9000));
+    AgentSpec robot =
+        new AgentSpec(
+            "robot", "s", "r", null, 20, List.of(), 0, AgentSpec.UNLIMITED, -1, KEY.publicBase64());
+    List<PlaceSpec> cells = List.of(new PlaceSpec("cell", cell, 3));
+    RuleSpec rule =
+        new RuleSpec("crowding", "occupancy", RuleSpec.Scope.REACH, cells, 0, List.of());
+    return new Mission(
+        name,
+        1,
+        World.START_MS,
+        Mission.NO_END,
+        WINDOW_MS,
+        30,
+        List.of(robot),
+        List.of(),
+        List.of(rule));
+  }
+
+  AgentGroup group() {
+    return Objects.requireNonNull(group);
+  }
+
+  Agent agent() {
+    return group().agents().getFirst();
+  }
+
+  void onLoop(Runnable task) {
+    Objects.requireNonNull(loop).execute(task);
+    world.runFor(1);
+  }
+
+  /** Records one position, and returns the last event recorded. */
+  Event step() {
+    record(nowMs -> Event.position(nowMs, CELL_EDGE_E7 + (inCell ? 100 : -100), LON_E7));
+    return recorded.getLast();
+  }
+
+  void off(long untilMs) {
+    record(nowMs -> Event.off(nowMs, CELL_EDGE_E7 - 100, LON_E7, untilMs));
+  }
+
+  /** Crosses the cell's edge, which is urgent. */
+  Event cross() {
+    inCell = !inCell;
+    return step();
+  }
+
+  /** Records twenty positions a second. */
+  void work(long forMs) {
+    for (long spentMs = 0; spentMs < forMs; spentMs += 50) {
+      step();
+      world.runFor(49);
+    }
+  }
+
+  /** Records nothing, with a feed that works. */
+  void idle(long forMs) {
+    for (long spentMs = 0; spentMs < forMs; spentMs += 100) {
+      onLoop(() -> agent().alive());
+      world.runFor(99);
+    }
+  }
+
+  @Override
+  public void acknowledged(int agent, long firstSeq, long lastSeq) {
+    acknowledged.add(firstSeq, lastSeq);
+  }
+
+  @Override
+  public void trouble(Trouble trouble) {
+    troubles.add(trouble);
+  }
+
+  private void record(Function<Long, Event> eventAt) {
+    onLoop(
+        () -> {
+          Event event = agent().record(eventAt.apply(Objects.requireNonNull(loop).wallMs()));
+          if (event == null) {
+            refusals++;
+          } else {
+            recorded.add(event);
+          }
+        });
+  }
+}

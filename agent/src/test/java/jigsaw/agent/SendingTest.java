@@ -1,0 +1,192 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.agent.FakeSquad.Arrival;
+import jigsaw.agent.link.Route;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Roster;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.Test;
+
+/** When and where events travel. All times are simulated. */
+class SendingTest {
+  private final Rig rig = new Rig(1);
+  private final FakeSquad squad = rig.squad;
+
+  @Test
+  void eachUrgencyKeepsItsDeadline() {
+    rig.work(3000);
+    Event later = rig.step();
+    rig.idle(1500);
+    Event earlier = rig.step();
+    Event urgent = rig.cross();
+    rig.idle(1500);
+    Event soon = rig.step();
+    rig.idle(1500);
+
+    assertThat(waitMs(later)).isLessThan(1000);
+    assertThat(waitMs(urgent)).isLessThan(5);
+    assertThat(squad.arrivalOf(earlier.seq())).isEqualTo(squad.arrivalOf(urgent.seq()));
+    assertThat(squad.arrivalOf(urgent.seq()).frame().urgent()).isTrue();
+    assertThat(waitMs(soon)).isBetween(100L, 250L);
+    assertThat(squad.arrivals).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aHintMakesStayingUrgent() {
+    rig.work(1000);
+    rig.cross();
+    rig.idle(500);
+    Event waiting = rig.step();
+    squad.links.forEach(link -> link.send(new ToAgent.Hint(1).encode()));
+    rig.idle(100);
+    Event next = rig.step();
+    rig.idle(100);
+
+    assertThat(List.of(waitMs(waiting), waitMs(next))).allMatch(waitMs -> waitMs < 10);
+  }
+
+  @Test
+  void anUrgentEventGoesToTheStandbyWhenItsReplicaIsPaused() {
+    rig.work(3000);
+    rig.world.machine(0).pause();
+    Event urgent = rig.cross();
+    rig.idle(200);
+
+    assertThat(waitMs(urgent)).isBetween(90L, 120L);
+    assertThat(rig.acknowledged.contains(urgent.seq())).isTrue();
+  }
+
+  @Test
+  void aPausedReplicaIsLeftWithoutUrgentEventsAndGetsItsAgentBackLater() {
+    rig.work(3000);
+    rig.world.machine(0).pause();
+    rig.inCell = false;
+    Event first = rig.step();
+    rig.work(8000);
+    assertThat(waitMs(first)).isLessThan(1400);
+    assertThat(rig.agent().linkCount()).isEqualTo(2);
+
+    rig.world.machine(0).resume();
+    rig.work(30_000);
+    assertThat(squad.arrivals.getLast().node()).isZero();
+    assertThat(squad.links).hasSize(2);
+  }
+
+  @Test
+  void aReplicaThatAnswersPingsButAcknowledgesNothingIsLeftEvenForReplay() {
+    squad.withholding.add(0);
+    rig.robot.radio().jam();
+    rig.work(5000);
+    rig.idle(3000);
+    rig.robot.radio().up();
+    rig.idle(9000);
+
+    assertThat(rig.acknowledged).isEqualTo(RangeSet.of(1, rig.recorded.getLast().seq()));
+  }
+
+  @Test
+  void afterAJamLiveEventsAndTheBacklogsUrgentOnesGoFirst() {
+    rig.work(1000);
+    rig.robot.radio().jam();
+    rig.robot.radio().reset();
+    rig.work(200_000);
+    Event buried = rig.cross();
+    rig.work(20_000);
+    rig.robot.radio().delay(20_000, 0);
+    rig.robot.radio().up();
+    long upMs = rig.world.wallMs();
+    rig.world.runUntil(() -> rig.agent().linkCount() > 0, 1000);
+    assertThat(rig.world.wallMs() - upMs).isLessThan(400);
+    Event live = rig.cross();
+    rig.idle(3000);
+
+    Arrival proof = squad.arrivalOf(buried.seq());
+    Arrival ordinary = squad.arrivalOf(buried.seq() / 2);
+    assertThat(proof.frame().lane()).isEqualTo(Lane.REPLAY);
+    assertThat(proof.frame().batch().events())
+        .extracting(Event::seq)
+        .containsExactly(buried.seq() - 1, buried.seq(), buried.seq() + 1);
+    assertThat(squad.arrivalOf(live.seq()).frame().lane()).isEqualTo(Lane.LIVE);
+    assertThat(waitMs(live)).isLessThan(30);
+    assertThat(proof.atMs()).isLessThan(ordinary.atMs());
+    assertThat(rig.agent().allAnswered()).isTrue();
+    squad.assertSealed();
+  }
+
+  @Test
+  void aDeafAgentsEventsStillArrive() {
+    rig.work(1000);
+    rig.robot.radio().deafen();
+    rig.work(30_000);
+    Event last = rig.cross();
+    rig.idle(100);
+
+    assertThat(squad.events).hasSize((int) last.seq());
+    assertThat(rig.acknowledged.max()).isLessThan(25);
+  }
+
+  @Test
+  void aBacklogDrainsWithinTinyCredit() {
+    squad.creditBytes = 100;
+    rig.robot.radio().jam();
+    rig.work(60_000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(rig.agent().allAnswered()).isTrue();
+    squad.assertSealed();
+  }
+
+  @Test
+  void whatIsDatedAheadWaitsUntilItIsDue() {
+    rig.work(1000);
+    rig.robot.stepClock(60_000);
+    rig.work(20_000);
+    Event last = rig.recorded.getLast();
+    rig.idle(62_000);
+
+    assertThat(waitMs(last)).isBetween(-100L, 200L);
+    assertThat(squad.futureRejections).isBetween(1, 150);
+  }
+
+  @Test
+  void aConflictIsReportedAndNeitherResentNorAcknowledged() {
+    rig.work(2000);
+    rig.idle(1000);
+    squad.conflicting = true;
+    Event rejected = rig.cross();
+    rig.idle(100);
+    squad.conflicting = false;
+    rig.idle(20_000);
+
+    assertThat(rig.troubles).extracting(Trouble::kind).containsExactly(Trouble.Kind.REJECTED);
+    assertThat(squad.arrivalsOf(rejected.seq())).isEmpty();
+    assertThat(rig.agent().unacknowledgedEvents()).isOne();
+  }
+
+  @Test
+  void aSquadSpreadsEvenlyOverFirstAndSecondChoices() {
+    Roster roster =
+        new Roster(
+            Rig.MISSION.withAgents(Collections.nCopies(36, Rig.MISSION.agents().getFirst())));
+    Map<List<Integer>, Long> orders =
+        IntStream.range(0, 36)
+            .mapToObj(agent -> Route.preferredNodes(Rig.PLACEMENT, roster, agent))
+            .collect(Collectors.groupingBy(order -> order, Collectors.counting()));
+
+    assertThat(orders.values()).hasSize(6).containsOnly(6L);
+  }
+
+  private long waitMs(Event event) {
+    return squad.arrivalOf(event.seq()).atMs() - event.timeMs();
+  }
+}

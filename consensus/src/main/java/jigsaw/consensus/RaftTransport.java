@@ -8,6 +8,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
@@ -74,6 +75,10 @@ final class RaftTransport implements Transport {
     if (message instanceof PreVoteRequest || message instanceof VoteRequest) {
       // A member that cannot serve, or has no vote, must not become the leader.
       return !applier.ready() || !state().isVotingMember(message.getSender());
+    }
+    if (message instanceof InstallSnapshotRequest chunk) {
+      // MicroRaft fails on a deposed leader's chunk while it knows no other leader.
+      return !chunk.isSenderLeader();
     }
     if (message instanceof AppendEntriesSuccessResponse success) {
       // Nobody awaits the answer to a notice of a commit, except as a sign of life.

@@ -34,7 +34,9 @@ final class Channel {
     HISTORY,
     RAFT,
     READ,
-    READ_INDEX
+    READ_INDEX,
+    /** Says nothing, but makes a peer that still addresses an earlier run send a challenge. */
+    RESTARTED
   }
 
   interface Handler {
@@ -110,7 +112,9 @@ final class Channel {
       }
     } else if (fromRun != session.run) {
       challenge(node);
-    } else if (toRun == run) {
+    } else if (toRun != run) {
+      transmit(node, fromRun, Kind.RESTARTED, _ -> {});
+    } else {
       session.heardNanos = loop.monotonicNanos();
       Handler handler = handlers.get(kind);
       if (handler != null) {

@@ -77,7 +77,7 @@ final class Member {
                 .setStateMachine(applier)
                 .setStore(new StoreAdapter(parts.store, tasks))
                 .build();
-    reads = new Reads(node, parts.channel, tasks);
+    reads = new Reads(node, parts.channel, tasks, random);
   }
 
   void start() {

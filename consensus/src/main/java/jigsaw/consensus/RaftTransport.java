@@ -102,9 +102,35 @@ final class RaftTransport implements Transport {
             raft.handle(refusal);
             tasks.execute(() -> skipBack(refusal, likelyMatch));
           });
+    } else if (message instanceof InstallSnapshotRequest offer) {
+      tasks.runNow(
+          () -> {
+            raft.handle(offer);
+            tasks.execute(() -> declineIfPast(offer));
+          });
     } else if (!(message instanceof AppendEntriesRequest)
         || applier.waitingBytes() < MAX_WAITING_BYTES) {
       tasks.runNow(() -> raft.handle(message));
+    }
+  }
+
+  /**
+   * MicroRaft ignores a snapshot that it is already past, so the leader would offer it for ever.
+   */
+  private void declineIfPast(InstallSnapshotRequest offer) {
+    RaftState state = state();
+    if (offer.getTerm() == state.term() && offer.getSnapshotIndex() < state.commitIndex()) {
+      send(
+          offer.getSender(),
+          Entries.MODELS
+              .createAppendEntriesSuccessResponseBuilder()
+              .setGroupId(offer.getGroupId())
+              .setSender(state.localEndpoint())
+              .setTerm(state.term())
+              .setLastLogIndex(state.commitIndex())
+              .setQuerySequenceNumber(offer.getQuerySequenceNumber())
+              .setFlowControlSequenceNumber(offer.getFlowControlSequenceNumber())
+              .build());
     }
   }
 

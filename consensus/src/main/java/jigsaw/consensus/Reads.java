@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.ByteReader;
 
 /**
@@ -38,7 +39,9 @@ final class Reads {
   private final Map<Long, Read> pending = new LinkedHashMap<>();
   private long nextId;
 
-  Reads(RaftNode node, Channel channel, RaftTasks tasks) {
+  Reads(RaftNode node, Channel channel, RaftTasks tasks, RandomGenerator random) {
+    // An answer to an earlier run's read can be sent to this run, so ids must not repeat.
+    nextId = random.nextLong(Long.MAX_VALUE / 2);
     this.node = node;
     this.channel = channel;
     this.tasks = tasks;

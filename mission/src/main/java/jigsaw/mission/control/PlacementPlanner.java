@@ -30,7 +30,7 @@ public final class PlacementPlanner {
         new ArrayList<>(Collections.nCopies(roster.squadCount(), List.of()));
     IntStream.range(0, roster.squadCount())
         .boxed()
-        .sorted(Comparator.comparing(squad -> -roster.members(squad).size()))
+        .sorted(Comparator.comparingInt(squad -> -roster.members(squad).size()))
         .forEach(squad -> squads.set(squad, agentLoads.place(roster.members(squad).size(), squad)));
 
     NodeLoads groupLoads = new NodeLoads(nodes);

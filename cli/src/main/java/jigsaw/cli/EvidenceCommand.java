@@ -34,20 +34,18 @@ final class EvidenceCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterFolder folder = cluster.folder();
-    IntStream agents = agents(folder.mission());
+    
     ClusterClient client = new ClusterClient(folder);
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
-      agents.forEach(each -> client.evidence(each, print));
+      if (agent == null) { client.evidence(print); } else { client.evidence(indexOf(agent, folder.mission()), print); }
     }
     return 0;
   }
 
-  private IntStream agents(Mission mission) {
+  private static int indexOf(String agent, Mission mission) {
     try {
-      return agent == null
-          ? IntStream.range(0, mission.agents().size())
-          : IntStream.of(new Names(mission).agentNamed(agent));
+      return new Names(mission).agentNamed(agent);
     } catch (IllegalArgumentException e) {
       throw new InputException("--agent", 0, String.valueOf(e.getMessage()));
     }

@@ -54,7 +54,9 @@ final class WatchCommand implements Callable<Integer> {
           }
           out.flush();
         };
-    try (FeedSubscription feed = client.watch(firstCursor(client), print)) {
+    Cursor after = firstCursor(client);
+System.err.println("Following the feed from cursor " + after.text());
+try (FeedSubscription feed = client.watch(after, print)) {
       feed.ended().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;

@@ -1,5 +1,7 @@
 package jigsaw.client;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -16,7 +18,10 @@ import tools.jackson.databind.node.ObjectNode;
  * block, and throw {@link UnreachableException} or {@link RefusedException}.
  */
 public final class ClusterClient {
-  private final Mission mission;
+  /** The JDK keeps this many idle connections to a node; more would mean new handshakes. */
+private static final int AGENTS_AHEAD = 5;
+
+private final Mission mission;
   private final Roster roster;
   private final Placement placement;
   private final NodeRequests requests;
@@ -80,6 +85,24 @@ public final class ClusterClient {
                 lastLine[0] = line;
               });
         });
+  }
+
+  /** The same for every agent in turn. Each log's end costs a round between its replicas, so a few are fetched at once. */
+  public void evidence(Consumer<String> lines) {
+    Deque<ReadAhead> fetching = new ArrayDeque<>();
+    try {
+      for (int next = 0; next < mission.agents().size() || !fetching.isEmpty(); ) {
+        if (next < mission.agents().size() && fetching.size() < AGENTS_AHEAD) {
+          int agent = next++;
+          fetching.add(new ReadAhead(own -> evidence(agent, own)));
+        } else {
+          fetching.getFirst().drain(lines);
+          fetching.removeFirst();
+        }
+      }
+    } finally {
+      fetching.forEach(ReadAhead::close);
+    }
   }
 
   /** The document that {@code jigsaw status --json} prints. */

@@ -61,7 +61,11 @@ final class NodeRequests {
   /** One JSON document, which the node may take some seconds to make. */
   ObjectNode get(int node, String target) throws IOException {
     try (BufferedReader body = open(node, target)) {
-      if (Json.MAPPER.readTree(body.readAllAsString()) instanceof ObjectNode object) {
+      String text = body.readAllAsString().strip();
+      if (ControlLine.ERROR.matches(text)) {
+        throw new IOException(messageOf(text));
+      }
+      if (Json.MAPPER.readTree(text) instanceof ObjectNode object) {
         return object;
       }
     } catch (JacksonException e) {

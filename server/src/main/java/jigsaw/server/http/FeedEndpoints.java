@@ -22,7 +22,7 @@ final class FeedEndpoints {
     this.json = json;
   }
 
-  void cursor(Context request, Reply reply) {
+  void cursor(Context request, Reply reply) throws IOException {
     Cursor cursor = named(new Parameters(request, "at").text("at"));
     reply.document(Json.MAPPER.createObjectNode().put("cursor", cursor.text()));
   }

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import java.io.IOException;
 import io.javalin.http.Context;
 import java.util.List;
 import jigsaw.client.VerdictQuery;
@@ -29,8 +30,8 @@ final class MissionStatusEndpoint {
     this.json = json;
   }
 
-  void status(Context request, Reply reply) {
-    MissionStatus status = Reply.awaitSilently(queries.status());
+  void status(Context request, Reply reply) throws IOException {
+    MissionStatus status = reply.awaitDocument(queries.status());
     ObjectNode document = Json.MAPPER.createObjectNode().put("mission", mission.name());
     document.put("answer", answerOf(status.rules()));
     document.putArray("rules").addAll(status.rules().stream().map(this::rule).toList());

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import java.io.IOException;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,7 +29,7 @@ final class NodeEndpoints {
     this.services = services;
   }
 
-  void health(Context request, Reply reply) {
+  void health(Context request, Reply reply) throws IOException {
     List<String> awaited = services.awaited().get();
     if (!awaited.isEmpty()) {
       throw ApiException.unavailable(String.join("; ", awaited));
@@ -36,7 +37,7 @@ final class NodeEndpoints {
     reply.document(describe(awaited));
   }
 
-  void node(Context request, Reply reply) {
+  void node(Context request, Reply reply) throws IOException {
     ObjectNode document = describe(services.awaited().get());
     TierStatus tier;
     try {

@@ -29,10 +29,13 @@ final class Reply {
   private static final long HEARTBEAT_MS = 1_000;
   private static final int PATIENCE_MS = 60_000;
 
-  /** A single document cannot carry heartbeats, so it must come before its reader gives up. */
-  private static final int DOCUMENT_PATIENCE_MS = 3_500;
+  /** Without heartbeats, an answer must come before its reader gives up. */
+  private static final int SILENT_PATIENCE_MS = 3_500;
 
-  private final Context request;
+  private static final String LINES = "application/x-ndjson";
+private static final String DOCUMENT = "application/json";
+
+private final Context request;
   private @Nullable OutputStream stream;
   private long flushedNanos = System.nanoTime();
 
@@ -65,8 +68,8 @@ final class Reply {
     }
   }
 
-  void document(ObjectNode document) {
-    request.contentType("application/json").result(bytesOf(document.toString()));
+  void document(ObjectNode document) throws IOException {
+    begin(DOCUMENT).write(bytesOf(document.toString()));
   }
 
   void line(String line) throws IOException {
@@ -83,8 +86,12 @@ final class Reply {
   }
 
   OutputStream stream() throws IOException {
+    return begin(LINES);
+  }
+
+  private OutputStream begin(String contentType) throws IOException {
     if (stream == null) {
-      request.contentType("application/x-ndjson");
+      request.contentType(contentType);
       stream = new BufferedOutputStream(request.res().getOutputStream());
     }
     return stream;
@@ -92,9 +99,18 @@ final class Reply {
 
   /** Waits for a part of a streamed answer, and meanwhile shows the reader that the node lives. */
   <T> T await(CompletableFuture<T> part) throws IOException {
+    return await(part, LINES, ControlLine.HEARTBEAT.format(Json.MAPPER.createObjectNode()));
+  }
+
+  /** Waits for a document's content. Its heartbeats are blank lines, which JSON ignores. */
+  <T> T awaitDocument(CompletableFuture<T> content) throws IOException {
+    return await(content, DOCUMENT, "");
+  }
+
+  private <T> T await(CompletableFuture<T> part, String contentType, String heartbeat) throws IOException {
     for (long waitedMs = 0; waitedMs < PATIENCE_MS; waitedMs += HEARTBEAT_MS) {
       if (System.nanoTime() - flushedNanos >= TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MS)) {
-        line(ControlLine.HEARTBEAT.format(Json.MAPPER.createObjectNode()));
+        begin(contentType).write(bytesOf(heartbeat));
         flush();
       }
       Optional<T> result = poll(part, HEARTBEAT_MS);
@@ -107,7 +123,7 @@ final class Reply {
 
   /** Waits without writing anything. */
   static <T> T awaitSilently(CompletableFuture<T> part) {
-    return poll(part, DOCUMENT_PATIENCE_MS).orElseThrow(Reply::tooSlow);
+    return poll(part, SILENT_PATIENCE_MS).orElseThrow(Reply::tooSlow);
   }
 
   private static <T> Optional<T> poll(CompletableFuture<T> part, long timeoutMs) {

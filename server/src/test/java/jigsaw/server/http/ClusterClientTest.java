@@ -108,7 +108,7 @@ class ClusterClientTest {
       assertThat(verdicts).hasSize(2);
       List<Integer> seqs = new ArrayList<>();
       new ClusterClient(cluster.folder)
-          .evidence(0, line -> seqs.add(Json.MAPPER.readTree(line).get("seq").asInt()));
+          .evidence(line -> seqs.add(Json.MAPPER.readTree(line).get("seq").asInt()));
       assertThat(seqs).isEqualTo(IntStream.rangeClosed(1, 250).boxed().toList());
       assertThatThrownBy(
               () -> cluster.client.verdicts(new VerdictQuery("x", "", "", "", ""), line -> {}))

@@ -5,7 +5,6 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
@@ -34,11 +33,15 @@ final class EvidenceCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterFolder folder = cluster.folder();
-    
+
     ClusterClient client = new ClusterClient(folder);
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
-      if (agent == null) { client.evidence(print); } else { client.evidence(indexOf(agent, folder.mission()), print); }
+      if (agent == null) {
+        client.evidence(print);
+      } else {
+        client.evidence(indexOf(agent, folder.mission()), print);
+      }
     }
     return 0;
   }

@@ -55,8 +55,8 @@ final class WatchCommand implements Callable<Integer> {
           out.flush();
         };
     Cursor after = firstCursor(client);
-System.err.println("Following the feed from cursor " + after.text());
-try (FeedSubscription feed = client.watch(after, print)) {
+    System.err.println("Following the feed from cursor " + after.text());
+    try (FeedSubscription feed = client.watch(after, print)) {
       feed.ended().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;

@@ -1,7 +1,7 @@
 package jigsaw.client;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
@@ -19,9 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class ClusterClient {
   /** The JDK keeps this many idle connections to a node; more would mean new handshakes. */
-private static final int AGENTS_AHEAD = 5;
+  private static final int AGENTS_AHEAD = 5;
 
-private final Mission mission;
+  private final Mission mission;
   private final Roster roster;
   private final Placement placement;
   private final NodeRequests requests;
@@ -87,7 +87,10 @@ private final Mission mission;
         });
   }
 
-  /** The same for every agent in turn. Each log's end costs a round between its replicas, so a few are fetched at once. */
+  /**
+   * The same for every agent in turn. Each log's end costs a round between its replicas, so a few
+   * are fetched at once.
+   */
   public void evidence(Consumer<String> lines) {
     Deque<ReadAhead> fetching = new ArrayDeque<>();
     try {

@@ -2,12 +2,11 @@ package jigsaw.client;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One answer, fetched by a thread of its own a bounded way ahead of its reader. */
 final class ReadAhead implements AutoCloseable {

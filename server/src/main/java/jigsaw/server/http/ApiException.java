@@ -1,5 +1,8 @@
 package jigsaw.server.http;
 
+import org.slf4j.LoggerFactory;
+import io.javalin.http.HttpResponseException;
+import jigsaw.mission.query.UnavailableException;
 import io.javalin.http.HttpStatus;
 import jigsaw.client.ControlLine;
 import jigsaw.files.Json;
@@ -11,6 +14,20 @@ final class ApiException extends RuntimeException {
   ApiException(HttpStatus status, String message) {
     super(message);
     this.status = status;
+  }
+
+  /** What the sender is told of any failure. One that nobody expected goes to the log. */
+  static ApiException of(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case ApiException known -> known;
+      case UnavailableException _ -> unavailable(message);
+      case HttpResponseException http -> new ApiException(HttpStatus.forStatus(http.getStatus()), message);
+      default -> {
+        LoggerFactory.getLogger(HttpApi.class).error("a request failed", failure);
+        yield new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the node's log");
+      }
+    };
   }
 
   static ApiException badRequest(String message) {

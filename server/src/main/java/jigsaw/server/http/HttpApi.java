@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 
 /** The operators' API: HTTP over TLS, under /v1, for holders of a token. */
 public final class HttpApi implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
-
   /** How long a reader may leave its connection full, or idle, before it is closed. */
   private static final long IDLE_TIMEOUT_MS = 120_000;
 
@@ -45,7 +43,8 @@ public final class HttpApi implements AutoCloseable {
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before(new Tokens(node.adminToken(), node.readToken())::admit);
               route(config, node, services);
-              explainFailures(config);
+              config.routes.exception(HttpResponseException.class, HttpApi::fail);
+config.routes.exception(Exception.class, HttpApi::fail);
             });
     javalin.start();
   }
@@ -75,26 +74,8 @@ public final class HttpApi implements AutoCloseable {
         "/v1/status", new MissionStatusEndpoint(mission, node.placement(), queries, json)::status);
   }
 
-  private static void explainFailures(JavalinConfig config) {
-    config.routes.exception(ApiException.class, HttpApi::fail);
-    config.routes.exception(
-        HttpResponseException.class,
-        (e, request) ->
-            fail(
-                new ApiException(
-                    HttpStatus.forStatus(e.getStatus()), String.valueOf(e.getMessage())),
-                request));
-    config.routes.exception(
-        Exception.class,
-        (e, request) -> {
-          LOG.error("{} failed", request.path(), e);
-          fail(
-              new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the log"),
-              request);
-        });
-  }
-
-  private static void fail(ApiException failure, Context request) {
+  private static void fail(Exception thrown, Context request) {
+    ApiException failure = ApiException.of(thrown);
     request.status(failure.status()).contentType("application/json");
     request.result((failure.toLine() + "\n").getBytes(StandardCharsets.UTF_8));
   }

@@ -1,7 +1,7 @@
 package jigsaw.server.http;
 
-import java.io.IOException;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.List;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.AgentSpec;

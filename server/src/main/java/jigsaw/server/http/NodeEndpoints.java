@@ -1,7 +1,7 @@
 package jigsaw.server.http;
 
-import java.io.IOException;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
 import jigsaw.core.spec.Mission;

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import java.util.Objects;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
@@ -33,9 +34,9 @@ final class Reply {
   private static final int SILENT_PATIENCE_MS = 3_500;
 
   private static final String LINES = "application/x-ndjson";
-private static final String DOCUMENT = "application/json";
+  private static final String DOCUMENT = "application/json";
 
-private final Context request;
+  private final Context request;
   private @Nullable OutputStream stream;
   private long flushedNanos = System.nanoTime();
 
@@ -54,11 +55,11 @@ private final Context request;
     try {
       try {
         endpoint.answer(request, reply);
-      } catch (ApiException e) {
-        if (reply.stream == null) {
+      } catch (RuntimeException e) {
+        if (reply.stream == null || e instanceof JacksonIOException) {
           throw e;
         }
-        reply.line(e.toLine());
+        reply.line(ApiException.of(e).toLine());
       }
       if (reply.stream != null) {
         reply.stream.flush();
@@ -107,7 +108,8 @@ private final Context request;
     return await(content, DOCUMENT, "");
   }
 
-  private <T> T await(CompletableFuture<T> part, String contentType, String heartbeat) throws IOException {
+  private <T> T await(CompletableFuture<T> part, String contentType, String heartbeat)
+      throws IOException {
     for (long waitedMs = 0; waitedMs < PATIENCE_MS; waitedMs += HEARTBEAT_MS) {
       if (System.nanoTime() - flushedNanos >= TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MS)) {
         begin(contentType).write(bytesOf(heartbeat));
@@ -135,11 +137,7 @@ private final Context request;
       Thread.currentThread().interrupt();
       throw ApiException.unavailable("the node is stopping");
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof UnavailableException shard) {
-        throw ApiException.unavailable(String.valueOf(shard.getMessage()));
-      }
-      LOG.error("a query failed", e);
-      throw new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the query failed; see the log");
+      throw ApiException.of(Objects.requireNonNullElse(e.getCause(), e));
     }
   }
 

@@ -91,7 +91,8 @@ final class ScriptedNode implements MissionQueries {
   @Override
   public CompletableFuture<MissionStatus> status() {
     // Slower than a heartbeat, as it is when a shard cannot be reached.
-    return new CompletableFuture<MissionStatus>().completeOnTimeout(status, 1_200, TimeUnit.MILLISECONDS);
+    return new CompletableFuture<MissionStatus>()
+        .completeOnTimeout(status, 1_200, TimeUnit.MILLISECONDS);
   }
 
   private synchronized CompletableFuture<Feed.Page> pageAfter(Cursor after) {

@@ -28,7 +28,13 @@ final class StatusText {
     List<String> lines = new ArrayList<>();
     lines.add("Mission " + status.path("mission").asString() + ": " + answer(status));
     section(lines, "Rules (counts are of places times windows)", status.path("rules"), this::rule);
-    shortSection(lines, "Blockers", status.path("blockers"), this::blocker);
+    boolean everyShard =
+        status.path("shards").valueStream().allMatch(shard -> shard.path("available").asBoolean());
+    shortSection(
+        lines,
+        everyShard ? "Blockers" : "Blockers, in the shards that answer",
+        status.path("blockers"),
+        this::blocker);
     shortSection(lines, "Agents' problems", status.path("problems"), StatusText::problem);
     section(lines, "Nodes", status.path("nodes"), StatusText::node);
     section(lines, "Shards", status.path("shards"), StatusText::shard);

@@ -1,11 +1,11 @@
 package jigsaw.server.http;
 
-import org.slf4j.LoggerFactory;
 import io.javalin.http.HttpResponseException;
-import jigsaw.mission.query.UnavailableException;
 import io.javalin.http.HttpStatus;
 import jigsaw.client.ControlLine;
 import jigsaw.files.Json;
+import jigsaw.mission.query.UnavailableException;
+import org.slf4j.LoggerFactory;
 
 /** A request that fails, with the status and the message that its sender gets. */
 final class ApiException extends RuntimeException {
@@ -22,10 +22,12 @@ final class ApiException extends RuntimeException {
     return switch (failure) {
       case ApiException known -> known;
       case UnavailableException _ -> unavailable(message);
-      case HttpResponseException http -> new ApiException(HttpStatus.forStatus(http.getStatus()), message);
+      case HttpResponseException http ->
+          new ApiException(HttpStatus.forStatus(http.getStatus()), message);
       default -> {
         LoggerFactory.getLogger(HttpApi.class).error("a request failed", failure);
-        yield new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the node's log");
+        yield new ApiException(
+            HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the node's log");
       }
     };
   }

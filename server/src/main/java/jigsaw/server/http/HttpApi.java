@@ -5,7 +5,6 @@ import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
-import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import jigsaw.client.NodeFolder;
@@ -20,8 +19,6 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The operators' API: HTTP over TLS, under /v1, for holders of a token. */
 public final class HttpApi implements AutoCloseable {
@@ -44,7 +41,7 @@ public final class HttpApi implements AutoCloseable {
               config.routes.before(new Tokens(node.adminToken(), node.readToken())::admit);
               route(config, node, services);
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
-config.routes.exception(Exception.class, HttpApi::fail);
+              config.routes.exception(Exception.class, HttpApi::fail);
             });
     javalin.start();
   }

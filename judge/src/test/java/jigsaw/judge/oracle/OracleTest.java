@@ -59,7 +59,7 @@ class OracleTest {
   @Test
   void smallStepsThatAddUpBreakTheSpeedLimit() {
     for (int i = 1; i <= 3; i++) {
-      trace.add(0, Event.position(START_MS + i * 100, lat(0), lon(i * 3)));
+      trace.add(0, Event.position(START_MS + i * 100L, lat(0), lon(i * 3)));
     }
     assertThat(new Oracle(trace).breaches(0))
         .containsExactly(new Limits.Breach(Limit.SPEED, 3, trace.mission().firstWindow(), true));

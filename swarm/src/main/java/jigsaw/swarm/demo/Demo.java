@@ -23,7 +23,7 @@ import jigsaw.swarm.play.SwarmOptions;
 /** Three real nodes, a small jammed and attacked fleet of real agents, and a commentary. */
 public final class Demo {
   private static final int NODES = 3;
-  private static final long LEAD_MS = 3000;
+  private static final long LEAD_MS = 8000;
   private static final long DURATION_MS = 60_000;
   private static final long QUIET_MS = 500;
 

@@ -47,7 +47,8 @@ final class Budgets {
     }
     for (int zone = 0; zone < under.length; zone++) {
       long[] agentS = lookbacks(Arrays.stream(presence[zone]).asLongStream().toArray());
-      under[zone] = roundUp(routine((double) Arrays.stream(agentS).max().orElse(0), 1) / ROUTINE_SHARE);
+      under[zone] =
+          roundUp(routine((double) Arrays.stream(agentS).max().orElse(0), 1) / ROUTINE_SHARE);
     }
     for (int task = 0; task < tasks.size(); task++) {
       if (tasks.get(task).rule() == Planter.BUDGET) {

@@ -1,0 +1,36 @@
+package jigsaw.swarm.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.judge.Timing;
+import org.junit.jupiter.api.Test;
+
+class FiguresTest {
+  @Test
+  void percentilesAreWaitsThatHappened() {
+    Stream<Timing.Wait> waits =
+        IntStream.rangeClosed(1, 150)
+            .mapToObj(i -> new Timing.Wait(Timing.Kind.LIVE, 0, 0, 0, true, 0, 151 - i));
+    assertThat(Spread.of("all", waits)).isEqualTo(new Spread("all", 150, 75, 149, 150));
+  }
+
+  @Test
+  void noSamplesGiveNoFigureRatherThanZero() {
+    assertThat(Spread.of("none", Stream.empty()).p99Ms()).isNaN();
+  }
+
+  @Test
+  void readsFaults() {
+    assertThat(NodeFault.parse("old:n3@1m+5s"))
+        .isEqualTo(new NodeFault(NodeFault.Kind.OLD, 2, 60_000, 5000));
+    assertThatThrownBy(() -> NodeFault.parse("kill:n0@5s")).hasMessageContaining("kill:n1@60s+10s");
+  }
+
+  @Test
+  void countsTheCoresOfAList() {
+    assertThat(Processes.cpuCount("0-3,8")).isEqualTo(5);
+  }
+}

@@ -47,6 +47,7 @@ final class NodeEndpoints {
       return;
     }
     document.put("disk_full", tier.diskFull());
+    tier.counters().forEach(document.putObject("counters")::put);
     document.put("agents_connected", tier.agents().stream().filter(AgentStatus::connected).count());
     ArrayNode squads = document.putArray("squads");
     for (SquadStatus squad : tier.squads()) {

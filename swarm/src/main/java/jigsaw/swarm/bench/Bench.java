@@ -89,6 +89,8 @@ public final class Bench {
       }
       List<String> problems = new ArrayList<>(nodes.crashed());
       problems.addAll(played.report.problems());
+      double reportedShare =
+          operator.counter("bytes_to_mission_tier") / operator.counter("bytes_from_agents");
       Judgement judgement = judge(operator);
       operator.close();
       cluster.down();
@@ -100,6 +102,7 @@ public final class Bench {
           played.report,
           played.usage,
           nodes.diskBytes(),
+          reportedShare,
           judgement,
           problems);
     }

@@ -53,6 +53,11 @@ public final class BenchReport {
         (double) (result.play().sentBytes() + result.play().receivedBytes()) / events,
         "30");
     add(
+        "mission_tier_percent",
+        "bytes into the mission tier, % of those from agents",
+        100 * result.reportedShare(),
+        "2");
+    add(
         "node_memory_mib",
         "peak memory of a node, MiB",
         (double) usage.peakMemoryBytes() / (1 << 20),

@@ -10,6 +10,7 @@ import jigsaw.swarm.play.PlayReport;
 /**
  * All that one run measured.
  *
+ * @param reportedShare bytes into the mission tier for each byte from agents
  * @param problems what went wrong apart from the judge's findings
  */
 public record BenchResult(
@@ -20,6 +21,7 @@ public record BenchResult(
     PlayReport play,
     Usage usage,
     long diskBytes,
+    double reportedShare,
     Judgement judgement,
     List<String> problems) {
 

@@ -86,6 +86,16 @@ public final class Operator implements AutoCloseable {
     return List.of(List.copyOf(liveFeed), List.copyOf(lateFeed));
   }
 
+  /** A counter of the nodes' status, summed over them. A node counts from its last start. */
+  double counter(String name) {
+    return client
+        .status()
+        .path("nodes")
+        .valueStream()
+        .mapToDouble(node -> node.path("counters").path(name).asDouble(0))
+        .sum();
+  }
+
   /** Downloads every stored event into the audit. */
   public void audit(EvidenceAudit audit) {
     IntStream.range(0, mission.agents().size()).parallel().forEach(agent -> audit(agent, audit));

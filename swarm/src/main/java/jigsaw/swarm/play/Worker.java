@@ -42,13 +42,15 @@ public final class Worker {
 
     Path workload = run.folder().resolve(Workload.FILE_NAME);
     Scenario scenario = Files.exists(workload) ? new Scenario(Workload.read(workload)) : null;
+    long liveFromMs =
+        Math.max(run.startedMs(), scenario == null ? 0 : scenario.workload().liveFromMs());
     List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
     for (int share : run.layout().sharesOf(process)) {
       TraceSource trace =
           scenario == null
               ? TraceParts.open(run.folder(), share)
               : scenario.trace(agent -> run.layout().shareOf(agent) == share);
-      tallies.add(new Share(stage, share).play(trace));
+      tallies.add(new Share(stage, share).play(trace, liveFromMs));
     }
     output.send(WorkerOutput.Kind.READY, "");
 

@@ -112,6 +112,11 @@ public final class ClusterFolder extends SettingsFolder {
     return NodeFolder.open(pathOf(placement().nodes().get(node)));
   }
 
+  /** False if the node's folder was removed, or moved to its own machine. */
+  boolean holdsNode(int node) {
+    return Files.isDirectory(pathOf(placement().nodes().get(node)));
+  }
+
   private Path pathOf(Placement.Node node) {
     return path().resolve("nodes").resolve(node.name());
   }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
@@ -18,14 +20,10 @@ public final class LocalCluster {
   private static final Duration UP_PATIENCE = Duration.ofSeconds(60);
 
   private final ClusterFolder folder;
-  private final List<LocalNode> nodes;
+  private final Map<Integer, LocalNode> opened = new ConcurrentHashMap<>();
 
   public LocalCluster(ClusterFolder folder) {
     this.folder = folder;
-    nodes =
-        IntStream.range(0, folder.placement().nodes().size())
-            .mapToObj(node -> new LocalNode(folder.node(node)))
-            .toList();
   }
 
   /** Writes a new cluster's folder and starts nothing. A base port of 0 picks free ports. */
@@ -48,6 +46,7 @@ public final class LocalCluster {
    * @throws UnreachableException if one stops, or naming what is awaited after 60 s
    */
   public void up() {
+    List<LocalNode> nodes = indexes().mapToObj(this::node).toList();
     nodes.forEach(LocalNode::forgetLaunch);
     nodes.forEach(LocalNode::ensureLaunched);
     List<String> awaited = new ArrayList<>();
@@ -76,23 +75,31 @@ public final class LocalCluster {
     }
   }
 
-  /** Stops every node, and returns when they are gone. */
+  /** Stops every node whose folder is here, and returns when they are gone. */
   public void down() {
-    nodes.parallelStream().forEach(node -> node.stop(false));
+    indexes().filter(folder::holdsNode).parallel().forEach(node -> node(node).stop(false));
   }
 
   /** Kills the node as a crash would, and returns when it is gone. */
   public void kill(int node) {
-    nodes.get(node).stop(true);
+    node(node).stop(true);
   }
 
   /** Starts the node if it is down. On return it has a pid, but may not yet serve. */
   public void start(int node) {
-    nodes.get(node).start();
+    node(node).start();
   }
 
   /** The node's JVM, if it is running. */
   public OptionalLong pid(int node) {
-    return nodes.get(node).pid();
+    return node(node).pid();
+  }
+
+  private IntStream indexes() {
+    return IntStream.range(0, folder.placement().nodes().size());
+  }
+
+  private LocalNode node(int index) {
+    return opened.computeIfAbsent(index, _ -> new LocalNode(folder.node(index)));
   }
 }

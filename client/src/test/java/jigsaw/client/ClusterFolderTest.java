@@ -106,6 +106,8 @@ class ClusterFolderTest {
       Files.createFile(folder.node(0).path().resolve("lock"));
       Files.writeString(folder.node(0).path().resolve("pid"), bystander.pid() + "\n");
 
+      Files.move(folder.node(1).path(), temp.resolve("elsewhere"));
+
       new LocalCluster(folder).down();
 
       assertThat(bystander.isAlive()).isTrue();

@@ -93,7 +93,7 @@ final class PeerInbox {
     try {
       listener.receiver.receive(node, sentBy, message);
     } catch (MalformedException e) {
-      Complaints.log("Dropped a message on topic " + topic + " from node " + (node + 1), e);
+      Complaints.log("Dropped a message on topic " + topic + " from n" + (node + 1), e);
     }
   }
 

@@ -23,6 +23,10 @@ public final class Findings {
     return counts.isEmpty();
   }
 
+  public synchronized long count(Fault fault) {
+    return counts.getOrDefault(fault, 0L);
+  }
+
   public synchronized Set<Fault> faults() {
     return Set.copyOf(counts.keySet());
   }

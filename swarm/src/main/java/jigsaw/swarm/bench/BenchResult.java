@@ -17,7 +17,7 @@ public record BenchResult(
     Workload workload,
     Mission mission,
     List<Outage> outages,
-    List<Nodes.Moment> moments,
+    List<Moment> moments,
     PlayReport play,
     Usage usage,
     long diskBytes,

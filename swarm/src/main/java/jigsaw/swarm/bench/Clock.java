@@ -3,15 +3,15 @@ package jigsaw.swarm.bench;
 import java.time.Instant;
 
 /** The wall clock, which the agents, the nodes and the reader of one machine share. */
-final class Clock {
+public final class Clock {
   private Clock() {}
 
-  static double nowMs() {
+  public static double nowMs() {
     Instant now = Instant.now();
     return (double) now.getEpochSecond() * 1e3 + now.getNano() / 1e6;
   }
 
-  static void sleepUntil(long atMs) throws InterruptedException {
+  public static void sleepUntil(long atMs) throws InterruptedException {
     Thread.sleep(Math.max(0, atMs - System.currentTimeMillis()));
   }
 }

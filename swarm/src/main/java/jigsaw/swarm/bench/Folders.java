@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Whole folders, for scratch space and disk faults. */
-final class Folders {
+public final class Folders {
   private Folders() {}
 
   static void delete(Path folder) {
@@ -22,7 +22,7 @@ final class Folders {
     }
   }
 
-  static long bytes(Path folder) {
+  public static long bytes(Path folder) {
     return walk(folder).stream()
         .filter(Files::isRegularFile)
         .mapToLong(file -> file.toFile().length())

@@ -14,9 +14,6 @@ import jigsaw.client.NodeFolder;
 
 /** The benchmark's node processes: it starts and pins them, and inflicts faults on them. */
 final class Nodes {
-  /** Something that was done to a node. */
-  record Moment(String what, long atMs) {}
-
   private final LocalCluster cluster;
   private final BenchOptions options;
   private final Consumer<String> progress;

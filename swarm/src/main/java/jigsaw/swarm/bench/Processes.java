@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import jigsaw.files.InputException;
 
 /** What Java cannot do to a process by itself, through Linux's own tools. */
-final class Processes {
+public final class Processes {
   private Processes() {}
 
   static void signal(long pid, String signal) throws IOException, InterruptedException {
@@ -17,7 +17,7 @@ final class Processes {
   }
 
   /** Pins the process's threads, and so also the threads and processes that they start. */
-  static void pin(long pid, String cpus) throws IOException, InterruptedException {
+  public static void pin(long pid, String cpus) throws IOException, InterruptedException {
     try {
       run("taskset", "-a", "-p", "-c", cpus, Long.toString(pid));
     } catch (InputException e) {
@@ -38,7 +38,7 @@ final class Processes {
   }
 
   /** A field of the process's status in /proc, or empty if it has ended or there is no /proc. */
-  static String status(long pid, String field) {
+  public static String status(long pid, String field) {
     try (Stream<String> lines = Files.lines(Path.of("/proc", Long.toString(pid), "status"))) {
       return lines
           .filter(line -> line.startsWith(field + ":"))

@@ -4,8 +4,8 @@ import java.util.stream.Stream;
 import jigsaw.judge.Timing;
 
 /** Percentiles of some waits, by nearest rank. They are NaN if there are none. */
-record Spread(String of, int samples, double p50Ms, double p99Ms, double worstMs) {
-  static Spread of(String of, Stream<Timing.Wait> waits) {
+public record Spread(String of, int samples, double p50Ms, double p99Ms, double worstMs) {
+  public static Spread of(String of, Stream<Timing.Wait> waits) {
     double[] ms = waits.mapToDouble(Timing.Wait::ms).sorted().toArray();
     return new Spread(of, ms.length, rank(ms, 50), rank(ms, 99), rank(ms, 100));
   }

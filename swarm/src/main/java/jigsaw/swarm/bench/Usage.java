@@ -2,8 +2,12 @@ package jigsaw.swarm.bench;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.LocalCluster;
 
@@ -13,20 +17,32 @@ import jigsaw.client.LocalCluster;
  * @param swarmCores the agents, the fault proxy and the benchmark's own reader
  * @param peakMemoryBytes the largest resident size of any node
  */
-record Usage(double clusterCores, double swarmCores, long peakMemoryBytes) {
+public record Usage(double clusterCores, double swarmCores, long peakMemoryBytes) {
   private static final long SAMPLE_MS = 500;
 
-  /** Blocks until the span is over. */
   static Usage measure(LocalCluster cluster, long fromMs, long toMs) throws InterruptedException {
+    int nodes = cluster.folder().placement().nodes().size();
+    return measure(
+        () ->
+            IntStream.range(0, nodes)
+                .mapToObj(cluster::pid)
+                .flatMapToLong(OptionalLong::stream)
+                .boxed()
+                .toList(),
+        fromMs,
+        toMs);
+  }
+
+  /** Blocks until the span is over. The cluster is the processes that {@code pids} ever names. */
+  public static Usage measure(Supplier<List<Long>> pids, long fromMs, long toMs)
+      throws InterruptedException {
     Map<Long, Long> cpuAtStartMs = new HashMap<>();
     Map<Long, Long> cpuUsedMs = new HashMap<>();
     Set<Long> nodePids = new HashSet<>();
     long peakBytes = 0;
     for (long atMs = fromMs; atMs <= toMs; atMs += SAMPLE_MS) {
       Clock.sleepUntil(atMs);
-      for (int node = 0; node < cluster.folder().placement().nodes().size(); node++) {
-        cluster.pid(node).ifPresent(nodePids::add);
-      }
+      nodePids.addAll(pids.get());
       ProcessHandle self = ProcessHandle.current();
       for (ProcessHandle process : Stream.concat(Stream.of(self), self.descendants()).toList()) {
         long cpuMs = process.info().totalCpuDuration().map(cpu -> cpu.toMillis()).orElse(0L);

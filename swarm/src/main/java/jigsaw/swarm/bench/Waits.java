@@ -11,35 +11,50 @@ import jigsaw.judge.Timing.Wait;
 import jigsaw.swarm.generate.Outage;
 
 /** A run's waits, sorted by rule and by what else was going on. */
-final class Waits {
+public final class Waits {
   private static final long AFTER_FAULT_MS = 10_000;
 
   /** The most that a link's delay can put between its return and the arrival of what it held. */
   private static final long LINK_DELAY_MS = 100;
 
   /** Outside the 10 s after each fault: for each rule, all windows and then first windows. */
-  final List<Spread> live = new ArrayList<>();
+  public final List<Spread> live = new ArrayList<>();
 
-  final List<Spread> afterFaults = new ArrayList<>();
-  final List<Spread> duringReplay = new ArrayList<>();
-  final List<Spread> blockedByReplay = new ArrayList<>();
-  final List<Spread> late = new ArrayList<>();
-  private final BenchResult result;
+  public final List<Spread> afterFaults = new ArrayList<>();
+  public final List<Spread> duringReplay = new ArrayList<>();
+  public final List<Spread> blockedByReplay = new ArrayList<>();
+  public final List<Spread> late = new ArrayList<>();
+  private final List<RuleSpec> rules;
+  private final Timing timing;
 
   Waits(BenchResult result) {
-    this.result = result;
-    Predicate<Wait> calm =
-        wait -> result.moments().stream().noneMatch(moment -> follows(moment, wait));
+    this(
+        result.mission().rules(),
+        result.workload().liveFromMs(),
+        result.outages(),
+        result.moments(),
+        result.judgement().timing());
+  }
+
+  public Waits(
+      List<RuleSpec> rules,
+      long liveFromMs,
+      List<Outage> outages,
+      List<Moment> moments,
+      Timing timing) {
+    this.rules = rules;
+    this.timing = timing;
+    Predicate<Wait> calm = wait -> moments.stream().noneMatch(moment -> follows(moment, wait));
     addByRule(live, "live", calm);
     addByRule(live, "live, first window of a breach", calm.and(Wait::opensBreach));
-    for (Nodes.Moment moment : result.moments()) {
-      long afterS = (moment.atMs() - result.workload().liveFromMs()) / 1000;
+    for (Moment moment : moments) {
+      long afterS = (moment.atMs() - liveFromMs) / 1000;
       addByRule(
           afterFaults,
           "live, 10 s after " + moment.what() + " at " + afterS + " s",
           wait -> follows(moment, wait));
     }
-    for (Outage outage : result.outages()) {
+    for (Outage outage : outages) {
       if (outage.replay()) {
         addReplay(outage);
       }
@@ -48,14 +63,14 @@ final class Waits {
     late.add(Spread.of("late Clears, any jam", of(Timing.Kind.LATE_CLEAR)));
   }
 
-  List<Spread> all() {
+  public List<Spread> all() {
     return Stream.of(live, afterFaults, duringReplay, blockedByReplay, late)
         .flatMap(List::stream)
         .toList();
   }
 
   /** The live waits that a look at the logs should start from. */
-  List<Wait> slowestLive(int count) {
+  public List<Wait> slowestLive(int count) {
     return of(Timing.Kind.LIVE)
         .sorted(Comparator.comparingDouble(Wait::ms).reversed())
         .limit(count)
@@ -66,7 +81,7 @@ final class Waits {
     Spread blocked =
         Spread.of(
             "late, blocked by the replay of " + outage.agents().size() + " agents",
-            result.judgement().timing().waits().stream()
+            timing.waits().stream()
                 .filter(wait -> wait.kind() != Timing.Kind.LIVE)
                 .filter(
                     wait ->
@@ -84,7 +99,6 @@ final class Waits {
   }
 
   private void addByRule(List<Spread> spreads, String of, Predicate<Wait> chosen) {
-    List<RuleSpec> rules = result.mission().rules();
     for (int i = 0; i < rules.size(); i++) {
       int rule = i;
       spreads.add(
@@ -95,11 +109,11 @@ final class Waits {
   }
 
   private Stream<Wait> of(Timing.Kind kind) {
-    return result.judgement().timing().waits().stream().filter(wait -> wait.kind() == kind);
+    return timing.waits().stream().filter(wait -> wait.kind() == kind);
   }
 
   /** Whether the fault struck during the wait, or in the 10 s before it. */
-  private static boolean follows(Nodes.Moment moment, Wait wait) {
+  private static boolean follows(Moment moment, Wait wait) {
     return (double) wait.fromMs() + wait.ms() >= (double) moment.atMs()
         && wait.fromMs() < moment.atMs() + AFTER_FAULT_MS;
   }

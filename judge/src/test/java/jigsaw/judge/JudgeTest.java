@@ -1,8 +1,8 @@
 package jigsaw.judge;
 
-import static jigsaw.judge.Field.START_MS;
-import static jigsaw.judge.Field.lat;
-import static jigsaw.judge.Field.lon;
+import static jigsaw.judge.sample.Field.START_MS;
+import static jigsaw.judge.sample.Field.lat;
+import static jigsaw.judge.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
+import jigsaw.judge.sample.Field;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

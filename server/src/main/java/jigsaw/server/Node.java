@@ -10,6 +10,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.squad.SquadTier;
+import jigsaw.store.StoreSettings;
 
 /**
  * A node's roles, put together: control group, squad tier and mission tier. It touches the world
@@ -29,14 +30,19 @@ public final class Node {
    * @throws ForeignDataException if the host's data is another node's or another cluster's
    */
   public Node(
-      Host host, Peers peers, long clusterId, Configuration first, ControlSettings settings) {
+      Host host,
+      Peers peers,
+      long clusterId,
+      Configuration first,
+      ControlSettings settings,
+      StoreSettings storeSettings) {
     String name = first.placement().nodes().get(peers.self()).name();
     new DataIdentity(clusterId, name).claim(host.disk("node"));
 
     control = new Control(host, peers, first, settings);
     Configuration known = control.current();
     Rulebook rulebook = new Rulebook(known.mission());
-    squads = new SquadTier(host, peers, rulebook, known.placement());
+    squads = new SquadTier(host, peers, rulebook, known.placement(), storeSettings);
     missionTier =
         new MissionTier(host, peers, rulebook, known.placement(), clusterId, settings.group());
     control.subscribe(host.newWorker("placement"), this::follow);

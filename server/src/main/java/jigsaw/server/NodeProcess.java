@@ -17,6 +17,7 @@ import jigsaw.net.NodeIdentity;
 import jigsaw.net.TlsPeers;
 import jigsaw.server.http.HttpApi;
 import jigsaw.server.http.NodeServices;
+import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,8 @@ public final class NodeProcess {
             peers,
             identity.trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
-            folder.controlSettings());
+            folder.controlSettings(),
+            StoreSettings.DEFAULT);
   }
 
   /** Runs the node until the process ends. */

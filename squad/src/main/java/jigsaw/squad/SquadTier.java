@@ -14,6 +14,7 @@ import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.store.DiskStore;
 import jigsaw.store.EvidenceStore;
+import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
@@ -45,10 +46,17 @@ public final class SquadTier {
   }
 
   private final Roster roster;
+  private final StoreSettings storeSettings;
   private final List<Slot> slots = new ArrayList<>();
   private volatile Placement placement;
 
   public SquadTier(Host host, Peers peers, Rulebook rulebook, Placement placement) {
+    this(host, peers, rulebook, placement, StoreSettings.DEFAULT);
+  }
+
+  public SquadTier(
+      Host host, Peers peers, Rulebook rulebook, Placement placement, StoreSettings storeSettings) {
+    this.storeSettings = storeSettings;
     this.roster = rulebook.roster();
     this.placement = placement;
     for (int index = 0; index < placement.stripes(); index++) {
@@ -69,7 +77,8 @@ public final class SquadTier {
     Signatures signatures = new Signatures(context, host);
     worker.execute(
         () -> {
-          EvidenceStore store = DiskStore.open(host, slot.loop, "stripe-" + context.index());
+          EvidenceStore store =
+              DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
           Checkpoint checkpoint = Checkpointer.load(disk, context.rulebook());
           slot.loop.execute(
               () -> {

@@ -10,7 +10,7 @@ import jigsaw.core.log.Marker;
 /**
  * The blocks of all that went into one journal file. Once handed to compaction it never changes.
  */
-final class Generation {
+final class Generation implements JournalFrame.Records {
   /** Live events, a replay, a repair and markers may all be growing a block at once. */
   private static final int GROWING_BLOCKS = 6;
 
@@ -28,7 +28,8 @@ final class Generation {
   }
 
   /** Adds events. Superseding ones start a block, which makes them the newest account. */
-  void add(EventBatch batch, boolean supersedes) {
+  @Override
+  public void add(EventBatch batch, boolean supersedes) {
     List<Event> events = batch.events();
     for (int next = 0; next < events.size(); ) {
       long seq = events.get(next).seq();
@@ -36,7 +37,8 @@ final class Generation {
     }
   }
 
-  void add(Marker marker, boolean supersedes) {
+  @Override
+  public void add(Marker marker, boolean supersedes) {
     blockFor(marker.agent(), Log.MARKERS, marker.window(), supersedes).add(marker);
   }
 

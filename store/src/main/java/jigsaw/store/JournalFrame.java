@@ -12,7 +12,7 @@ import jigsaw.core.log.Marker;
  * is random and agents never see it, so neither a reused file's old frames nor bytes inside an
  * event can pass for a frame.
  */
-final class JournalFrame {
+public final class JournalFrame {
   private static final int FORMAT = 1;
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
   private static final int MARKER = 1;
@@ -20,6 +20,13 @@ final class JournalFrame {
   private static final int FLAG_BITS = 2;
 
   private final ByteWriter out = new ByteWriter(4096);
+
+  /** Takes a journal's records. One that supersedes replaces what is held under its numbers. */
+  public interface Records {
+    void add(EventBatch batch, boolean supersedes);
+
+    void add(Marker marker, boolean supersedes);
+  }
 
   JournalFrame() {
     clear();
@@ -57,11 +64,11 @@ final class JournalFrame {
   }
 
   /**
-   * Adds the records of every sound frame to the generation.
+   * Reads the records of every sound frame.
    *
    * @return the bytes that had to be skipped to reach a later frame
    */
-  static long replay(byte[] journal, long salt, Generation into) {
+  public static long replay(byte[] journal, long salt, Records into) {
     ByteBuffer view = ByteBuffer.wrap(journal);
     long skippedBytes = 0;
     int soundEnd = 0;
@@ -85,7 +92,7 @@ final class JournalFrame {
     return skippedBytes;
   }
 
-  private static void replayRecord(ByteReader in, Generation into) {
+  private static void replayRecord(ByteReader in, Records into) {
     int head = in.index();
     boolean supersedes = (head & SUPERSEDES) != 0;
     if ((head & MARKER) != 0) {

@@ -29,6 +29,8 @@ import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
+import jigsaw.judge.sample.RandomLog;
+import jigsaw.judge.sample.RandomMission;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 

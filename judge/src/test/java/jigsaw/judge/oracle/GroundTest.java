@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import jigsaw.judge.Field;
+import jigsaw.judge.sample.Field;
 import net.sf.geographiclib.Geodesic;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Coordinate;

@@ -1,13 +1,13 @@
 package jigsaw.judge.oracle;
 
-import static jigsaw.judge.Field.START_MS;
-import static jigsaw.judge.Field.lat;
-import static jigsaw.judge.Field.lon;
+import static jigsaw.judge.sample.Field.START_MS;
+import static jigsaw.judge.sample.Field.lat;
+import static jigsaw.judge.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Limit;
-import jigsaw.judge.Field;
+import jigsaw.judge.sample.Field;
 import org.junit.jupiter.api.Test;
 
 /** Cases worked out from the contract's words. */

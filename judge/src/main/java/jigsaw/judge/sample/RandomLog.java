@@ -1,4 +1,4 @@
-package jigsaw.judge.engine;
+package jigsaw.judge.sample;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -8,12 +8,11 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
-import jigsaw.judge.Field;
 import jigsaw.judge.oracle.Shape;
 import jigsaw.judge.oracle.Trace;
 
 /** One agent's random log. It favours shared instants, window edges and the edges of places. */
-final class RandomLog {
+public final class RandomLog {
   private static final long[] STEPS_MS = {0, 1, 249, 250, 500, 500, 1000, 1000, 2500};
 
   private final Mission mission;
@@ -39,21 +38,26 @@ final class RandomLog {
     northM = start == null ? 20 : Field.northM(start.latE7());
   }
 
-  static Trace trace(Mission mission, Random random, boolean allHonest) {
+  public static Trace trace(Mission mission, Random random, boolean allHonest) {
+    return trace(mission, random, allHonest, 1);
+  }
+
+  /** Every agent's log, with events {@code pace} times as close together as usual. */
+  public static Trace trace(Mission mission, Random random, boolean allHonest, int pace) {
     Trace trace = new Trace(mission);
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       RandomLog log =
           new RandomLog(
               mission, mission.agents().get(agent), random, allHonest || random.nextBoolean());
-      for (log.move(); log.nowMs < mission.endsMs(); log.move()) {
+      for (log.move(pace); log.nowMs < mission.endsMs(); log.move(pace)) {
         trace.add(agent, log.act());
       }
     }
     return trace;
   }
 
-  private void move() {
-    long nextMs = nowMs + STEPS_MS[random.nextInt(STEPS_MS.length)];
+  private void move(int pace) {
+    long nextMs = nowMs + STEPS_MS[random.nextInt(STEPS_MS.length)] / pace;
     if (random.nextInt(3) == 0) {
       nextMs = Math.max(nowMs, nextMs - nextMs % 1000 - random.nextInt(2));
     }

@@ -1,4 +1,4 @@
-package jigsaw.judge;
+package jigsaw.judge.sample;
 
 import java.util.List;
 import jigsaw.core.spec.AgentSpec;

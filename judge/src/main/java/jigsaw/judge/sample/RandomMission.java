@@ -1,6 +1,6 @@
-package jigsaw.judge.engine;
+package jigsaw.judge.sample;
 
-import static jigsaw.judge.Field.START_MS;
+import static jigsaw.judge.sample.Field.START_MS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,23 +11,28 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.judge.Field;
 import org.locationtech.jts.geom.Geometry;
 
 /** Small, crowded missions with all three rule types, in which most things can go either way. */
-final class RandomMission {
-  static final double ERROR_M = 4;
-  static final List<String> KINDS = List.of("a", "b", "c");
+public final class RandomMission {
+  public static final double ERROR_M = 4;
+  public static final List<String> KINDS = List.of("a", "b", "c");
 
   /** Every area is the part of the field to the west of this. */
-  static final double FENCE_M = 45;
+  public static final double FENCE_M = 45;
 
   private RandomMission() {}
 
-  static Mission of(Random random) {
+  public static Mission of(Random random) {
+    return of(random, Long.MAX_VALUE);
+  }
+
+  /** A mission that lasts no longer than this, or else three windows. */
+  public static Mission of(Random random, long longestMs) {
     long windowMs = 1000L * random.nextInt(1, 4);
     long startsMs = START_MS + (random.nextInt(4) == 0 ? 500 : 0);
-    long endsMs = START_MS + windowMs * random.nextInt(3, 10);
+    long endsMs =
+        START_MS + windowMs * Math.max(3, Math.min(longestMs / windowMs, random.nextInt(3, 10)));
     List<AgentSpec> agents = new ArrayList<>();
     for (int i = random.nextInt(2, 7); i > 0; i--) {
       agents.add(agent("agent-" + agents.size(), startsMs, random));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import jigsaw.core.decide.Findings;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.judge.oracle.Oracle;

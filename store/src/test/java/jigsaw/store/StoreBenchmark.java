@@ -1,7 +1,5 @@
 package jigsaw.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -10,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -106,7 +105,7 @@ final class StoreBenchmark {
   }
 
   private void read(int agent, long seq) {
-    assertThat(store.read(agent, seq, seq + 4)).isNotNull();
+    Objects.requireNonNull(store.read(agent, seq, seq + 4));
   }
 
   private static void time(String what, IntConsumer call) {

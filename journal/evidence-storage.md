@@ -1,0 +1,43 @@
+# Evidence storage
+
+## Problem
+
+A node takes 120,000 events a second in batches of about five, from 6,000 agents. Each must be synced before it is
+offered to a peer, read back by number or by time, and kept in 16 bytes. Six hours is 2.6 billion events, yet memory must
+stay flat and a restart must take seconds.
+
+## Options and choices
+
+**The sync.** Writing 7 KB and calling `fdatasync`, 1,000 times each, interleaved, on ext4 on a busy machine:
+
+| file | median | CPU |
+|---|---|---|
+| growing | 0.72 ms | 0.24 ms |
+| zeroed beforehand | 0.36 ms | 0.14 ms |
+
+So journals are zeroed ahead and then reused. A reused file still holds old frames with good checksums, and an event's
+text can imitate a frame. A random salt in the file's name and in each frame rules out both. With it, recovery takes any
+sound frame anywhere and never has to tell a torn tail from damage in the middle.
+
+**Compaction.** Reading the journal back would decode and encode every event again. Encoding each event twice on arrival,
+once for the journal and once for its agent's block, costs 16 MiB or so of heap and makes compaction a copy. It also
+serves recent reads from memory. Blocks use the same delta coding as the wire and come to 7.7 bytes an event, so columns
+and a compressor were not built.
+
+**The index.** Six hours of one stripe is 96 MB of index entries, too much for a flat heap. Left in 864 separate files,
+a lookup could read them all, since a late event can be in any. Merging only the indexes, eight at a time, leaves ten
+files and never rewrites evidence.
+
+**No manifest.** Held ranges could be saved with each segment, but that file would be one more thing to damage and to keep
+in step. Recovery reads all the indexes instead: 0.95 s at six hours from the page cache. That part grows with age, so a
+mission of weeks needs retention, or a summary in each index.
+
+RocksDB has not been measured against this store.
+
+## What failed
+
+The first test against a model lost whole indexes at a power cut. The fault was the simulated disk's: one worker's folder
+sync made another worker's later rename durable, without the file's content.
+
+The goal of 0.5 µs of CPU an event is met with large commits (0.37 µs) and missed with 100 commits a second for each stripe
+(0.84 µs, on a busy machine). The number of commits is what to economise.

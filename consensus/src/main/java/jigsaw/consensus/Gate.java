@@ -158,7 +158,7 @@ final class Gate {
 
   private void pass(History best) {
     ended = true;
-    open.accept(new History(highestTerm, best.snapshot(), List.copyOf(best.entries())));
+    open.accept(own.continuedBy(best, highestTerm));
   }
 
   private void record(int node, Summary answer) {

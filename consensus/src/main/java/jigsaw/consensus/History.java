@@ -2,6 +2,7 @@ package jigsaw.consensus;
 
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -24,12 +25,7 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries) {
    */
   void writeFor(long knownIndex, int knownTerm, ByteWriter out) {
     long skipped = knownIndex - snapshot.index();
-    boolean continues =
-        skipped >= 0
-            && skipped <= entries.size()
-            && knownIndex > 0
-            && knownTerm
-                == (skipped == 0 ? snapshot.term() : entries.get((int) skipped - 1).getTerm());
+    boolean continues = knownIndex > 0 && holds(knownIndex, knownTerm);
     out.varint(term).bool(continues);
     if (!continues) {
       snapshot.write(out);
@@ -39,5 +35,29 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries) {
 
   static History read(Snapshot known, ByteReader in) {
     return new History(in.index(), in.bool() ? known : Snapshot.read(in), in.list(Entries::read));
+  }
+
+  /**
+   * The other's log, but on this snapshot if these entries lead up to the other's. Replaying them
+   * rebuilds a ledger that the other member may not have finished fetching.
+   */
+  History continuedBy(History other, int newTerm) {
+    if (!holds(other.snapshot.index(), other.snapshot.term())
+        || other.snapshot.index() <= snapshot.index()) {
+      return new History(newTerm, other.snapshot, List.copyOf(other.entries));
+    }
+    List<LogEntry> joined =
+        new ArrayList<>(entries.subList(0, (int) (other.snapshot.index() - snapshot.index())));
+    joined.addAll(other.entries);
+    return new History(newTerm, snapshot, joined);
+  }
+
+  private boolean holds(long index, int entryTerm) {
+    long position = index - snapshot.index();
+    if (position < 0 || position > entries.size()) {
+      return false;
+    }
+    return entryTerm
+        == (position == 0 ? snapshot.term() : entries.get((int) position - 1).getTerm());
   }
 }

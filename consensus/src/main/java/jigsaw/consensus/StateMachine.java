@@ -29,7 +29,7 @@ public interface StateMachine {
    * may come first, after which the earlier {@code complete} is ignored.
    *
    * @param complete run it on the group's loop, now or later, once the ledger on disk is complete
-   *     through this snapshot; fetch what is missing from peers
+   *     and synced through this snapshot; fetch what is missing from peers
    */
   void restore(byte[] snapshot, Runnable complete);
 

@@ -154,6 +154,27 @@ class GroupTest {
     assertThat(cluster.commit(1)).isTrue();
   }
 
+  @Test
+  void aMemberKeepsTheEntriesThatRebuildItsLedger() {
+    cluster = new SimCluster(1, 20);
+    int leader = settle();
+    int lagging = (leader + 1) % 3;
+    // The follower stops hearing after the entry at which the leader takes a snapshot.
+    world().machine((leader + 2) % 3).pause();
+    assertThat(cluster.commit(17)).isTrue();
+    cluster.propose(leader);
+    world().runUntil(() -> cluster.acknowledged == 18, 100);
+    world().machine(lagging).crash();
+    world().machine((leader + 2) % 3).resume();
+    assertThat(cluster.commit(2)).isTrue();
+    world().runFor(100);
+
+    world().network().dropIf((_, _, topic, _) -> topic.equals("ledger"));
+    world().machine(lagging).restart();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(20), 2_000)).isTrue();
+    assertThat(cluster.on(lagging).restores).isZero();
+  }
+
   private int settle() {
     cluster.awaitLeader();
     world().runFor(500);

@@ -91,7 +91,8 @@ final class LedgerMachine implements StateMachine {
       return;
     }
     if (validCount >= count) {
-      complete.run();
+      Runnable current = complete;
+      sync(() -> group.loop().execute(current));
       return;
     }
     for (int node = 0; node < cluster.world.machines().size(); node++) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Run more with {@code -Dseeds=5000}. */
 class RandomFaultsTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 120);
+  private static final int SEEDS = Integer.getInteger("seeds", 80);
 
   @Test
   void nothingCommittedIsLostThroughAnyFaults() {

@@ -17,7 +17,26 @@ final class BudgetTasks {
   private BudgetTasks() {}
 
   static @Nullable Draft draft(WorkArea area, Draft.Order order, SplittableRandom random) {
-    Zone zone = area.zones.get(random.nextInt(area.zones.size()));
+    return draftIn(area.zones.get(random.nextInt(area.zones.size())), order, random);
+  }
+
+  /** Drafts tasks against the huge zone, on ground that no other zone covers. */
+  static Draft.Drafter againstHugeZone(Fleet fleet) {
+    return (area, order, random) -> {
+      int column = random.nextInt(Zone.BLOCKS_ACROSS);
+      int row = random.nextInt(Zone.BLOCKS_ACROSS);
+      boolean open =
+          fleet.isInHugeZone(area)
+              && !fleet.busiestAreas.contains(area)
+              && area.zones.stream()
+                  .noneMatch(zone -> zone.column() == column && zone.row() == row);
+      return open
+          ? draftIn(new Zone(fleet.hugeZoneIndex(), column, row, new Bookings()), order, random)
+          : null;
+    };
+  }
+
+  private static @Nullable Draft draftIn(Zone zone, Draft.Order order, SplittableRandom random) {
     long atMs = order.atMs();
     // The variant follows from the time, so that retries do not favour the easier ones.
     boolean many = atMs % 2 == 0;

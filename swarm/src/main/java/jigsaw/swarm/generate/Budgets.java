@@ -1,5 +1,6 @@
 package jigsaw.swarm.generate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class Budgets {
   private final int seconds;
   private final long[] under;
   private final long[] shareOfTask;
+  private final long hugeUnder;
 
   Budgets(Workload workload, long startsMs, Fleet fleet, List<Route> routes, List<Planted> tasks) {
     this.workload = workload;
@@ -50,12 +52,27 @@ final class Budgets {
       under[zone] =
           roundUp(routine((double) Arrays.stream(agentS).max().orElse(0), 1) / ROUTINE_SHARE);
     }
-    for (int task = 0; task < tasks.size(); task++) {
-      if (tasks.get(task).rule() == Planter.BUDGET) {
-        shareOfTask[task] =
-            share(tasks.get(task), shareCounts[task], presence[tasks.get(task).place()]);
+    List<Integer> againstHuge = new ArrayList<>();
+    for (int number = 0; number < tasks.size(); number++) {
+      Planted task = tasks.get(number);
+      if (task.rule() == Planter.BUDGET && task.place() == fleet.hugeZoneIndex()) {
+        againstHuge.add(number);
+      } else if (task.rule() == Planter.BUDGET) {
+        shareOfTask[number] = share(task, shareCounts[number], presence[task.place()]);
       }
     }
+    List<Member> inside =
+        fleet.members.stream().filter(member -> fleet.isInHugeZone(member.area)).toList();
+    hugeUnder = underAround(inside);
+    for (int number : againstHuge) {
+      shareOfTask[number] =
+          Math.ceilDiv(
+              hugeUnder - leastTotal(inside, tasks.get(number).atMs()), shareCounts[number]);
+    }
+  }
+
+  long hugeUnder() {
+    return hugeUnder;
   }
 
   long under(Zone zone) {
@@ -66,13 +83,9 @@ final class Budgets {
     return shareOfTask[emit.task()];
   }
 
-  /** The budget of a zone that holds these agents all the time. Nothing breaks it. */
+  /** The budget of a zone that holds these agents all the time. Tasks sized so far keep it. */
   long underAround(List<Member> members) {
-    long[] planted = new long[seconds];
-    members.stream()
-        .flatMap(Budgets::emissions)
-        .forEach(emit -> planted[secondOf(emit.timeMs())] += amount(emit));
-    long peak = Arrays.stream(lookbacks(planted)).max().orElse(0);
+    long peak = Arrays.stream(plantedTotals(members)).max().orElse(0);
     return roundUp((peak + routine((double) members.size() * WITHIN_S, 1)) / WIDE_ZONE_SHARE);
   }
 
@@ -87,6 +100,21 @@ final class Budgets {
                     Collectors.summingLong(this::amount)));
     long most = planted.values().stream().max(Long::compare).orElse(0L);
     return Math.max(USUAL_MAX_EMIT, roundUp(most + ticks * AgentLog.MAX_AMOUNT));
+  }
+
+  /** A lower bound on what these agents emit in the lookback that ends with this time's second. */
+  private long leastTotal(List<Member> members, long timeMs) {
+    int activeS = Math.min(WITHIN_S, secondOf(timeMs) + 1 - secondOf(workload.liveFromMs()));
+    return plantedTotals(members)[secondOf(timeMs)]
+        + (long) routine((double) members.size() * activeS, -1);
+  }
+
+  private long[] plantedTotals(List<Member> members) {
+    long[] planted = new long[seconds];
+    members.stream()
+        .flatMap(Budgets::emissions)
+        .forEach(emit -> planted[secondOf(emit.timeMs())] += amount(emit));
+    return lookbacks(planted);
   }
 
   private long share(Planted task, int count, int[] presence) {

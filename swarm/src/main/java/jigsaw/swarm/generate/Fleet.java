@@ -19,6 +19,7 @@ final class Fleet {
   private static final int ZONES_PER_AREA = 5;
   private static final int MAX_AT_MOST = 24;
   private static final double AREA_SKEW = 0.6;
+  private static final double HUGE_ZONE_SHARE = 0.4;
 
   final int regions;
   final int regionsAcross;
@@ -54,6 +55,22 @@ final class Fleet {
   /** The zones that are blocks of an area. Wider ones are numbered after them. */
   int blockZones() {
     return zones;
+  }
+
+  /** How many rows of regions, from the south, the huge zone covers; 0 if there is none. */
+  int hugeZoneRows() {
+    return workload.preset() == Preset.TENFOLD
+        ? (int) Math.ceil(HUGE_ZONE_SHARE * regions / regionsAcross)
+        : 0;
+  }
+
+  /** The huge zone is the last. */
+  int hugeZoneIndex() {
+    return zones + busiestAreas.size();
+  }
+
+  boolean isInHugeZone(WorkArea area) {
+    return area.region < hugeZoneRows() * regionsAcross;
   }
 
   private void addRegion(int region, int agents, int squadCount) {

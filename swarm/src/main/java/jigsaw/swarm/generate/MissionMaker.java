@@ -17,7 +17,6 @@ final class MissionMaker {
   private static final GeometryFactory SHAPES = new GeometryFactory();
   private static final double POSITION_ERROR_M = 30;
   private static final double BUILDING_M = 30;
-  private static final double HUGE_ZONE_SHARE = 0.4;
 
   private final Fleet fleet;
   private final Budgets budgets;
@@ -43,7 +42,7 @@ final class MissionMaker {
               square(area, 0, 0, WorkArea.SIDE_M),
               budgets.underAround(area.members)));
     }
-    if (workload.preset() == Preset.TENFOLD) {
+    if (fleet.hugeZoneRows() > 0) {
       zones.add(hugeZone());
     }
     RuleSpec.Scope reach = RuleSpec.Scope.REACH;
@@ -122,16 +121,12 @@ final class MissionMaker {
 
   /** The southern rows of regions. */
   private PlaceSpec hugeZone() {
-    int rows = (int) Math.ceil(HUGE_ZONE_SHARE * fleet.regions / fleet.regionsAcross);
+    int rows = fleet.hugeZoneRows();
     Envelope extent =
         new Envelope(
             WorkArea.onMap(0, 0),
             WorkArea.onMap(fleet.regionsAcross * Fleet.REGION_M, rows * Fleet.REGION_M));
-    List<Member> inside =
-        fleet.members.stream()
-            .filter(member -> member.area.region < rows * fleet.regionsAcross)
-            .toList();
-    return new PlaceSpec("zone-south", SHAPES.toGeometry(extent), budgets.underAround(inside));
+    return new PlaceSpec("zone-south", SHAPES.toGeometry(extent), budgets.hugeUnder());
   }
 
   private static Geometry square(WorkArea area, double west, double south, double side) {

@@ -64,6 +64,10 @@ final class Planter {
             .forEach(this::plant);
       }
     }
+    if (fleet.hugeZoneRows() > 0) {
+      long atMs = workload.liveFromMs() + workload.durationMs() / 10 * 7 + random.nextLong(1000);
+      plant(new Wish(BUDGET, true, atMs, Planted.Cover.OPEN), BudgetTasks.againstHugeZone(fleet));
+    }
     wishes.sort(Comparator.comparingLong(Wish::atMs));
     wishes.forEach(this::plant);
     return planted;
@@ -98,15 +102,19 @@ final class Planter {
     return wishes;
   }
 
-  /** The agents who got the task. It is dropped, with none, if no place or too few are free. */
   private List<Member> plant(Wish wish) {
+    return plant(wish, DRAFTERS.get(wish.rule));
+  }
+
+  /** The agents who got the task. It is dropped, with none, if no place or too few are free. */
+  private List<Member> plant(Wish wish, Draft.Drafter drafter) {
     Outage dark = wish.cover == Planted.Cover.BACKLOG ? jamming.dark() : null;
     long earliestMs = dark == null ? workload.liveFromMs() : dark.fromMs();
     Draft.Order order = new Draft.Order(planted.size(), wish.attack, wish.atMs, earliestMs);
     for (int i = 0; i < TRIES; i++) {
       WorkArea area =
           dark == null ? anyOf(fleet.areas) : fleet.members.get(anyOf(dark.agents())).area;
-      Draft draft = DRAFTERS.get(wish.rule).draft(area, order, random);
+      Draft draft = drafter.draft(area, order, random);
       Map<Member, Errand> cast = draft == null ? Map.of() : cast(area, draft, wish);
       if (draft != null && !cast.isEmpty() && commit(wish, draft, cast)) {
         return List.copyOf(cast.keySet());

@@ -34,6 +34,7 @@ class ScenarioTest {
     "demo, 2, 24, 20",
     "standard, 3, 250, 4",
     "region-replay, 4, 120, 1",
+    "tenfold, 6, 250, 1",
     "long, 5, 48, 0.1"
   })
   void exactlyTheAttacksBreakRules(String preset, long seed, int agents, double rate) {
@@ -66,7 +67,7 @@ class ScenarioTest {
       assertThat(verdict.answer()).isEqualTo(Answer.VIOLATION);
       assertThat(scenario.planted())
           .as("%s", verdict)
-          .anyMatch(task -> task.attack() && isAbout(verdict, task));
+          .anyMatch(task -> task.attack() && (isAbout(verdict, task) || isEchoOf(verdict, task)));
     }
   }
 
@@ -156,6 +157,15 @@ class ScenarioTest {
         && verdict.place() == task.place()
         && verdict.fromMs() <= task.atMs()
         && task.atMs() < verdict.toMs();
+  }
+
+  /** Routine traffic can take a zone below its budget and back while an attack still counts. */
+  private static boolean isEchoOf(Verdict verdict, Planted task) {
+    return verdict.rule() == Planter.BUDGET
+        && task.rule() == Planter.BUDGET
+        && verdict.place() == task.place()
+        && verdict.fromMs() > task.atMs()
+        && verdict.toMs() <= task.atMs() + Zone.WITHIN_MS + Workload.WINDOW_MS;
   }
 
   private static Stream<TraceLine> lines(TraceSource trace) {

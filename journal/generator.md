@@ -1,0 +1,26 @@
+# Generating the load
+
+**Problem.** The standard load is 36 million events. Many processes each need their own agents' part of it, and the
+judge needs all of it, without a file of several gigabytes. It must hold hundreds of attacks and near misses for each
+rule, whose outcomes are certain although routine traffic shares their places.
+
+**Choice.** Plan once, and stream afterwards. The plan holds only routes, tasks and jams. Each agent's events then
+follow from its route and its own seed, so any subset can be made alone.
+
+| to keep | how | instead of |
+|---|---|---|
+| passers-by out of a planted cell | agents travel on lanes, and cells lie between them | steering round cells, which cannot promise an arrival time |
+| a budget's outcome certain | bound routine emissions from the routes, at seven standard deviations, and size the shares to fit | silencing routine emitters, which would remove most of the budget rule's load: 740 tasks keep most of the 240 zones busy |
+| ten dark minutes in a five-minute run | start the mission early, with all other agents `off` | a full lead-in of 57 million events |
+
+The alternatives were reasoned about, not built.
+
+**Measured** for `standard`, seed 1, in CPU time of one thread on a heavily shared AMD EPYC machine: the plan takes
+0.7 s, and the stream gives 3.3 million lines a second.
+
+**What did not work as intended.** A budget attack does not always give exactly one run of Violations. In 3 of 372
+attacks, routine traffic took the zone below its budget and back again while the planted emissions still counted. Those
+verdicts are right, so the list of planted tasks promises only the window of the last piece.
+
+**Known bias.** All agents and places lie in 48 work areas of 3.2 km², and no agent leaves its area. A jammed agent
+therefore blocks many places soon, which is hard on the monitor, but each squad touches few shards, which is easy on it.

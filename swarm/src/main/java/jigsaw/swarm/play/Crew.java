@@ -140,6 +140,13 @@ final class Crew implements AutoCloseable {
   }
 
   private synchronized PlayReport report() {
+    if (tally.catchUpLines > 0) {
+      progress.accept(
+          String.format(
+              Locale.ROOT,
+              "%,d lines fell due before the player had caught up with the present, and were late.",
+              tally.catchUpLines));
+    }
     return tally.report(problems);
   }
 

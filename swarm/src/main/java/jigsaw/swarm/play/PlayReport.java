@@ -7,7 +7,8 @@ import java.util.Locale;
  * How a trace was played.
  *
  * @param heldByJammed events left with agents whose links ended jammed or deaf
- * @param liveLines lines whose time came after the swarm was started; lateness is theirs
+ * @param liveLines lines of a workload's live part, or of a file from when the player had caught up
+ *     with the present; lateness is theirs
  * @param cpuSeconds of the agents' processes, with their proxies and generators
  * @param sentBytes by the agents, TLS and handshakes included
  * @param problems the first few things that the cluster rejected

@@ -41,9 +41,9 @@ final class Player {
   private long window;
   private int itemsSinceLook;
   private boolean waiting;
+  private boolean live;
 
-  /** Lateness is counted for the lines from {@code liveFromMs} on. */
-  Player(Share.Cast cast, Mission mission, ReadAhead trace, Tally tally, long liveFromMs) {
+  Player(Share.Cast cast, Mission mission, ReadAhead trace, Tally tally, Run run) {
     loop = cast.loop();
     group = cast.group();
     units = cast.units();
@@ -51,7 +51,9 @@ final class Player {
     this.mission = mission;
     this.trace = trace;
     this.tally = tally;
-    this.liveFromMs = liveFromMs;
+    liveFromMs = run.liveFromMs();
+    // A workload states when it is live. A file is live once the player has reached the present.
+    live = run.generated();
     window = mission.firstWindow();
   }
 
@@ -92,6 +94,7 @@ final class Player {
     }
     long lateMicros = TraceClock.realMicros() - dueMs * 1000;
     if (lateMicros < 0) {
+      live = true;
       clock.allow(dueMs);
       loop.schedule(Math.min(-lateMicros, MAX_SLEEP_MICROS), this::play);
       return false;
@@ -108,8 +111,10 @@ final class Player {
       return true;
     }
     trace.advance();
-    if (dueMs >= liveFromMs) {
+    if (dueMs >= liveFromMs && live) {
       tally.lateMicros.recordValue(lateMicros);
+    } else if (dueMs >= liveFromMs) {
+      tally.catchUpLines++;
     }
     return switch (line) {
       case TraceLine.Recorded recorded -> record(recorded);

@@ -9,11 +9,18 @@ import java.util.stream.Stream;
  * What every worker of one swarm is told.
  *
  * @param folder holds the spools, and either the trace's parts or a workload
- * @param startedMs when the swarm was started
+ * @param liveFromMs lines from this time on are meant to be played on time
+ * @param generated whether the workers generate the lines, and do not read them
  * @param endsMs the mission's end, or else the moment after the last event
  */
 record Run(
-    Path cluster, Path folder, Layout layout, long startedMs, long endsMs, boolean wantsAcks) {
+    Path cluster,
+    Path folder,
+    Layout layout,
+    long liveFromMs,
+    long endsMs,
+    boolean generated,
+    boolean wantsAcks) {
 
   List<String> toArguments() {
     return Stream.of(
@@ -22,8 +29,9 @@ record Run(
             layout.agents(),
             layout.processes(),
             layout.shares(),
-            startedMs,
+            liveFromMs,
             endsMs,
+            generated,
             wantsAcks)
         .map(Object::toString)
         .toList();
@@ -39,6 +47,7 @@ record Run(
             Integer.parseInt(words.next())),
         Long.parseLong(words.next()),
         Long.parseLong(words.next()),
+        Boolean.parseBoolean(words.next()),
         Boolean.parseBoolean(words.next()));
   }
 }

@@ -34,7 +34,7 @@ public final class Swarm {
 
   /** Reads the whole trace first, so that nothing of a bad one reaches the cluster. */
   public static PlayReport play(ClusterFolder cluster, TraceSource trace, SwarmOptions options) {
-    return run(cluster, options, (layout, folder) -> TraceParts.split(trace, layout, folder));
+    return run(cluster, options, null, (layout, folder) -> TraceParts.split(trace, layout, folder));
   }
 
   /** Has each worker generate its own agents' lines. The cluster runs the workload's mission. */
@@ -42,14 +42,17 @@ public final class Swarm {
     return run(
         cluster,
         options,
+        workload,
         (_, folder) -> {
           workload.write(folder.resolve(Workload.FILE_NAME));
           return workload.endsMs() - 1;
         });
   }
 
-  private static PlayReport run(ClusterFolder cluster, SwarmOptions options, Preparation lines) {
-    long startedMs = System.currentTimeMillis();
+  private static PlayReport run(
+      ClusterFolder cluster, SwarmOptions options, @Nullable Workload workload, Preparation lines) {
+    long liveFromMs =
+        Math.max(System.currentTimeMillis(), workload == null ? 0 : workload.liveFromMs());
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
     Layout layout = Layout.of(agents, options.processes(), maxOpenFiles());
@@ -65,7 +68,15 @@ public final class Swarm {
       }
       long endsMs = mission.endsMs() == Mission.NO_END ? lastEventMs + 1 : mission.endsMs();
       boolean wantsAcks = options.acks() != null;
-      Run run = new Run(cluster.path(), folder.path(), layout, startedMs, endsMs, wantsAcks);
+      Run run =
+          new Run(
+              cluster.path(),
+              folder.path(),
+              layout,
+              liveFromMs,
+              endsMs,
+              workload != null,
+              wantsAcks);
       try (Writer acks = openAcks(options.acks());
           Crew crew = new Crew(run, acks, options.progress())) {
         if (folder.notePlay()) {

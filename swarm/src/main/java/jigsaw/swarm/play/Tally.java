@@ -11,6 +11,7 @@ import org.HdrHistogram.Histogram;
 /** What players count. Tallies add up to a {@link PlayReport}. */
 final class Tally {
   final Histogram lateMicros = new Histogram(2);
+  long catchUpLines;
   long events;
   long acknowledged;
   long heldByJammed;
@@ -22,6 +23,7 @@ final class Tally {
     ByteBuffer histogram = ByteBuffer.allocate(lateMicros.getNeededByteBufferCapacity());
     int length = lateMicros.encodeIntoCompressedByteBuffer(histogram);
     return new ByteWriter()
+        .varint(catchUpLines)
         .varint(events)
         .varint(acknowledged)
         .varint(heldByJammed)
@@ -34,6 +36,7 @@ final class Tally {
 
   void add(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
+    catchUpLines += in.varint();
     events += in.varint();
     acknowledged += in.varint();
     heldByJammed += in.varint();

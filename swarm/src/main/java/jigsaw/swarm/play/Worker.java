@@ -5,7 +5,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,16 +40,14 @@ public final class Worker {
     Share.Stage stage = stage(run, output);
 
     Path workload = run.folder().resolve(Workload.FILE_NAME);
-    Scenario scenario = Files.exists(workload) ? new Scenario(Workload.read(workload)) : null;
-    long liveFromMs =
-        Math.max(run.startedMs(), scenario == null ? 0 : scenario.workload().liveFromMs());
+    Scenario scenario = run.generated() ? new Scenario(Workload.read(workload)) : null;
     List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
     for (int share : run.layout().sharesOf(process)) {
       TraceSource trace =
           scenario == null
               ? TraceParts.open(run.folder(), share)
               : scenario.trace(agent -> run.layout().shareOf(agent) == share);
-      tallies.add(new Share(stage, share).play(trace, liveFromMs));
+      tallies.add(new Share(stage, share).play(trace));
     }
     output.send(WorkerOutput.Kind.READY, "");
 

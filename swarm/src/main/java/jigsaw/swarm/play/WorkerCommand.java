@@ -18,7 +18,13 @@ final class WorkerCommand {
           "-XX:-UsePerfData",
           "-Dio.netty.leakDetection.level=disabled");
   private static final List<String> BUSY =
-      List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-Xms256m", "-XX:CICompilerCount=2");
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:ConcGCThreads=2",
+          "-Xms256m",
+          "-XX:SoftMaxHeapSize=512m",
+          "-XX:MetaspaceSize=128m",
+          "-XX:CICompilerCount=2");
   private static final List<String> SMALL =
       List.of("-XX:+UseSerialGC", "-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 

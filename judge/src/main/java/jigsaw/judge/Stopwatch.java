@@ -86,32 +86,36 @@ final class Stopwatch {
     return idealMs;
   }
 
-  /** Returns when, from {@code promptMs} on, an ideal monitor has the Clear. */
+  /** Returns {@code promptMs} if an ideal monitor has the Clear by then. */
   private long timeClear(long window, long promptMs, double seenMs) {
-    if (blockers.mustDoubt(subject.place(), window).findAny().isPresent()) {
+    int place = subject.place();
+    if (blockers.mustDoubt(place, window).findAny().isPresent()) {
       return Arrivals.NEVER;
     }
-    Seals seals = subject.earliest();
-    long idealMs = promptMs;
-    while (idealMs != Arrivals.NEVER) {
-      long atMs = idealMs;
-      idealMs =
-          blockers
-              .ideallyAwaited(subject.place(), window, seals, atMs)
-              .mapToLong(agent -> seals.sealedAtMs(agent, seals.sealedThrough(agent, atMs) + 1))
-              .max()
-              .orElse(atMs);
-      if (idealMs == atMs) {
-        break;
-      }
+    if (blockers.ideallyAwaited(place, window, subject.earliest(), promptMs).findAny().isEmpty()) {
+      return promptMs;
     }
-    if (idealMs > promptMs
-        && idealMs != Arrivals.NEVER
-        && idealMs >= subject.run().liveFromMs()
+    long freedMs = lastBlockerReturnsMs(window, promptMs);
+    if (freedMs >= subject.run().liveFromMs()
+        && (double) freedMs <= seenMs
         && Double.isFinite(seenMs)) {
-      add(Timing.Kind.LATE_CLEAR, window, false, idealMs, seenMs);
+      add(Timing.Kind.LATE_CLEAR, window, false, freedMs, seenMs);
     }
-    return idealMs;
+    return Arrivals.NEVER;
+  }
+
+  /** With rounding, or a long jam just beyond exact reach would pass for a slow replay. */
+  private long lastBlockerReturnsMs(long window, long fromMs) {
+    Seals seals = subject.earliest();
+    long nextMs =
+        blockers
+            .awaitedAfterRounding(subject.place(), window, seals, fromMs)
+            .mapToLong(agent -> seals.sealedAtMs(agent, seals.sealedThrough(agent, fromMs) + 1))
+            .max()
+            .orElse(fromMs);
+    return nextMs == fromMs || nextMs == Arrivals.NEVER
+        ? nextMs
+        : lastBlockerReturnsMs(window, nextMs);
   }
 
   private boolean followsJam(long window, Seals seals, long atMs) {

@@ -44,6 +44,19 @@ public final class Blockers {
         .filter(agent -> alwaysReached(agent, earliest.sealedThrough(agent, atMs), place, window));
   }
 
+  /** The unsealed agents that block a monitor that is ideal but rounds reach as far as it may. */
+  public IntStream awaitedAfterRounding(int place, long window, Seals seals, long atMs) {
+    return seals
+        .unsealed(window, atMs)
+        .filter(
+            agent ->
+                reach.possibly(
+                    agent,
+                    markers.anchor(agent, seals.sealedThrough(agent, atMs)),
+                    mission.endOf(window),
+                    place));
+  }
+
   /** The agents that a monitor may still wait for once all that is coming has come. */
   public IntStream mayAwait(int place, long window, Seals earliest, Seals latest) {
     return latest

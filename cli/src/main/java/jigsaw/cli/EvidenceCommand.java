@@ -6,7 +6,6 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.InputException;
 import jigsaw.files.Json;
@@ -32,15 +31,13 @@ final class EvidenceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterFolder folder = cluster.folder();
-
-    ClusterClient client = new ClusterClient(folder);
+    ClusterClient client = ClusterClient.connect(cluster.folder());
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
       if (agent == null) {
         client.evidence(print);
       } else {
-        client.evidence(indexOf(agent, folder.mission()), print);
+        client.evidence(indexOf(agent, client.mission()), print);
       }
     }
     return 0;

@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       VerdictsCommand.class,
       EvidenceCommand.class,
       StatusCommand.class,
+      AuditCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -2,7 +2,6 @@ package jigsaw.cli;
 
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,13 +18,13 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterFolder folder = cluster.folder();
-    ObjectNode status = new ClusterClient(folder).status();
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    ObjectNode status = client.status();
     try (Output out = new Output()) {
       if (json) {
         out.data(status.toString());
       } else {
-        new StatusText(folder.mission()).lines(status).forEach(out::data);
+        new StatusText(client.mission()).lines(status).forEach(out::data);
       }
     }
     return 0;

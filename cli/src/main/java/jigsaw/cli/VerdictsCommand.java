@@ -2,7 +2,6 @@ package jigsaw.cli;
 
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.files.Json;
@@ -50,23 +49,22 @@ final class VerdictsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterFolder folder = cluster.folder();
-    VerdictJson codec = new VerdictJson(folder.mission());
-    VerdictText text = new VerdictText(folder.mission());
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    VerdictJson codec = new VerdictJson(client.mission());
+    VerdictText text = new VerdictText(client.mission());
     boolean everyShard;
     try (Output out = new Output()) {
       everyShard =
-          new ClusterClient(folder)
-              .verdicts(
-                  new VerdictQuery(rule, place, from, to, rollup),
-                  line -> {
-                    printed++;
-                    if (json) {
-                      out.data(line);
-                    } else {
-                      out.text(describe(Json.MAPPER.readTree(line), codec, text));
-                    }
-                  });
+          client.verdicts(
+              new VerdictQuery(rule, place, from, to, rollup),
+              line -> {
+                printed++;
+                if (json) {
+                  out.data(line);
+                } else {
+                  out.text(describe(Json.MAPPER.readTree(line), codec, text));
+                }
+              });
       if (printed == 0 && !json) {
         out.text(
             rule.equals(Names.LIMITS)

@@ -4,7 +4,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
 import jigsaw.core.bytes.MalformedException;
@@ -41,9 +40,8 @@ final class WatchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterFolder folder = cluster.folder();
-    ClusterClient client = new ClusterClient(folder);
-    VerdictText text = new VerdictText(folder.mission());
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    VerdictText text = new VerdictText(client.mission());
     Output out = new Output();
     Consumer<FeedRecord> print =
         record -> {

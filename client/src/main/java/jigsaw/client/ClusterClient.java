@@ -1,6 +1,7 @@
 package jigsaw.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,22 +22,62 @@ public final class ClusterClient {
   /** The JDK keeps this many idle connections to a node; more would mean new handshakes. */
   private static final int AGENTS_AHEAD = 5;
 
+  private final ClusterState state;
   private final Mission mission;
   private final Roster roster;
   private final Placement placement;
   private final NodeRequests requests;
   private final Failover failover;
 
+  /** A client that knows only the mission and placement that the cluster was made with. */
   public ClusterClient(ClusterFolder folder) {
     this(folder.mission(), folder.placement(), folder.trust().sslContext(), folder.readToken());
   }
 
   public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
-    this.mission = mission;
+    this(
+        new ClusterState(1, mission, placement), new NodeRequests(placement.nodes(), trust, token));
+  }
+
+  private ClusterClient(ClusterState state, NodeRequests requests) {
+    this.state = state;
+    this.mission = state.mission();
     this.roster = new Roster(mission);
-    this.placement = placement;
-    this.requests = new NodeRequests(placement.nodes(), trust, token);
+    this.placement = state.placement();
+    this.requests = requests;
     this.failover = new Failover(requests);
+  }
+
+  /** A client that has asked the cluster for its present mission and placement. */
+  public static ClusterClient connect(ClusterFolder folder) {
+    return new ClusterClient(folder).refreshed();
+  }
+
+  /** This client, or one that knows of the changes since. */
+  public ClusterClient refreshed() {
+    ClusterState latest = failover.ask(List.of(), node -> state.orLater(requests, node));
+    return latest.revision() == state.revision()
+        ? this
+        : new ClusterClient(latest, requests.to(latest.placement().nodes()));
+  }
+
+  public Mission mission() {
+    return mission;
+  }
+
+  public Placement placement() {
+    return placement;
+  }
+
+  /** The audit log, oldest first, as JSON lines. */
+  public List<String> audit() {
+    return failover.ask(
+        List.of(),
+        node -> {
+          List<String> entries = new ArrayList<>();
+          requests.stream(node, NodeRequests.target("audit"), entries::add);
+          return entries;
+        });
   }
 
   /** The cursor before the feed's first record. */

@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -37,9 +38,18 @@ final class NodeRequests {
   private final String token;
 
   NodeRequests(List<Placement.Node> nodes, SSLContext trust, String token) {
+    this(nodes, trust.getSocketFactory(), token);
+  }
+
+  private NodeRequests(List<Placement.Node> nodes, SSLSocketFactory sockets, String token) {
     this.nodes = nodes;
-    this.sockets = trust.getSocketFactory();
+    this.sockets = sockets;
     this.token = token;
+  }
+
+  /** The same credentials, for the nodes of a later placement. */
+  NodeRequests to(List<Placement.Node> later) {
+    return new NodeRequests(later, sockets, token);
   }
 
   /** A path under /v1 and its query, from names and values in turn. Empty values are left out. */
@@ -60,9 +70,27 @@ final class NodeRequests {
 
   /** One JSON document, which the node may take some seconds to make. */
   ObjectNode get(int node, String target) throws IOException {
-    try (BufferedReader body = open(node, target)) {
+    return documentIn(open(node, target));
+  }
+
+  ObjectNode post(int node, String target, ObjectNode body) throws IOException {
+    HttpsURLConnection http = connection(node, target);
+    http.setDoOutput(true);
+    http.setRequestProperty("Content-Type", "application/json");
+    try (OutputStream out = http.getOutputStream()) {
+      out.write(Json.MAPPER.writeValueAsBytes(body));
+    }
+    return documentIn(answerOf(http));
+  }
+
+  private static ObjectNode documentIn(BufferedReader answer) throws IOException {
+    try (BufferedReader body = answer) {
       String text = body.readAllAsString().strip();
       if (ControlLine.ERROR.matches(text)) {
+        if (ControlLine.ERROR.content(text).path("status").asInt()
+            == HttpsURLConnection.HTTP_CONFLICT) {
+          throw new RefusedException(messageOf(text));
+        }
         throw new IOException(messageOf(text));
       }
       if (Json.MAPPER.readTree(text) instanceof ObjectNode object) {
@@ -114,6 +142,10 @@ final class NodeRequests {
    * @throws RefusedException if none will
    */
   BufferedReader open(int node, String target) throws IOException {
+    return answerOf(connection(node, target));
+  }
+
+  private HttpsURLConnection connection(int node, String target) throws IOException {
     HttpsURLConnection http =
         (HttpsURLConnection) address(node, target).toURL().openConnection(Proxy.NO_PROXY);
     http.setSSLSocketFactory(sockets);
@@ -121,6 +153,10 @@ final class NodeRequests {
     http.setConnectTimeout(CONNECT_TIMEOUT_MS);
     http.setReadTimeout(SILENCE_TIMEOUT_MS);
     http.setRequestProperty("Authorization", "Bearer " + token);
+    return http;
+  }
+
+  private static BufferedReader answerOf(HttpsURLConnection http) throws IOException {
     int status = http.getResponseCode();
     if (status == HttpsURLConnection.HTTP_OK) {
       return new BufferedReader(

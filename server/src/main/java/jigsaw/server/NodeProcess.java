@@ -98,7 +98,8 @@ public final class NodeProcess {
             node.missionTier().queries(),
             node.squads()::status,
             node.squads()::evidence,
-            node::awaited));
+            node::awaited,
+            node.control()));
   }
 
   /** Logs what the node awaits whenever that changes, until it serves. */

@@ -1,6 +1,8 @@
 package jigsaw.mission.control;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
@@ -10,41 +12,59 @@ import jigsaw.wire.Placement;
 /**
  * What the control group has decided.
  *
- * @param missions every version of the mission, oldest first
+ * @param revision rises by one with every change
+ * @param audit every change since the cluster was made, oldest first
  */
-public record Configuration(List<Mission> missions, Placement placement) {
+public record Configuration(
+    long revision, Mission mission, Placement placement, List<AuditEntry> audit) {
   private static final int FORMAT = 1;
 
+  /** The one that a cluster is made with. */
   public Configuration(Mission mission, Placement placement) {
-    this(List.of(mission), placement);
+    this(1, mission, placement, List.of());
   }
 
-  /** The latest version of the mission. */
-  public Mission mission() {
-    return missions.getLast();
+  public Configuration withMission(Mission next) {
+    return new Configuration(revision, next, placement, audit);
   }
 
-  /** Rises with every change. */
-  public long revision() {
-    return missions.size() + placement.version();
+  public Configuration withPlacement(Placement next) {
+    return new Configuration(revision, mission, next, audit);
+  }
+
+  /** The next revision, with the entry that explains it. */
+  Configuration audited(long nowMs, Order order, List<String> changes) {
+    List<AuditEntry> entries = new ArrayList<>(audit);
+    entries.add(new AuditEntry(revision + 1, nowMs, order, changes));
+    return new Configuration(revision + 1, mission, placement, List.copyOf(entries));
+  }
+
+  Optional<AuditEntry> entryOf(Order order) {
+    return audit.reversed().stream().filter(e -> e.order().id().equals(order.id())).findFirst();
   }
 
   /** Leaves out the first mission, which is large and which every node is set up with. */
   void writeChanges(ByteWriter out) {
-    out.u8(FORMAT)
-        .list(
-            missions.subList(1, missions.size()),
-            (mission, to) -> to.blob(MissionCodec.encode(mission)));
+    out.u8(FORMAT).varint(revision).varint(mission.version());
+    out.blob(mission.version() > 1 ? MissionCodec.encode(mission) : new byte[0]);
     placement.write(out);
+    out.list(audit, AuditEntry::write);
   }
 
   /** The configuration that {@link #writeChanges} wrote, if it is later than this one, or this. */
-  Configuration orLater(ByteReader changes) {
-    changes.version(FORMAT, "the configuration");
-    List<Mission> versions = changes.list(in -> MissionCodec.decode(in.blob()));
-    versions.addFirst(missions.getFirst());
-    Configuration read = new Configuration(List.copyOf(versions), Placement.read(changes));
-    return read.revision() > revision() ? read : this;
+  Configuration orLater(ByteReader in) {
+    in.version(FORMAT, "the configuration");
+    long readRevision = in.varint();
+    if (readRevision <= revision) {
+      return this;
+    }
+    boolean sameMission = in.varint() == mission.version();
+    byte[] encoded = in.blob();
+    return new Configuration(
+        readRevision,
+        sameMission ? mission : MissionCodec.decode(encoded),
+        Placement.read(in),
+        in.list(AuditEntry::read));
   }
 
   byte[] changes() {

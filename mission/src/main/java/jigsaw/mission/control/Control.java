@@ -3,6 +3,7 @@ package jigsaw.mission.control;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Checksummed;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * its revision. That is its sign of life, and whoever knows a later revision answers with it. Only
  * committed configurations ever get into this exchange, so it needs no leader.
  */
-public final class Control {
+public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   private static final String NAME = "control";
   private static final String FILE = "configuration";
@@ -33,7 +34,8 @@ public final class Control {
 
   private enum Kind {
     ALIVE,
-    CONFIGURATION
+    CONFIGURATION,
+    PROPOSAL
   }
 
   private final Host host;
@@ -44,6 +46,7 @@ public final class Control {
   private final Disk disk;
   private final Liveness liveness;
   private final List<Runnable> notices = new ArrayList<>();
+  private final List<Commitment> commitments = new ArrayList<>();
   private volatile Configuration current;
   private volatile @Nullable Group member;
   private int lastTold;
@@ -72,9 +75,21 @@ public final class Control {
     loop.execute(this::tick);
   }
 
-  /** The latest configuration that this node knows; there is one while control is down, too. */
+  @Override
   public Configuration current() {
     return current;
+  }
+
+  @Override
+  public CompletableFuture<AuditEntry> commit(Order order, Change change) {
+    Commitment commitment = new Commitment(order, change, loop, this::current, this::forward);
+    loop.execute(
+        () -> {
+          commitments.removeIf(earlier -> earlier.result().isDone());
+          commitments.add(commitment);
+          commitment.start();
+        });
+    return commitment.result();
   }
 
   /** Gives the listener, on its loop, the current configuration and then later ones, in order. */
@@ -109,23 +124,43 @@ public final class Control {
     Group group = member;
     liveness.tick(group != null && group.leading());
     if (group != null) {
-      replaceOneDeadNode(group);
+      replaceOneDeadNode();
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
   }
 
-  private void replaceOneDeadNode(Group group) {
+  private void replaceOneDeadNode() {
     Placement placement = current.placement();
     for (int dead : liveness.dead(placement.nodes().size())) {
       Optional<Placement> next =
           PlacementPlanner.replace(current.mission(), placement, dead, liveness.live());
       if (next.isPresent()) {
-        LOG.warn("Node {} stays silent; replacing it", placement.nodes().get(dead).name());
-        byte[] entry = new Configuration(current.missions(), next.get()).changes();
+        String name = placement.nodes().get(dead).name();
+        LOG.warn("Node {} stays silent; replacing it", name);
+        Order order =
+            new Order(
+                "placement " + next.get().version(),
+                "the cluster",
+                "node-replace",
+                name + " stays silent");
         // Should this not commit, the next tick proposes it again.
-        group.loop().execute(() -> group.propose(entry, _ -> {}));
+        propose(
+            current.withPlacement(next.get()).audited(loop.wallMs(), order, List.of()).changes());
         return;
       }
+    }
+  }
+
+  /** Gets the entry to the leader, whichever member that is. */
+  private void forward(byte[] entry) {
+    byte[] proposal = message(Kind.PROPOSAL).blob(entry).toBytes();
+    current.placement().controlMembers().forEach(node -> peers.send(node, NAME, proposal));
+  }
+
+  private void propose(byte[] entry) {
+    Group group = member;
+    if (group != null && group.leading()) {
+      group.loop().execute(() -> group.propose(entry, _ -> {}));
     }
   }
 
@@ -139,6 +174,7 @@ public final class Control {
         }
       }
       case CONFIGURATION -> learn(current.orLater(in));
+      case PROPOSAL -> propose(in.blob());
     }
   }
 
@@ -154,8 +190,12 @@ public final class Control {
     }
     disk.replace(FILE, Checksummed.append(new ByteWriter(), next::writeChanges).toBytes());
     current = next;
-    LOG.info("Following placement {}", next.placement().version());
+    LOG.info(
+        "Following mission version {} and placement {}",
+        next.mission().version(),
+        next.placement().version());
     notices.forEach(Runnable::run);
+    commitments.forEach(Commitment::advance);
     return true;
   }
 

@@ -2,10 +2,13 @@ package jigsaw.mission.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import jigsaw.consensus.Group;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
@@ -49,6 +52,30 @@ class ControlTest {
               });
     }
     world.runFor(3_000);
+  }
+
+  @Test
+  void ordersFromAnyNodeCommitOnceEachThoughTheLeaderDies() {
+    int dead = leader();
+    List<CompletableFuture<AuditEntry>> results = new ArrayList<>();
+    for (int node = 3; node < 5; node++) {
+      for (String id : List.of("same", "own " + node)) {
+        Order order = new Order(id, "ann", "note", "a test");
+        results.add(on(node).commit(order, (current, _) -> new Outcome(current, List.of(id))));
+      }
+    }
+    world.runFor(1);
+    world.machine(dead).crash();
+    world.runFor(5_000);
+    world.machine(dead).restart();
+    world.runFor(5_000);
+
+    assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
+    for (Control control : controls.values()) {
+      assertThat(control.current().audit())
+          .extracting(entry -> entry.order().id())
+          .containsExactlyInAnyOrder("same", "own 3", "own 4");
+    }
   }
 
   @Test

@@ -2,8 +2,10 @@ package jigsaw.server.http;
 
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
+import java.util.concurrent.TimeoutException;
 import jigsaw.client.ControlLine;
 import jigsaw.files.Json;
+import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.query.UnavailableException;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +23,8 @@ final class ApiException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case ApiException known -> known;
-      case UnavailableException _ -> unavailable(message);
+      case UnavailableException _, TimeoutException _ -> unavailable(message);
+      case RefusedChangeException _ -> new ApiException(HttpStatus.CONFLICT, message);
       case HttpResponseException http ->
           new ApiException(HttpStatus.forStatus(http.getStatus()), message);
       default -> {

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.Json;
@@ -15,9 +16,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** The live feed, and the cursors at its two ends. */
 final class FeedEndpoints {
   private final MissionQueries queries;
-  private final VerdictJson json;
+  private final Supplier<VerdictJson> json;
 
-  FeedEndpoints(MissionQueries queries, VerdictJson json) {
+  FeedEndpoints(MissionQueries queries, Supplier<VerdictJson> json) {
     this.queries = queries;
     this.json = json;
   }
@@ -42,7 +43,7 @@ final class FeedEndpoints {
     List<Integer> toldUnavailable = List.of();
     while (true) {
       for (Feed.Item item : page.items()) {
-        reply.line(json.write(item.verdict(), item.cursor().text()));
+        reply.line(json.get().write(item.verdict(), item.cursor().text()));
       }
       if (page.items().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
         reply.line(heartbeat(page));

@@ -7,10 +7,12 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import jigsaw.client.NodeFolder;
-import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.VerdictJson;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionQueries;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -25,6 +27,8 @@ public final class HttpApi implements AutoCloseable {
   /** How long a reader may leave its connection full, or idle, before it is closed. */
   private static final long IDLE_TIMEOUT_MS = 120_000;
 
+  private static final long MAX_BODY_BYTES = 16 << 20;
+
   private final Javalin javalin;
 
   /** Binds the node's HTTP port and starts to serve. */
@@ -36,6 +40,7 @@ public final class HttpApi implements AutoCloseable {
               config.startup.showOldJavalinVersionWarning = false;
               config.startup.startupWatcherEnabled = false;
               config.concurrency.useVirtualThreads = true;
+              config.http.maxRequestSize = MAX_BODY_BYTES;
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before(new Tokens(node.adminToken(), node.readToken())::admit);
@@ -52,23 +57,46 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private static void route(JavalinConfig config, NodeFolder node, NodeServices services) {
-    Mission mission = node.mission();
-    Selections selections = new Selections(mission);
-    VerdictJson json = new VerdictJson(mission);
     MissionQueries queries = services.queries();
+    Administration administration = services.administration();
+    Supplier<Configuration> current = administration::current;
+    Supplier<Selections> selections = new Derived<>(current, now -> new Selections(now.mission()));
+    Supplier<VerdictJson> json = new Derived<>(current, now -> new VerdictJson(now.mission()));
     FeedEndpoints feed = new FeedEndpoints(queries, json);
-    NodeEndpoints self = new NodeEndpoints(node.name(), mission, new Roster(mission), services);
-    BiConsumer<String, Reply.Endpoint> get =
-        (path, endpoint) -> config.routes.get(path, request -> Reply.serve(request, endpoint));
-    get.accept("/v1/health", self::health);
-    get.accept("/v1/node", self::node);
-    get.accept("/v1/cursor", feed::cursor);
-    get.accept("/v1/feed", feed::feed);
-    get.accept("/v1/verdicts", new VerdictEndpoint(selections, queries, json)::verdicts);
+    Supplier<NodeEndpoints> self =
+        new Derived<>(
+            current,
+            now ->
+                new NodeEndpoints(node.name(), now.mission(), new Roster(now.mission()), services));
+    AdminEndpoints admin = new AdminEndpoints(administration);
+    BiConsumer<String, Supplier<Reply.Endpoint>> get =
+        (path, endpoint) ->
+            config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
+    get.accept("/v1/health", () -> self.get()::health);
+    get.accept("/v1/node", () -> self.get()::node);
+    get.accept("/v1/cursor", () -> feed::cursor);
+    get.accept("/v1/feed", () -> feed::feed);
     get.accept(
-        "/v1/evidence", new EvidenceEndpoint(mission, selections, services.evidence())::evidence);
+        "/v1/verdicts", () -> new VerdictEndpoint(selections.get(), queries, json.get())::verdicts);
     get.accept(
-        "/v1/status", new MissionStatusEndpoint(mission, node.placement(), queries, json)::status);
+        "/v1/evidence",
+        () ->
+            new EvidenceEndpoint(current.get().mission(), selections.get(), services.evidence())
+                ::evidence);
+    get.accept(
+        "/v1/status",
+        () ->
+            new MissionStatusEndpoint(
+                    current.get().mission(), current.get().placement(), queries, json.get())
+                ::status);
+    get.accept("/v1/configuration", () -> admin::configuration);
+    get.accept("/v1/audit", () -> admin::audit);
+    AdminActions.all()
+        .forEach(
+            (name, action) ->
+                config.routes.post(
+                    "/v1/admin/" + name,
+                    request -> Reply.serve(request, admin.serving(name, action))));
   }
 
   private static void fail(Exception thrown, Context request) {

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.squad.EvidencePage;
 import jigsaw.squad.TierStatus;
@@ -16,7 +17,8 @@ public record NodeServices(
     MissionQueries queries,
     Supplier<CompletableFuture<TierStatus>> squads,
     EvidencePages evidence,
-    Supplier<List<String>> awaited) {
+    Supplier<List<String>> awaited,
+    Administration administration) {
   /** Reads an agent's durable events. */
   public interface EvidencePages {
     CompletableFuture<EvidencePage> from(int agent, long seq);

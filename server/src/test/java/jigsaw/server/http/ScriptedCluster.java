@@ -15,6 +15,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.control.Configuration;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Point;
@@ -62,7 +63,11 @@ final class ScriptedCluster implements AutoCloseable {
   }
 
   void start(int node) {
-    running.put(node, new HttpApi(folder.node(node), nodes.get(node).services()));
+    running.put(
+        node,
+        new HttpApi(
+            folder.node(node),
+            nodes.get(node).services(new Configuration(MISSION, folder.placement()))));
   }
 
   void stop(int node) {

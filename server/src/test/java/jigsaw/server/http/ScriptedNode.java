@@ -4,10 +4,15 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Order;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
@@ -18,9 +23,10 @@ import jigsaw.mission.query.VerdictScan;
 import jigsaw.squad.EvidencePage;
 import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /** A node's services, answering from lists that a test fills. It has two shards. */
-final class ScriptedNode implements MissionQueries {
+final class ScriptedNode implements MissionQueries, Administration {
   static final long CLUSTER_ID = 7;
   private static final int EVIDENCE_PAGE = 100;
 
@@ -35,9 +41,23 @@ final class ScriptedNode implements MissionQueries {
   private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
   private CompletableFuture<Boolean> published = new CompletableFuture<>();
 
-  NodeServices services() {
+  private volatile @Nullable Configuration configuration;
+
+  NodeServices services(Configuration first) {
+    configuration = first;
     return new NodeServices(
-        this, () -> CompletableFuture.completedFuture(tier), this::evidence, () -> awaited);
+        this, () -> CompletableFuture.completedFuture(tier), this::evidence, () -> awaited, this);
+  }
+
+  @Override
+  public Configuration current() {
+    return Objects.requireNonNull(configuration);
+  }
+
+  @Override
+  public CompletableFuture<AuditEntry> commit(Order order, Change change) {
+    return CompletableFuture.supplyAsync(
+        () -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
   }
 
   void publish(int shard, Verdict verdict) {

@@ -1,0 +1,56 @@
+package jigsaw.cli;
+
+import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.files.InputException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What every command that changes a cluster takes, and how it is sent. */
+final class OrderOptions {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "Why, for the audit log. Needed unless this is a dry run.")
+  private String reason = "";
+
+  @Option(names = "--who", paramLabel = "NAME", description = "Who; by default, your user name.")
+  private String who = System.getProperty("user.name");
+
+  @Option(names = "--dry-run", description = "Show what would change, and change nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--json", description = "Print the audit entry as JSON.")
+  private boolean json;
+
+  ClusterFolder folder() {
+    if (!dryRun && reason.isBlank()) {
+      throw new InputException("--reason", 0, "say why, for the audit log");
+    }
+    return cluster.folder();
+  }
+
+  boolean dryRun() {
+    return dryRun;
+  }
+
+  /** Sends the order, prints what it changed, and returns that. */
+  ObjectNode send(String action, ObjectNode fields) {
+    AdminClient client = new AdminClient(folder());
+    ObjectNode answer =
+        dryRun ? client.dryRun(action, fields) : client.commit(action, fields, who, reason);
+    try (Output out = new Output()) {
+      if (json) {
+        out.data(answer.toString());
+      } else if (dryRun) {
+        out.text("A dry run: nothing has been changed." + AuditCommand.changesOf(answer));
+      } else {
+        out.text(AuditCommand.describe(answer));
+      }
+    }
+    return answer;
+  }
+}

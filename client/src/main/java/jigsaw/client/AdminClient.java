@@ -1,0 +1,41 @@
+package jigsaw.client;
+
+import java.util.List;
+import java.util.UUID;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Gives a cluster orders, with the admin token. Any thread may call it. Calls block. */
+public final class AdminClient {
+  private final NodeRequests requests;
+  private final Failover failover;
+
+  public AdminClient(ClusterFolder folder) {
+    Placement placement = ClusterClient.connect(folder).placement();
+    requests =
+        new NodeRequests(placement.nodes(), folder.trust().sslContext(), folder.adminToken());
+    failover = new Failover(requests);
+  }
+
+  /**
+   * Commits an order. It counts once, however many nodes it has to be put to.
+   *
+   * @return its audit entry
+   * @throws RefusedException if nothing was changed
+   * @throws UnreachableException if that is not known; the audit log will tell
+   */
+  public ObjectNode commit(String action, ObjectNode fields, String who, String reason) {
+    ObjectNode body = fields.deepCopy().put("id", UUID.randomUUID().toString());
+    return post(action, body.put("who", who).put("reason", reason));
+  }
+
+  /** What the order would change. */
+  public ObjectNode dryRun(String action, ObjectNode fields) {
+    return post(action, fields.deepCopy().put("dry_run", true));
+  }
+
+  private ObjectNode post(String action, ObjectNode body) {
+    String target = NodeRequests.target("admin/" + action);
+    return failover.ask(List.of(), node -> requests.post(node, target, body));
+  }
+}

@@ -1,0 +1,28 @@
+package jigsaw.mission.control;
+
+import java.util.concurrent.CompletableFuture;
+
+/** How the configuration is read and changed. Any thread of any node may call it. */
+public interface Administration {
+  /** The latest configuration that this node knows; there is one while control is down, too. */
+  Configuration current();
+
+  /**
+   * Commits the change in the control group, together with its audit entry.
+   *
+   * @return the entry, once {@link #current} holds it. It fails with {@link
+   *     RefusedChangeException}, or with {@link java.util.concurrent.TimeoutException}, after which
+   *     it may still commit
+   */
+  CompletableFuture<AuditEntry> commit(Order order, Change change);
+
+  /** A pure function, which runs again whenever another change gets in first. */
+  interface Change {
+    /**
+     * Works out the next configuration.
+     *
+     * @throws RefusedChangeException if the order makes no sense in this one
+     */
+    Outcome applyTo(Configuration current, long nowMs);
+  }
+}

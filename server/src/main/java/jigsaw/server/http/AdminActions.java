@@ -1,0 +1,35 @@
+package jigsaw.server.http;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Outcome;
+import tools.jackson.databind.JsonNode;
+
+/** Every order that the API takes, by its name under {@code /v1/admin/}. */
+final class AdminActions {
+  private AdminActions() {}
+
+  static Map<String, AdminEndpoints.Action> all() {
+    Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
+    actions.put("note", of(_ -> (current, _) -> new Outcome(current, List.of())));
+    return actions;
+  }
+
+  static AdminEndpoints.Action of(
+      Function<JsonNode, Administration.Change> reader, String... fields) {
+    return new AdminEndpoints.Action() {
+      @Override
+      public List<String> fields() {
+        return List.of(fields);
+      }
+
+      @Override
+      public Administration.Change read(JsonNode body) {
+        return reader.apply(body);
+      }
+    };
+  }
+}

@@ -171,6 +171,13 @@
   </build>
 
   <profiles>
+    <!-- The Kafka and Flink peer, which only benchmarks need. -->
+    <profile>
+      <id>peer</id>
+      <modules>
+        <module>benchmarks/kafka-flink</module>
+      </modules>
+    </profile>
     <profile>
       <id>lint</id>
       <build>

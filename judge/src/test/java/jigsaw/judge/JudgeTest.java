@@ -77,6 +77,22 @@ class JudgeTest {
   }
 
   @Test
+  void timesAMonitorOfViolationsAlikeAndCountsItsMistakes() {
+    feed.removeIf(seen -> seen.verdict().answer() != Answer.VIOLATION);
+    Run run = new Run(links.earliest(), links.latest(), START_MS, 5000, feeds, polls, List.of());
+    Oracle oracle = new Oracle(trace);
+    Judgement right = ViolationJudge.judge(oracle, run);
+    assertThat(right.findings().lines()).isEmpty();
+    assertThat(waits(right, Timing.Kind.LIVE)).containsExactly(7.0, 1.0);
+
+    feed.clear();
+    publish(2999, VIOLATION);
+    publish(25_000, violation(0, 0, 2, PROOF));
+    assertThat(ViolationJudge.judge(oracle, run).findings().faults())
+        .containsExactlyInAnyOrder(Fault.EARLY_VIOLATION, Fault.MISSED_VIOLATION, Fault.FALSE_VIOLATION);
+  }
+
+  @Test
   void aSlowClearLowersTheShareDecided() {
     move(Verdict.clear(about(1, 0, 0), false), 12_001);
     assertThat(judge().timing().decided()).isEqualTo(17);

@@ -89,7 +89,8 @@ class JudgeTest {
     publish(2999, VIOLATION);
     publish(25_000, violation(0, 0, 2, PROOF));
     assertThat(ViolationJudge.judge(oracle, run).findings().faults())
-        .containsExactlyInAnyOrder(Fault.EARLY_VIOLATION, Fault.MISSED_VIOLATION, Fault.FALSE_VIOLATION);
+        .containsExactlyInAnyOrder(
+            Fault.EARLY_VIOLATION, Fault.MISSED_VIOLATION, Fault.FALSE_VIOLATION);
   }
 
   @Test

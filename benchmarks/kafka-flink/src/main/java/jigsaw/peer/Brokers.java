@@ -1,22 +1,20 @@
 package jigsaw.peer;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.files.InputException;
 import jigsaw.peer.job.Clients;
 import jigsaw.peer.job.Round;
-
-import java.io.InputStream;
-import java.io.Writer;
-import java.util.Properties;
-import java.util.concurrent.ExecutionException;
-import jigsaw.files.InputException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
@@ -27,7 +25,13 @@ final class Brokers {
 
   /** The JVM options of Kafka's own start script. */
   private static final List<String> JVM_OPTIONS =
-      List.of("-Xms1g", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:InitiatingHeapOccupancyPercent=35", "-XX:+ExplicitGCInvokesConcurrent");
+      List.of(
+          "-Xms1g",
+          "-Xmx1g",
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:InitiatingHeapOccupancyPercent=35",
+          "-XX:+ExplicitGCInvokesConcurrent");
 
   private final Path folder;
   private final int basePort;
@@ -51,11 +55,19 @@ final class Brokers {
     List<Process> formatters = new ArrayList<>();
     for (int broker = 0; broker < COUNT; broker++) {
       writeSettings(broker);
-      formatters.add(jvms.launch(name(broker), List.of("kafka.tools.StorageTool", "format", "--cluster-id=" + clusterId, "--config=" + settingsFile(broker))));
+      formatters.add(
+          jvms.launch(
+              name(broker),
+              List.of(
+                  "kafka.tools.StorageTool",
+                  "format",
+                  "--cluster-id=" + clusterId,
+                  "--config=" + settingsFile(broker))));
     }
     for (int broker = 0; broker < COUNT; broker++) {
       if (formatters.get(broker).waitFor() != 0) {
-        throw new InputException(name(broker), 0, "Kafka refused its settings; run with --keep and read its log");
+        throw new InputException(
+            name(broker), 0, "Kafka refused its settings; run with --keep and read its log");
       }
       start(broker);
     }
@@ -90,7 +102,10 @@ final class Brokers {
     try (Stream<Path> files = Files.walk(folder)) {
       return files
           .filter(file -> file.toString().endsWith(".log"))
-          .filter(file -> Stream.of(Round.MEASURED.eventsTopic(), Round.MEASURED.violationsTopic()).anyMatch(file.toString()::contains))
+          .filter(
+              file ->
+                  Stream.of(Round.MEASURED.eventsTopic(), Round.MEASURED.violationsTopic())
+                      .anyMatch(file.toString()::contains))
           .mapToLong(file -> file.toFile().length())
           .sum();
     }
@@ -107,9 +122,13 @@ final class Brokers {
     }
     settings.put("node.id", Integer.toString(broker + 1));
     settings.put("log.dirs", data(broker).toString());
-    settings.put("listeners", "PLAINTEXT://" + address(broker) + ",CONTROLLER://" + address(COUNT + broker));
-    settings.put("controller.quorum.voters",
-        IntStream.range(0, COUNT).mapToObj(i -> (i + 1) + "@" + address(COUNT + i)).collect(Collectors.joining(",")));
+    settings.put(
+        "listeners", "PLAINTEXT://" + address(broker) + ",CONTROLLER://" + address(COUNT + broker));
+    settings.put(
+        "controller.quorum.voters",
+        IntStream.range(0, COUNT)
+            .mapToObj(i -> (i + 1) + "@" + address(COUNT + i))
+            .collect(Collectors.joining(",")));
     settings.putAll(tuning.brokerSettings);
     try (Writer out = Files.newBufferedWriter(settingsFile(broker))) {
       settings.store(out, null);

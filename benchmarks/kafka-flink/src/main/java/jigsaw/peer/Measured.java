@@ -1,7 +1,6 @@
 package jigsaw.peer;
 
 import java.util.List;
-
 import jigsaw.judge.Run;
 import jigsaw.swarm.bench.Moment;
 import jigsaw.swarm.bench.Usage;

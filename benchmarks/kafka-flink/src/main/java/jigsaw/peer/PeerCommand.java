@@ -1,8 +1,6 @@
 package jigsaw.peer;
 
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-
 import java.util.concurrent.Callable;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
@@ -10,6 +8,7 @@ import jigsaw.swarm.bench.Processes;
 import jigsaw.swarm.bench.ScratchCluster;
 import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Workload;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +18,8 @@ import picocli.CommandLine.Option;
     name = "benchmarks/kafka-flink/run",
     sortOptions = false,
     showDefaultValues = true,
-    description = "Plays a seeded load into Kafka and Flink, judges their Violations and prints the figures. Exits 1 if the run fails.")
+    description =
+        "Plays a seeded load into Kafka and Flink, judges their Violations and prints the figures. Exits 1 if the run fails.")
 public final class PeerCommand implements Callable<Integer> {
   private static final int BAD_USAGE = 2;
 
@@ -29,7 +29,10 @@ public final class PeerCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "The load's seed.")
   private long seed = 1;
 
-  @Option(names = "--duration", paramLabel = "D", description = "The live part's length, such as 60s.")
+  @Option(
+      names = "--duration",
+      paramLabel = "D",
+      description = "The live part's length, such as 60s.")
   private @Nullable String duration;
 
   @Option(names = "--agents", paramLabel = "N", description = "The size of the fleet.")
@@ -38,22 +41,34 @@ public final class PeerCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "N", description = "Events a second for each agent.")
   private @Nullable Double rate;
 
-  @Option(names = "--kill", paramLabel = "WHEN", description = "Kill a broker this far into the live part, such as 20s.")
+  @Option(
+      names = "--kill",
+      paramLabel = "WHEN",
+      description = "Kill a broker this far into the live part, such as 20s.")
   private @Nullable String killAfter;
 
   @Option(names = "--down-for", paramLabel = "D", description = "How long it stays down.")
   private String downFor = "10s";
 
-  @Option(names = "--spare-controller", description = "Kill a broker that is not the active controller.")
+  @Option(
+      names = "--spare-controller",
+      description = "Kill a broker that is not the active controller.")
   private boolean spareController;
 
-  @Option(names = "--cpus", paramLabel = "LIST", description = "Cores for the whole run, generator included, such as 16-31. Judging comes after, on any.")
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description =
+          "Cores for the whole run, generator included, such as 16-31. Judging comes after, on any.")
   private @Nullable String cpus;
 
   @Option(names = "--base-port", paramLabel = "P", description = "The first of six ports.")
   private int basePort = 19500;
 
-  @Option(names = "--keep", paramLabel = "DIR", description = "Run in this new folder, and keep it.")
+  @Option(
+      names = "--keep",
+      paramLabel = "DIR",
+      description = "Run in this new folder, and keep it.")
   private @Nullable Path keep;
 
   @Mixin private Tuning tuning = new Tuning();
@@ -68,7 +83,8 @@ public final class PeerCommand implements Callable<Integer> {
         new CommandLine(new PeerCommand())
             .setExecutionExceptionHandler(
                 (failure, command, parsed) -> {
-                  if (failure instanceof IllegalArgumentException || failure instanceof InputException) {
+                  if (failure instanceof IllegalArgumentException
+                      || failure instanceof InputException) {
                     command.getErr().println(failure.getMessage());
                     return BAD_USAGE;
                   }
@@ -83,7 +99,11 @@ public final class PeerCommand implements Callable<Integer> {
     workload = duration == null ? workload : workload.withDurationMs(Durations.parse(duration));
     workload = agents == null ? workload : workload.withAgents(agents);
     workload = rate == null ? workload : workload.withEventsPerS(rate);
-    PeerRun.Kill kill = killAfter == null ? null : new PeerRun.Kill(!spareController, Durations.parse(killAfter), Durations.parse(downFor));
+    PeerRun.Kill kill =
+        killAfter == null
+            ? null
+            : new PeerRun.Kill(
+                !spareController, Durations.parse(killAfter), Durations.parse(downFor));
     if (kill != null && kill.afterMs() + kill.lastsMs() > workload.durationMs()) {
       throw new InputException("--kill", 0, "the broker must return within the run");
     }

@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.verdict.Answer;
-
-import java.util.function.ToDoubleFunction;
 import jigsaw.files.TraceSource;
 import jigsaw.judge.Fault;
 import jigsaw.judge.Judgement;
@@ -40,13 +39,29 @@ final class PeerReport {
     Truth truth =
         Truth.read(
             scenario.mission(),
-            IntStream.range(0, parts).<Supplier<TraceSource>>mapToObj(part -> () -> scenario.trace(agent -> agent % parts == part)).toList());
+            IntStream.range(0, parts)
+                .<Supplier<TraceSource>>mapToObj(
+                    part -> () -> scenario.trace(agent -> agent % parts == part))
+                .toList());
     events = truth.trace().eventCount();
     judgement =
         ViolationJudge.judge(
             new Oracle(truth.trace()),
-            new Run(truth.links().earliest(), truth.links().latest(), workload.liveFromMs(), Run.PROMISED_WAIT_MS, List.of(run.feed()), List.of(), List.of()));
-    waits = new Waits(scenario.mission().rules(), workload.liveFromMs(), scenario.outages(), run.moments(), judgement.timing());
+            new Run(
+                truth.links().earliest(),
+                truth.links().latest(),
+                workload.liveFromMs(),
+                Run.PROMISED_WAIT_MS,
+                List.of(run.feed()),
+                List.of(),
+                List.of()));
+    waits =
+        new Waits(
+            scenario.mission().rules(),
+            workload.liveFromMs(),
+            scenario.outages(),
+            run.moments(),
+            judgement.timing());
   }
 
   boolean passed() {
@@ -56,26 +71,50 @@ final class PeerReport {
   List<String> lines(Tuning tuning) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        format("Kafka and Flink, %s, seed %d: %,d agents for %d s, %,d events", workload.preset().label(), workload.seed(), workload.agents(), workload.durationMs() / 1000, events));
+        format(
+            "Kafka and Flink, %s, seed %d: %,d agents for %d s, %,d events",
+            workload.preset().label(),
+            workload.seed(),
+            workload.agents(),
+            workload.durationMs() / 1000,
+            events));
     lines.add(tuning.describe());
     lines.add("");
     lines.add(format("%-60s %8s %9s %9s %9s", "waits, ms", "samples", "p50", "p99", "worst"));
     for (Spread spread : waits.all()) {
       if (spread.samples() > 0) {
-        lines.add(format("%-60s %8d %9.1f %9.1f %9.1f", spread.of(), spread.samples(), spread.p50Ms(), spread.p99Ms(), spread.worstMs()));
+        lines.add(
+            format(
+                "%-60s %8d %9.1f %9.1f %9.1f",
+                spread.of(), spread.samples(), spread.p50Ms(), spread.p99Ms(), spread.worstMs()));
       }
     }
     lines.add("");
     for (Timing.Wait wait : waits.slowestLive(3)) {
-      lines.add(format("slowest: %.1f ms for %s, provable %.3f s into the run", wait.ms(), run.scenario().mission().rules().get(wait.rule()).name(), (double) (wait.fromMs() - workload.liveFromMs()) / 1000));
+      lines.add(
+          format(
+              "slowest: %.1f ms for %s, provable %.3f s into the run",
+              wait.ms(),
+              run.scenario().mission().rules().get(wait.rule()).name(),
+              (double) (wait.fromMs() - workload.liveFromMs()) / 1000));
     }
-    Stream.concat(run.problems().stream(), judgement.findings().lines().stream()).forEach(failure -> lines.add("FAILED: " + failure));
+    Stream.concat(run.problems().stream(), judgement.findings().lines().stream())
+        .forEach(failure -> lines.add("FAILED: " + failure));
     lines.add("");
     lines.add(
-        format("Violations: %d reported, %d missed, %d false, %d later than 5 s",
-            judgement.answers().getOrDefault(Answer.VIOLATION, 0L), judgement.findings().count(Fault.MISSED_VIOLATION), judgement.findings().count(Fault.FALSE_VIOLATION), judgement.findings().count(Fault.LATE_VIOLATION)));
-    figures().forEach((label, value) -> lines.add(format("%-60s %12s", label, value.isNaN() ? "-" : format("%.2f", value))));
-    lines.add(passed() ? "The judge passed the run." : "The run FAILED, so its figures do not count.");
+        format(
+            "Violations: %d reported, %d missed, %d false, %d later than 5 s",
+            judgement.answers().getOrDefault(Answer.VIOLATION, 0L),
+            judgement.findings().count(Fault.MISSED_VIOLATION),
+            judgement.findings().count(Fault.FALSE_VIOLATION),
+            judgement.findings().count(Fault.LATE_VIOLATION)));
+    figures()
+        .forEach(
+            (label, value) ->
+                lines.add(
+                    format("%-60s %12s", label, value.isNaN() ? "-" : format("%.2f", value))));
+    lines.add(
+        passed() ? "The judge passed the run." : "The run FAILED, so its figures do not count.");
     return lines;
   }
 
@@ -84,13 +123,20 @@ final class PeerReport {
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("CPU of the generator, producers and reader, cores", run.usage().swarmCores());
     figures.put("lateness of the agents' lines, p99, ms", run.generatorLateP99Ms());
-    figures.put("disk for each event and copy, bytes", (double) run.diskBytes() / (double) events / Brokers.COUNT);
-    figures.put("peak memory of the largest process, MiB", (double) run.usage().peakMemoryBytes() / (1 << 20));
+    figures.put(
+        "disk for each event and copy, bytes",
+        (double) run.diskBytes() / (double) events / Brokers.COUNT);
+    figures.put(
+        "peak memory of the largest process, MiB",
+        (double) run.usage().peakMemoryBytes() / (1 << 20));
     figures.put("peak memory of all four processes, MiB", (double) run.memoryBytes() / (1 << 20));
-    figures.put("events for each CPU-second of the cluster", workload.agents() * workload.eventsPerS() / cores);
+    figures.put(
+        "events for each CPU-second of the cluster",
+        workload.agents() * workload.eventsPerS() / cores);
     figures.put("live wait during the replay, p99, ms", worst(waits.duringReplay, Spread::p99Ms));
     figures.put("CPU of the brokers and Flink, cores", cores);
-    figures.put("late wait after the replay, worst, ms", worst(waits.blockedByReplay, Spread::worstMs));
+    figures.put(
+        "late wait after the replay, worst, ms", worst(waits.blockedByReplay, Spread::worstMs));
     figures.put("live wait after a fault, p99, ms", worst(waits.afterFaults, Spread::p99Ms));
     figures.put("live wait after a fault, worst, ms", worst(waits.afterFaults, Spread::worstMs));
     figures.put("live wait, p99 of the worst rule, ms", worst(waits.live, Spread::p99Ms));
@@ -98,7 +144,11 @@ final class PeerReport {
   }
 
   private static double worst(List<Spread> spreads, ToDoubleFunction<Spread> figure) {
-    return spreads.stream().filter(spread -> spread.samples() > 0).mapToDouble(figure).max().orElse(Double.NaN);
+    return spreads.stream()
+        .filter(spread -> spread.samples() > 0)
+        .mapToDouble(figure)
+        .max()
+        .orElse(Double.NaN);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

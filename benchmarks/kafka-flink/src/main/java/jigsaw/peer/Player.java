@@ -4,22 +4,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Roster;
+import jigsaw.files.TraceLine;
+import jigsaw.files.TraceSource;
 import jigsaw.peer.job.Pack;
 import jigsaw.peer.job.Round;
 import jigsaw.peer.job.Rules;
-import org.jspecify.annotations.Nullable;
-
-import java.util.concurrent.locks.LockSupport;
-import jigsaw.files.TraceLine;
-import jigsaw.files.TraceSource;
 import jigsaw.swarm.bench.Clock;
 import jigsaw.swarm.generate.Scenario;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays some producers' agents on one thread, open-loop: each line when the clock reaches its time.
@@ -64,7 +63,9 @@ final class Player {
     backlogs = new Backlog[producerOf.length];
   }
 
-  /** Plays the chosen producers' lines, to the trace's end or until the clock shows {@code stopMs}. */
+  /**
+   * Plays the chosen producers' lines, to the trace's end or until the clock shows {@code stopMs}.
+   */
   void play(IntPredicate chosen, long stopMs) {
     long lineMs = 0;
     long lateByMicros = 0;

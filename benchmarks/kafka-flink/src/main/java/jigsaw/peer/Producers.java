@@ -2,12 +2,11 @@ package jigsaw.peer;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import jigsaw.peer.job.Clients;
 import jigsaw.peer.job.Round;
-
-import java.util.Properties;
-import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -25,7 +24,10 @@ final class Producers implements AutoCloseable {
     // A producer that has fallen behind catches up in few requests, each of which costs a sync.
     settings.put("batch.size", Integer.toString(4 * Player.MAX_PACK_BYTES));
     producers =
-        Stream.generate(() -> new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()))
+        Stream.generate(
+                () ->
+                    new KafkaProducer<>(
+                        settings, new ByteArraySerializer(), new ByteArraySerializer()))
             .limit(count)
             .toList();
     for (Round round : Round.values()) {

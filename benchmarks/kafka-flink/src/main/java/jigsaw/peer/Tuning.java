@@ -3,7 +3,6 @@ package jigsaw.peer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-
 import picocli.CommandLine.Option;
 
 /** The peer's settings. The defaults gave the best live wait at the standard load. */
@@ -26,7 +25,10 @@ final class Tuning {
   @Option(names = "--buffer-timeout-ms", description = "Flink's buffer timeout.")
   int bufferTimeoutMs = 5;
 
-  @Option(names = "--broker", paramLabel = "KEY=VALUE", description = "Overrides a setting in broker.properties.")
+  @Option(
+      names = "--broker",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a setting in broker.properties.")
   Map<String, String> brokerSettings = new LinkedHashMap<>();
 
   List<String> flinkSettings() {
@@ -40,6 +42,13 @@ final class Tuning {
 
   String describe() {
     return "linger %d ms, %s, %d partitions, compression %s, parallelism %d, buffer timeout %d ms%s"
-        .formatted(lingerMs, producers == 0 ? "a producer for each squad" : producers + " producers", partitions, compression, parallelism, bufferTimeoutMs, brokerSettings.isEmpty() ? "" : ", " + brokerSettings);
+        .formatted(
+            lingerMs,
+            producers == 0 ? "a producer for each squad" : producers + " producers",
+            partitions,
+            compression,
+            parallelism,
+            bufferTimeoutMs,
+            brokerSettings.isEmpty() ? "" : ", " + brokerSettings);
   }
 }

@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
-
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
@@ -38,11 +37,13 @@ final class Detect extends KeyedProcessFunction<Integer, Piece, byte[]> {
     rules = opener.open();
     mission = rules.mission;
     evidence = getRuntimeContext().getState(new ValueStateDescriptor<>("evidence", long[].class));
-    brokenWindows = getRuntimeContext().getState(new ValueStateDescriptor<>("broken", boolean[].class));
+    brokenWindows =
+        getRuntimeContext().getState(new ValueStateDescriptor<>("broken", boolean[].class));
   }
 
   @Override
-  public void processElement(Piece piece, Context context, Collector<byte[]> out) throws IOException {
+  public void processElement(Piece piece, Context context, Collector<byte[]> out)
+      throws IOException {
     piece.toMs = Math.min(piece.toMs, mission.endsMs());
     long threshold = rules.threshold(piece.key);
     long[] known = evidence.value();
@@ -101,7 +102,9 @@ final class Detect extends KeyedProcessFunction<Integer, Piece, byte[]> {
 
   private byte[] violation(int key, long window) {
     ByteWriter out = new ByteWriter();
-    new Verdict.Subject(Rules.ruleOf(key), Rules.placeOf(key), mission.startOf(window), mission.endOf(window)).write(out);
+    new Verdict.Subject(
+            Rules.ruleOf(key), Rules.placeOf(key), mission.startOf(window), mission.endOf(window))
+        .write(out);
     return out.toBytes();
   }
 }

@@ -4,11 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-
-import java.util.Properties;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;
 import org.apache.flink.api.common.serialization.SerializationSchema;
@@ -29,8 +28,12 @@ public final class FlinkJob {
   public static void main(String[] args) throws Exception {
     Path folder = Path.of(args[0]);
     Configuration settings = new Configuration();
-    settings.setString("execution.checkpointing.dir", folder.resolve("checkpoints").toUri().toString());
-    Stream.of(args).skip(2).map(pair -> pair.split("=", 2)).forEach(pair -> settings.setString(pair[0], pair[1]));
+    settings.setString(
+        "execution.checkpointing.dir", folder.resolve("checkpoints").toUri().toString());
+    Stream.of(args)
+        .skip(2)
+        .map(pair -> pair.split("=", 2))
+        .forEach(pair -> settings.setString(pair[0], pair[1]));
     JobClient rehearsal = start(Round.REHEARSAL, folder, args[1], settings);
     JobClient measured = start(Round.MEASURED, folder, args[1], settings);
     long stopMs = read(Round.REHEARSAL.missionFile(folder)).endsMs() - Round.PAUSE_MS;
@@ -39,7 +42,8 @@ public final class FlinkJob {
     measured.getJobExecutionResult().get();
   }
 
-  private static JobClient start(Round round, Path folder, String servers, Configuration settings) throws Exception {
+  private static JobClient start(Round round, Path folder, String servers, Configuration settings)
+      throws Exception {
     String missionFile = round.missionFile(folder).toString();
     Rules.Opener rules = () -> new Rules(read(Path.of(missionFile)));
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.createLocalEnvironment(settings);
@@ -84,7 +88,8 @@ public final class FlinkJob {
     }
   }
 
-  private static final class AsTheyAre extends AbstractDeserializationSchema<byte[]> implements SerializationSchema<byte[]> {
+  private static final class AsTheyAre extends AbstractDeserializationSchema<byte[]>
+      implements SerializationSchema<byte[]> {
     private static final long serialVersionUID = 1;
 
     @Override

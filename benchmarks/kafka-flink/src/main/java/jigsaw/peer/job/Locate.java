@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-
 import org.apache.flink.api.common.functions.FlatMapFunction;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
@@ -49,7 +48,12 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
             addEmission(at, value);
           } else if (type == EventType.COLLECT) {
             int key = Rules.key(rules.collection, rules.siteOf(value));
-            addSpan(key, timeMs, timeMs + rules.withinMs(rules.collection) + 1, rules.kindOf(value), out);
+            addSpan(
+                key,
+                timeMs,
+                timeMs + rules.withinMs(rules.collection) + 1,
+                rules.kindOf(value),
+                out);
           }
         });
     joined.values().forEach(out::collect);
@@ -86,7 +90,10 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
     long secondMs = at.timeMs() - at.timeMs() % 1000;
     for (int zone : rules.zones.holding(at)) {
       Slot slot = new Slot(Rules.key(rules.budget, zone), secondMs);
-      joined.computeIfAbsent(slot, s -> new Piece(s.key, s.which, s.which + rules.withinMs(rules.budget), 0)).what += amount;
+      joined.computeIfAbsent(
+                  slot, s -> new Piece(s.key, s.which, s.which + rules.withinMs(rules.budget), 0))
+              .what +=
+          amount;
     }
   }
 
@@ -96,7 +103,10 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
     joined = new LinkedHashMap<>();
     lastMs = new long[rules.mission.agents().size()];
     lastCells = new int[lastMs.length][0];
-    saved = context.getOperatorStateStore().getUnionListState(new ListStateDescriptor<>("last events", long[].class));
+    saved =
+        context
+            .getOperatorStateStore()
+            .getUnionListState(new ListStateDescriptor<>("last events", long[].class));
     for (long[] entry : saved.get()) {
       int agent = (int) entry[0];
       if (entry[1] > lastMs[agent]) {

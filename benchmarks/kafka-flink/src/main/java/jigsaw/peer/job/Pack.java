@@ -23,7 +23,9 @@ public final class Pack {
   private long lastLatE7;
   private long lastLonE7;
 
-  /** Adds an event, whose meaning beyond its position is all in {@code value}: see {@link Rules}. */
+  /**
+   * Adds an event, whose meaning beyond its position is all in {@code value}: see {@link Rules}.
+   */
   public void add(int agent, Event event, long value) {
     if (isEmpty()) {
       out.u8(VERSION);
@@ -68,7 +70,8 @@ public final class Pack {
       EventType type = in.choice(TYPES);
       latE7 += in.signed();
       lonE7 += in.signed();
-      visitor.visit(agent, timeMs, type, (int) latE7, (int) lonE7, hasValue(type) ? in.varint() : 0);
+      visitor.visit(
+          agent, timeMs, type, (int) latE7, (int) lonE7, hasValue(type) ? in.varint() : 0);
     }
   }
 

@@ -1,7 +1,6 @@
 package jigsaw.peer.job;
 
 import java.io.IOException;
-
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.types.Value;

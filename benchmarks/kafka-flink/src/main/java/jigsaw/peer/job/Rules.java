@@ -1,13 +1,12 @@
 package jigsaw.peer.job;
 
+import java.io.Serializable;
 import java.util.List;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
-
-import java.io.Serializable;
 
 /** A generated mission's three rules, one of each type. A key is a rule and a place in one int. */
 public final class Rules {

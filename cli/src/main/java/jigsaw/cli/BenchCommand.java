@@ -94,6 +94,24 @@ final class BenchCommand implements Callable<Integer> {
       description = "Run in this new folder, and keep it.")
   private @Nullable Path keep;
 
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description = "Play into this running cluster, on any machines. Needs --workload.")
+  private @Nullable Path cluster;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "FILE",
+      description = "The workload.json that 'generate' wrote beside that cluster's mission.")
+  private @Nullable Path workloadFile;
+
+  @Option(
+      names = "--fault-log",
+      paramLabel = "FILE",
+      description = "Lines of 'EPOCH_MS[+LAPSE] WHAT' for faults inflicted on that cluster.")
+  private @Nullable Path faultLog;
+
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
 
@@ -119,6 +137,11 @@ final class BenchCommand implements Callable<Integer> {
       workload = duration == null ? workload : workload.withDurationMs(Durations.parse(duration));
       workload = agents == null ? workload : workload.withAgents(agents);
       workload = rate == null ? workload : workload.withEventsPerS(rate);
+      if ((cluster == null) != (workloadFile == null) || (cluster == null && faultLog != null)) {
+        throw new IllegalArgumentException(
+            "--cluster and --workload go together, and --fault-log needs them");
+      }
+      workload = workloadFile == null ? workload : Workload.read(workloadFile);
       return new BenchOptions(
           workload,
           lead == null ? 20_000 + 2L * workload.agents() : Durations.parse(lead),
@@ -129,7 +152,8 @@ final class BenchCommand implements Callable<Integer> {
           jvmOptions,
           nodeCpus,
           swarmCpus,
-          keep);
+          keep,
+          cluster == null ? null : new BenchOptions.Remote(cluster, faultLog));
     } catch (IllegalArgumentException e) {
       throw new InputException("bench", 0, String.valueOf(e.getMessage()));
     }

@@ -1,9 +1,12 @@
 package jigsaw.client;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
@@ -152,6 +155,39 @@ public final class ClusterClient {
   /** The document that {@code jigsaw status --json} prints. */
   public ObjectNode status() {
     return new ClusterStatus(requests, roster).gather(failover);
+  }
+
+  /** What a node says of itself, if it serves. */
+  public Optional<ObjectNode> health(int node) {
+    try {
+      return Optional.of(requests.get(node, NodeRequests.target("health")));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Waits for every node to serve, and returns what is still awaited when patience runs out. */
+  public List<String> awaitServing(Duration patience) {
+    return awaitServing(patience, () -> {});
+  }
+
+  List<String> awaitServing(Duration patience, Runnable beforeEachLook) {
+    List<String> awaited = new ArrayList<>();
+    Polling.until(
+        patience,
+        () -> {
+          beforeEachLook.run();
+          awaited.clear();
+          for (int node = 0; node < placement.nodes().size(); node++) {
+            try {
+              requests.get(node, NodeRequests.target("health"));
+            } catch (IOException e) {
+              awaited.add(requests.describe(node, e));
+            }
+          }
+          return awaited.isEmpty();
+        });
+    return awaited;
   }
 
   private Cursor cursor(String at) {

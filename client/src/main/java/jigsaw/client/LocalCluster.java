@@ -1,9 +1,7 @@
 package jigsaw.client;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -49,25 +47,10 @@ public final class LocalCluster {
     List<LocalNode> nodes = indexes().mapToObj(this::node).toList();
     nodes.forEach(LocalNode::forgetLaunch);
     nodes.forEach(LocalNode::ensureLaunched);
-    List<String> awaited = new ArrayList<>();
-    NodeRequests requests =
-        new NodeRequests(
-            folder.placement().nodes(), folder.trust().sslContext(), folder.readToken());
-    Polling.until(
-        UP_PATIENCE,
-        () -> {
-          // Again each time: a node killed just before this call may only now have gone.
-          nodes.forEach(LocalNode::ensureLaunched);
-          awaited.clear();
-          for (int node = 0; node < nodes.size(); node++) {
-            try {
-              requests.get(node, NodeRequests.target("health"));
-            } catch (IOException e) {
-              awaited.add(requests.describe(node, e));
-            }
-          }
-          return awaited.isEmpty();
-        });
+    // Launched again each time: a node killed just before this call may only now have gone.
+    List<String> awaited =
+        new ClusterClient(folder)
+            .awaitServing(UP_PATIENCE, () -> nodes.forEach(LocalNode::ensureLaunched));
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
           "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"

@@ -73,7 +73,7 @@ final class Stopwatch {
       return idealMs;
     }
     add(Timing.Kind.LIVE, window, opensBreach, idealMs, seenMs);
-    if (seenMs - (double) certainMs > (double) subject.run().deadlineMs()) {
+    if (seenMs > (double) subject.run().dueMs(certainMs)) {
       subject.report(
           Fault.LATE_VIOLATION,
           window,

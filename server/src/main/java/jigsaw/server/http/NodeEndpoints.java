@@ -74,6 +74,7 @@ final class NodeEndpoints {
     ObjectNode document = Json.MAPPER.createObjectNode().put("node", name);
     document.put("state", awaited.isEmpty() ? "serving" : "waiting");
     awaited.forEach(document.putArray("awaited")::add);
+    document.set("process", ProcessFigures.now());
     return document;
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,12 +18,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.LocalCluster;
+import jigsaw.client.ClusterFolder;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.AckLine;
+import jigsaw.files.InputException;
 import jigsaw.files.TraceSource;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Judge;
@@ -50,34 +52,66 @@ public final class Bench {
   private final Workload workload;
   private final Scenario scenario;
   private final Path acks;
-  private final LocalCluster cluster;
-  private final Nodes nodes;
+  private final Testbed nodes;
+  private final List<Callable<Boolean>> faults = new ArrayList<>();
 
   private record Played(PlayReport report, Usage usage) {}
 
   private Bench(BenchOptions options, ScratchCluster scratch, Consumer<String> progress) {
     this.options = options;
     this.progress = progress;
-    workload = options.workload().withLiveFromMs(System.currentTimeMillis() + options.leadMs());
+    BenchOptions.Remote remote = options.remote();
+    workload =
+        remote != null
+            ? options.workload()
+            : options.workload().withLiveFromMs(System.currentTimeMillis() + options.leadMs());
     scenario = new Scenario(workload);
     acks = scratch.folder().resolve("acks.jsonl");
-    cluster = scratch.create(scenario.mission(), options.nodes(), options.basePort());
-    nodes = new Nodes(cluster, options, progress);
     scenario.writeMission(scratch.folder().resolve("mission"));
+    nodes = remote != null ? join(remote) : create(scratch);
   }
 
   public static BenchResult run(BenchOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     try (ScratchCluster scratch = new ScratchCluster(options.keptFolder())) {
-      progress.accept("starting " + options.nodes() + " nodes in " + scratch.folder());
       return new Bench(options, scratch, progress).run();
     }
+  }
+
+  private Testbed create(ScratchCluster scratch) {
+    progress.accept("starting " + options.nodes() + " nodes in " + scratch.folder());
+    Nodes local =
+        new Nodes(
+            scratch.create(scenario.mission(), options.nodes(), options.basePort()),
+            options,
+            progress);
+    for (NodeFault fault : options.faults()) {
+      faults.add(
+          () -> {
+            local.inflict(fault, workload.liveFromMs());
+            return true;
+          });
+    }
+    return local;
+  }
+
+  private Testbed join(BenchOptions.Remote remote) {
+    ClusterFolder folder = ClusterFolder.open(remote.cluster());
+    if (!folder.runs(scenario.mission())) {
+      throw new InputException(
+          remote.cluster().toString(), 0, "the cluster does not run this workload's mission");
+    }
+    if (workload.liveFromMs() < System.currentTimeMillis()) {
+      throw new InputException("--workload", 0, "its start has passed; generate a later one");
+    }
+    progress.accept("waiting for the nodes of " + remote.cluster());
+    return new RemoteNodes(folder, remote.faultLog());
   }
 
   private BenchResult run() throws IOException, InterruptedException {
     nodes.up();
     Mission mission = scenario.mission();
-    try (Operator operator = new Operator(mission, new ClusterClient(cluster.folder()))) {
+    try (Operator operator = new Operator(mission, new ClusterClient(nodes.folder()))) {
       long self = ProcessHandle.current().pid();
       String allCpus = Processes.status(self, "Cpus_allowed_list");
       if (!options.swarmCpus().isEmpty()) {
@@ -87,13 +121,12 @@ public final class Bench {
       if (!options.swarmCpus().isEmpty()) {
         Processes.pin(self, allCpus);
       }
-      List<String> problems = new ArrayList<>(nodes.crashed());
+      List<String> problems = new ArrayList<>(nodes.problems());
       problems.addAll(played.report.problems());
       double reportedShare =
           operator.counter("bytes_to_mission_tier") / operator.counter("bytes_from_agents");
       Judgement judgement = judge(operator);
       operator.close();
-      cluster.down();
       return new BenchResult(
           workload,
           mission,
@@ -101,7 +134,7 @@ public final class Bench {
           nodes.moments(),
           played.report,
           played.usage,
-          nodes.diskBytes(),
+          nodes.finish(),
           reportedShare,
           judgement,
           problems);
@@ -119,20 +152,13 @@ public final class Bench {
           threads.submit(
               () ->
                   Swarm.play(
-                      cluster.folder(),
+                      nodes.folder(),
                       workload,
                       new SwarmOptions(options.processes(), acks, progress)));
       Future<Usage> usage =
-          threads.submit(() -> Usage.measure(cluster, workload.liveFromMs(), workload.endsMs()));
+          threads.submit(() -> nodes.measure(workload.liveFromMs(), workload.endsMs()));
       List<Future<Boolean>> chores = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));
-      for (NodeFault fault : options.faults()) {
-        chores.add(
-            threads.submit(
-                () -> {
-                  nodes.inflict(fault, workload.liveFromMs());
-                  return true;
-                }));
-      }
+      faults.forEach(fault -> chores.add(threads.submit(fault)));
       Played played = new Played(await(report), await(usage));
       for (Future<Boolean> chore : chores) {
         await(chore);
@@ -192,7 +218,8 @@ public final class Bench {
             Run.PROMISED_WAIT_MS,
             feeds,
             operator.polls(),
-            finals);
+            finals,
+            nodes.lapses());
     return Judge.judge(oracle, run, audit);
   }
 
@@ -205,7 +232,7 @@ public final class Bench {
           "The run is not over "
               + OVERRUN_MS / 1000
               + " s after its end. "
-              + String.join("; ", nodes.crashed()),
+              + String.join("; ", nodes.problems()),
           e);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {

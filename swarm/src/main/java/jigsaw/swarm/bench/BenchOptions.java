@@ -25,7 +25,15 @@ public record BenchOptions(
     List<String> jvmOptions,
     List<String> nodeCpus,
     String swarmCpus,
-    @Nullable Path keptFolder) {
+    @Nullable Path keptFolder,
+    @Nullable Remote remote) {
+
+  /**
+   * A cluster that already runs the workload's mission, whose start then stays as it is.
+   *
+   * @param faultLog where others note the faults that they inflict
+   */
+  public record Remote(Path cluster, @Nullable Path faultLog) {}
 
   public BenchOptions {
     for (NodeFault fault : faults) {
@@ -33,6 +41,10 @@ public record BenchOptions(
         throw new InputException(
             "--fault", 0, fault.label() + " must name one of the nodes and end within the run");
       }
+    }
+    if (remote != null && !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty())) {
+      throw new InputException(
+          "--cluster", 0, "--fault, --jvm-option and --node-cpus need the benchmark's own nodes");
     }
     if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
       throw new InputException(

@@ -45,7 +45,7 @@ public final class BenchReport {
     add(
         "disk_bytes_per_event",
         "disk for each event and copy, bytes",
-        (double) result.diskBytes() / events / COPIES,
+        result.diskBytes() < 0 ? Double.NaN : (double) result.diskBytes() / events / COPIES,
         "16");
     add(
         "radio_bytes_per_event",

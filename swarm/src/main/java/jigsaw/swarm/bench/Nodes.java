@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.NodeFolder;
+import jigsaw.judge.Run;
 
 /** The benchmark's node processes: it starts and pins them, and inflicts faults on them. */
-final class Nodes {
+final class Nodes implements Testbed {
   private final LocalCluster cluster;
   private final BenchOptions options;
   private final Consumer<String> progress;
@@ -25,7 +27,23 @@ final class Nodes {
     this.progress = progress;
   }
 
-  void up() throws IOException, InterruptedException {
+  @Override
+  public ClusterFolder folder() {
+    return cluster.folder();
+  }
+
+  @Override
+  public Usage measure(long fromMs, long toMs) throws InterruptedException {
+    return Usage.measure(cluster, fromMs, toMs);
+  }
+
+  @Override
+  public List<Run.Lapse> lapses() {
+    return List.of();
+  }
+
+  @Override
+  public void up() throws IOException, InterruptedException {
     for (int node = 0; node < options.nodes(); node++) {
       List<String> lines = new ArrayList<>(options.jvmOptions());
       if (!options.nodeCpus().isEmpty()) {
@@ -72,19 +90,23 @@ final class Nodes {
     }
   }
 
-  List<Moment> moments() {
+  @Override
+  public List<Moment> moments() {
     return List.copyOf(moments);
   }
 
   /** The nodes that are down although no fault holds them down. */
-  List<String> crashed() {
+  @Override
+  public List<String> problems() {
     return IntStream.range(0, options.nodes())
         .filter(node -> cluster.pid(node).isEmpty())
         .mapToObj(node -> cluster.folder().node(node).name() + " stopped by itself")
         .toList();
   }
 
-  long diskBytes() {
+  @Override
+  public long finish() {
+    cluster.down();
     return IntStream.range(0, options.nodes())
         .mapToLong(node -> Folders.bytes(cluster.folder().node(node).data()))
         .sum();

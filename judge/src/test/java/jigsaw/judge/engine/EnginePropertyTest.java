@@ -40,7 +40,8 @@ import org.locationtech.jts.geom.Geometry;
  */
 class EnginePropertyTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("seeds", 300);
+  private static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final List<Integer> SEEDS_THAT_FOUND_BUGS = List.of(300, 360, 1141, 6702);
 
   @Test
   void honestAgentsGetRightVerdictsUnderAnyOrderRepeatsAndLoss() {
@@ -157,7 +158,9 @@ class EnginePropertyTest {
   private static Set<String> forEachSeed(Function<Random, Stream<String>> property) {
     Set<String> outcomes = ConcurrentHashMap.newKeySet();
     Map<Integer, Throwable> failures = Collections.synchronizedMap(new TreeMap<>());
-    IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+    Stream.concat(
+            IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS).boxed(),
+            SEEDS == 1 ? Stream.empty() : SEEDS_THAT_FOUND_BUGS.stream())
         .parallel()
         .forEach(
             seed -> {

@@ -1,12 +1,18 @@
 package jigsaw.client;
 
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.VerdictJson;
 import jigsaw.wire.Cursor;
 
 /**
  * One record of the feed.
  *
  * @param cursor resumes just after this record
- * @param json the record as one line, with that cursor
+ * @param names of the rules, places and agents that the verdict holds as numbers
  */
-public record FeedRecord(Verdict verdict, Cursor cursor, String json) {}
+public record FeedRecord(Verdict verdict, Cursor cursor, VerdictJson names) {
+  /** The record as one line, with its cursor. */
+  public String json() {
+    return names.write(verdict, cursor.text());
+  }
+}

@@ -3,16 +3,16 @@ package jigsaw.client;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import jigsaw.files.Json;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.files.VerdictJson;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Follows the feed on up to three nodes at once and passes each record on once, from whichever has
@@ -78,7 +78,7 @@ public final class FeedSubscription implements AutoCloseable {
   }
 
   private void read(int reader, int node) throws IOException {
-    String target = NodeRequests.target("feed", "cursor", delivered.text());
+    String target = NodeRequests.target("feed", "cursor", delivered.text(), "format", "packed");
     try (BufferedReader lines = requests.open(node, target)) {
       while (!ended.isDone()) {
         String line = NodeRequests.nextLine(lines);
@@ -94,20 +94,25 @@ public final class FeedSubscription implements AutoCloseable {
           }
           noteHealth(reader, requests.nodes().get(node).name() + ": " + reason);
         } else {
-          offer((ObjectNode) Json.MAPPER.readTree(line));
+          offer(PackedRecords.parse(line));
         }
       }
     }
   }
 
-  private synchronized void offer(ObjectNode record) {
-    Cursor cursor = Cursor.parse(record.path("cursor").asString());
-    if (!ended.isDone() && !delivered.covers(cursor)) {
-      // The node's own cursor may lag, in other shards, behind what other nodes have given.
-      Cursor merged = delivered.latest(cursor);
-      record.put("cursor", merged.text());
-      listener.accept(new FeedRecord(json.read(record).verdict(), merged, record.toString()));
-      delivered = merged;
+  private synchronized void offer(PackedRecords packed) {
+    long position = delivered.positions().get(packed.shard());
+    if (position >= packed.first() + packed.count()) {
+      return;
+    }
+    List<Verdict> verdicts = packed.verdicts();
+    for (Verdict verdict : verdicts.subList((int) (position - packed.first()), verdicts.size())) {
+      if (ended.isDone()) {
+        return;
+      }
+      Cursor after = delivered.with(packed.shard(), ++position);
+      listener.accept(new FeedRecord(verdict, after, json));
+      delivered = after;
     }
   }
 

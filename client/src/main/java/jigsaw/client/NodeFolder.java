@@ -34,8 +34,7 @@ public final class NodeFolder extends SettingsFolder {
       -Xms512m
       -Xmx1280m
       -XX:MaxDirectMemorySize=384m
-      -XX:+UseG1GC
-      -XX:MaxGCPauseMillis=10
+      -XX:+UseZGC
       -XX:+UseCompactObjectHeaders
       -XX:+ExitOnOutOfMemoryError
       # Counters in a mapped file would let a busy disk stretch a pause.

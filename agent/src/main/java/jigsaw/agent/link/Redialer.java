@@ -16,11 +16,14 @@ final class Redialer {
   /** Giving up a handshake sooner would add to the storm that delays it. */
   private static final long HANDSHAKE_MS = 8000;
 
+  private static final long LAST_CHANCE_MS = 5;
+
   final int node;
   private final RandomGenerator random;
   private @Nullable Session call;
   private long unansweredMs;
   private long restUntilMs = Long.MIN_VALUE;
+  private long lastChanceMs;
   private int calls;
   private long callingSinceMs;
   private long roundTripMs;
@@ -45,6 +48,7 @@ final class Redialer {
 
   void dial(Session session, Dialer dialer) {
     call = session;
+    lastChanceMs = Long.MIN_VALUE;
     if (calls++ == 0) {
       callingSinceMs = session.dialledMs;
     }
@@ -59,7 +63,18 @@ final class Redialer {
   long expiresMs() {
     return call == null
         ? Long.MAX_VALUE
-        : call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs);
+        : Math.max(lastChanceMs, call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
+  }
+
+  /**
+   * Whether to give the call up. A loop that is behind may hold its answer unread, and calling
+   * again would put it further behind; so the loop first gets one more look at its sockets.
+   */
+  boolean expired(long nowMs) {
+    if (nowMs >= expiresMs() && lastChanceMs == Long.MIN_VALUE) {
+      lastChanceMs = nowMs + LAST_CHANCE_MS;
+    }
+    return nowMs >= expiresMs();
   }
 
   void succeeded() {

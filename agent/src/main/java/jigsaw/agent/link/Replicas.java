@@ -183,7 +183,7 @@ final class Replicas implements Session.Owner {
       Session present = sessionAt(redialer.node);
       boolean wanted = lacking > 0 || (wantHome && redialer.equals(redialers.getFirst()));
       boolean answering = present != null && present.healthy(nowMs);
-      if (answering || nowMs >= redialer.expiresMs()) {
+      if (answering || redialer.expired(nowMs)) {
         redialer.hangUp();
       }
       if (wanted && !answering && redialer.call() == null) {

@@ -5,8 +5,11 @@ import jigsaw.core.spec.Mission;
 /**
  * Which of the mission's windows have got how far at one time. Each number is the first window that
  * has not.
+ *
+ * @param foreseen a window is judged from the middle of the one before, so that a Violation that
+ *     carries on into it needs no work as it begins
  */
-record Calendar(long nowMs, long begun, long ended, long overdue) {
+record Calendar(long nowMs, long foreseen, long begun, long ended, long overdue) {
   /** A verdict still open this long after its window's end is announced as Unknown. */
   private static final long OVERDUE_MS = 2000;
 
@@ -16,6 +19,7 @@ record Calendar(long nowMs, long begun, long ended, long overdue) {
     long current = mission.windowOf(nowMs);
     return new Calendar(
         nowMs,
+        Math.clamp(mission.windowOf(nowMs + mission.windowMs() / 2) + 1, first, end),
         Math.clamp(current + 1, first, end),
         Math.clamp(current, first, end),
         Math.clamp(mission.windowOf(nowMs - OVERDUE_MS), first, end));
@@ -28,9 +32,11 @@ record Calendar(long nowMs, long begun, long ended, long overdue) {
   /** When one of the numbers next changes. */
   long nextChangeMs(Mission mission) {
     long end = mission.lastWindow() + 1;
+    long foreseenMs =
+        foreseen < end ? mission.startOf(foreseen) - mission.windowMs() / 2 : Long.MAX_VALUE;
     long beginsMs = begun < end ? mission.startOf(begun) : Long.MAX_VALUE;
     long endsMs = ended < end ? mission.endOf(ended) : Long.MAX_VALUE;
     long overdueMs = overdue < end ? mission.endOf(overdue) + OVERDUE_MS : Long.MAX_VALUE;
-    return Math.min(beginsMs, Math.min(endsMs, overdueMs));
+    return Math.min(Math.min(foreseenMs, beginsMs), Math.min(endsMs, overdueMs));
   }
 }

@@ -39,10 +39,12 @@ public final class Decider {
   private final List<Docket> dockets = new ArrayList<>();
   private final int[][] docketOf;
   private Calendar now;
+  private long shownTo;
 
   // Which dockets to look at. Looking at more changes nothing, so none of this is saved.
   private final BitSet touched = new BitSet();
   private final BitSet unblocked = new BitSet();
+  private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
   private final BitSet maybeHot = new BitSet();
   private final BitSet[] blockedBySquad;
@@ -65,6 +67,7 @@ public final class Decider {
     blockedBySquad = new BitSet[rulebook.roster().squadCount()];
     Arrays.setAll(blockedBySquad, _ -> new BitSet());
     now = Calendar.at(mission, -1);
+    shownTo = now.begun();
   }
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
@@ -102,8 +105,37 @@ public final class Decider {
     }
   }
 
+  /**
+   * The Violations that were proved ahead of the windows that have begun by now. This is the quick
+   * first step of {@link #decide}, for a caller that wants to show them before the rest is done.
+   */
+  public List<Verdict> begin(long nowMs) {
+    long begun = Calendar.at(mission, Math.max(nowMs, now.nowMs())).begun();
+    List<Verdict> records = new ArrayList<>();
+    if (begun > shownTo && now.foreseen() > shownTo) {
+      foreseen.stream().forEach(i -> dockets.get(i).begin(shownTo, records));
+      foreseen.clear();
+    }
+    shownTo = begun;
+    return records;
+  }
+
+  /**
+   * Does some of the work for the next {@link #begin} early. Like a query, it changes no record.
+   *
+   * @return whether it stopped at {@code maxPlaces} and should be called again
+   */
+  public boolean prepare(int maxPlaces) {
+    int left = now.foreseen() > shownTo ? maxPlaces : -1;
+    for (int i = foreseen.nextSetBit(0); i >= 0 && left > 0; i = foreseen.nextSetBit(i + 1)) {
+      left -= dockets.get(i).prepare(shownTo) ? 1 : 0;
+    }
+    return left == 0;
+  }
+
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
   public List<Verdict> decide(long nowMs) {
+    List<Verdict> records = begin(nowMs);
     Calendar before = now;
     advanceTo(Math.max(nowMs, before.nowMs()));
     boolean newWindow = !now.sameWindows(before);
@@ -116,11 +148,14 @@ public final class Decider {
     }
     maybeHot.or(touched);
     touched.or(unblocked);
-    List<Verdict> records = new ArrayList<>();
+    if (now.foreseen() > before.foreseen()) {
+      touched.set(0, dockets.size());
+    }
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
       Docket docket = dockets.get(i);
       docket.decide(now, unblocked.get(i), limits, records);
       gathering.set(i, !docket.findings().gatherings().isEmpty());
+      foreseen.set(i, docket.brokenFrom(now.begun()));
       if (docket.blockingSquad() != FleetCoverage.NO_SQUAD) {
         blockedBySquad[docket.blockingSquad()].set(i);
       }
@@ -212,11 +247,13 @@ public final class Decider {
   public void restore(ByteReader in) {
     in.version(VERSION, "the shard's state");
     advanceTo(in.signed());
+    shownTo = now.begun();
     coverage.restore(in);
     limits.restore(in);
     for (int i = 0; i < dockets.size(); i++) {
       dockets.get(i).restore(in);
       gathering.set(i, !dockets.get(i).findings().gatherings().isEmpty());
+      foreseen.set(i, dockets.get(i).brokenFrom(now.begun()));
     }
     unblocked.set(0, dockets.size());
     maybeHot.set(0, dockets.size());
@@ -224,6 +261,6 @@ public final class Decider {
 
   private void advanceTo(long nowMs) {
     now = Calendar.at(mission, nowMs);
-    coverage.lookAheadTo(mission.startOf(now.begun()));
+    coverage.lookAheadTo(mission.startOf(now.foreseen()));
   }
 }

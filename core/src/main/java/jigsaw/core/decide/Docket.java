@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Findings.Proof;
-import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.PlaceState;
@@ -40,9 +39,11 @@ final class Docket {
   /** Violations that are not settled yet, by first window. */
   private final NavigableMap<Long, Proof> violations = new TreeMap<>();
 
+  private @Nullable Blockers prepared;
   private long settledTo;
   private long announcedTo;
   private int blockingSquad = FleetCoverage.NO_SQUAD;
+  private int likeliestSquad;
 
   Docket(Rulebook rulebook, Rule rule, int place, FleetCoverage coverage) {
     this.rulebook = rulebook;
@@ -93,7 +94,7 @@ final class Docket {
   /** Adds to {@code out} what has been decided since the last call. */
   void decide(Calendar now, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
     long unprovedBefore = findings.firstUnproved();
-    List<Proof> proofs = findings.judge(now.begun());
+    List<Proof> proofs = findings.judge(now.foreseen());
     for (Proof proof : proofs) {
       if (proof.from() < settledTo) {
         overturn(proof, limits, out);
@@ -106,8 +107,29 @@ final class Docket {
       settle(now, out);
     }
     for (Proof proof : proofs) {
-      describe(Math.max(proof.from(), settledTo), proof.to(), true, out::add);
+      describe(
+          Math.max(proof.from(), settledTo), Math.min(proof.to(), now.begun()), true, out::add);
     }
+  }
+
+  /** Whether a window from this one on is proved broken. */
+  boolean brokenFrom(long window) {
+    return !violations.isEmpty() && violations.lastEntry().getValue().to() > window;
+  }
+
+  /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
+  void begin(long window, List<Verdict> out) {
+    if (window >= settledTo && proofAt(window) != null) {
+      describe(window, window + 1, true, out::add);
+    }
+  }
+
+  /** Finds a window's blockers ahead of time, and says whether that took any work. */
+  boolean prepare(long window) {
+    if (prepared == null || prepared.window() != window) {
+      prepared = new Blockers(rule, place, window, coverage);
+    }
+    return prepared.update();
   }
 
   /** Adds an Unknown for each overdue window that has had no record yet. */
@@ -124,14 +146,18 @@ final class Docket {
   }
 
   void forgetBefore(long window) {
+    prepared = null;
     findings.forgetBefore(Math.min(window, settledTo));
     lost.forgetBefore(findings.keptFrom());
   }
 
   private void settle(Calendar now, List<Verdict> out) {
     long cap = Math.min(now.ended(), findings.firstUnproved());
-    FleetCoverage.Block block = coverage.firstBlock(rule, place, settledTo, cap, blockingSquad);
+    FleetCoverage.Block block = coverage.firstBlock(rule, place, settledTo, cap, likeliestSquad);
     blockingSquad = block.squad();
+    if (blockingSquad != FleetCoverage.NO_SQUAD) {
+      likeliestSquad = blockingSquad;
+    }
     while (settledTo < block.window()) {
       Verdict.Subject about = subject(settledTo, Math.min(block.window(), nextChange(settledTo)));
       Proof proof = proofAt(settledTo);
@@ -173,10 +199,11 @@ final class Docket {
       if (proof == null || withViolations) {
         long last = Math.min(to, nextChange(from)) - 1;
         Verdict.Subject about = subject(from, last + 1);
-        List<Missing> missing = new ArrayList<>();
-        for (Coverage blocker : coverage.blockers(rule, place, last)) {
-          missing.addAll(blocker.missingThrough(about.toMs()));
-        }
+        Blockers blockers =
+            prepared != null && prepared.window() == last
+                ? prepared
+                : new Blockers(rule, place, last, coverage);
+        List<Missing> missing = blockers.missing();
         missing.addAll(lost.at(last));
         out.accept(
             proof != null

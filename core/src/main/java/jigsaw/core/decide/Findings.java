@@ -88,14 +88,14 @@ final class Findings {
     return gatherings.isEmpty() ? Long.MAX_VALUE : gatherings.firstKey();
   }
 
-  /** The new proofs for windows before {@code begun}, in order. */
-  List<Proof> judge(long begun) {
-    if (gatherings.isEmpty() && changed.nextPresent(0) >= begun) {
+  /** The new proofs for windows before {@code limit}, in order. */
+  List<Proof> judge(long limit) {
+    if (gatherings.isEmpty() && changed.nextPresent(0) >= limit) {
       return List.of();
     }
     NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
     for (long window = changed.nextPresent(0);
-        window < begun;
+        window < limit;
         window = changed.nextPresent(window + 1)) {
       PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
       if (finding != null) {
@@ -107,7 +107,7 @@ final class Findings {
         }
       }
     }
-    changed.remove(0, begun - 1);
+    changed.remove(0, limit - 1);
     gatherings.forEach(
         (window, gathering) -> {
           List<EventRange> events = gathering.proof(rule.limit(place));

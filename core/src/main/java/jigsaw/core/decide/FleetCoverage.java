@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +18,8 @@ final class FleetCoverage {
   private final Roster roster;
   private final SquadCoverage[] squads;
   private final BitSet changed = new BitSet();
+  private final long[] revisions;
+  private long revision = 1;
   private long horizonMs;
 
   /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
@@ -28,6 +29,8 @@ final class FleetCoverage {
     roster = rulebook.roster();
     squads = new SquadCoverage[roster.squadCount()];
     Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
+    revisions = new long[squads.length];
+    Arrays.fill(revisions, revision);
   }
 
   /** No window that ends after this time will be asked about. */
@@ -38,13 +41,13 @@ final class FleetCoverage {
   void accept(long stream, Coverage coverage) {
     int squad = roster.squadOf(coverage.agent());
     squads[squad].accept(stream, coverage);
-    changed.set(squad);
+    noteChange(squad);
   }
 
   void closeStream(long stream) {
     for (int squad = 0; squad < squads.length; squad++) {
       if (squads[squad].closeStream(stream)) {
-        changed.set(squad);
+        noteChange(squad);
       }
     }
   }
@@ -59,9 +62,9 @@ final class FleetCoverage {
   /** The first block in {@code [from, cap)}. The search starts at the squad likeliest to block. */
   Block firstBlock(Rule rule, int place, long from, long cap, int likeliest) {
     int blocking = NO_SQUAD;
-    int squad = Math.max(0, likeliest);
+    int squad = likeliest;
     for (int tried = 0; tried < squads.length && cap > from; tried++) {
-      long blocked = squads[squad].firstBlocked(rule, place, cap, horizonMs);
+      long blocked = squads[squad].firstBlocked(rule, place, from, cap, horizonMs);
       if (blocked < cap) {
         cap = blocked;
         blocking = squad;
@@ -71,15 +74,28 @@ final class FleetCoverage {
     return new Block(Math.max(from, cap), blocking);
   }
 
-  List<Coverage> blockers(Rule rule, int place, long window) {
-    List<Coverage> blockers = new ArrayList<>();
-    for (SquadCoverage squad : squads) {
-      List<Coverage> ofSquad = squad.blockers(rule, place, window, horizonMs);
-      if (!ofSquad.isEmpty()) {
-        blockers.addAll(ofSquad);
+  List<Coverage> blockers(int squad, Rule rule, int place, long window) {
+    return squads[squad].blockers(rule, place, window, horizonMs);
+  }
+
+  /** Grows with every change of coverage, from 1. */
+  long revision() {
+    return revision;
+  }
+
+  /** The first squad from {@code from} on that has changed since the revision, if any. */
+  int nextChangedSince(long since, int from) {
+    for (int squad = from; squad < squads.length; squad++) {
+      if (revisions[squad] > since) {
+        return squad;
       }
     }
-    return blockers;
+    return NO_SQUAD;
+  }
+
+  private void noteChange(int squad) {
+    changed.set(squad);
+    revisions[squad] = ++revision;
   }
 
   Coverage of(int agent) {

@@ -59,11 +59,11 @@ final class SquadCoverage {
     return had;
   }
 
-  /** The first window, up to {@code cap}, for which no view makes the squad complete. */
-  long firstBlocked(Rule rule, int place, long cap, long horizonMs) {
-    long best = Long.MIN_VALUE;
+  /** The first window in {@code [from, cap]} for which no view makes the squad complete. */
+  long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
+    long best = from;
     for (int i = 0; i < views.length && best < cap; i++) {
-      best = Math.max(best, views[i].firstBlocked(rule, place, cap, horizonMs));
+      best = Math.max(best, views[i].firstBlocked(rule, place, best, cap, horizonMs));
     }
     return best;
   }

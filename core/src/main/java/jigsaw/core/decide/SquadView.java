@@ -54,15 +54,15 @@ final class SquadView {
     stale = true;
   }
 
-  /** The first window, up to {@code cap}, in which one of these agents blocks the place. */
-  long firstBlocked(Rule rule, int place, long cap, long horizonMs) {
+  /** The first window in {@code [from, cap]} in which one of these agents blocks the place. */
+  long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
     if (!mayBlock(rule, place, mission.startOf(cap), horizonMs)) {
       return cap;
     }
-    for (int slot = 0; slot < agents.length; slot++) {
+    for (int slot = 0; slot < agents.length && cap > from; slot++) {
       cap = firstBlocked(slot, rule, place, cap);
     }
-    return cap;
+    return Math.max(from, cap);
   }
 
   /** The agents that block the place in the window. */

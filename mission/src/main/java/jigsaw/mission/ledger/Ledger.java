@@ -20,9 +20,9 @@ import jigsaw.host.Disk;
  */
 public final class Ledger {
   private static final int BLOCK_BYTES = 32 << 10;
-  private static final int PAGE_BYTES = 128 << 10;
+  private static final int PAGE_BYTES = 512 << 10;
   private static final int PAGE_RECORDS = 8192;
-  private static final int RECENT_BYTES = 1 << 20;
+  private static final int RECENT_BYTES = 4 << 20;
   private static final int RECENT_BLOCKS = 1024;
 
   private final LedgerFile file;

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMember implements StateMachine {
   private static final long BEAT_MICROS = 500_000;
   private static final long BEATS_PER_SCRUB = 7200;
+  private static final int PLACES_PER_SLICE = 16;
+  private static final long SLICE_GAP_MICROS = 500;
 
   private final int shard;
   private final Rulebook rules;
@@ -37,6 +39,7 @@ public final class ShardMember implements StateMachine {
   private final QueryServer queries;
   private @Nullable Leadership leadership;
   private long beats;
+  private boolean preparing;
   private volatile boolean closed;
 
   /** Starts the member. {@code placement} gives the latest one, on any thread. */
@@ -103,8 +106,7 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    state.apply(Entry.read(rules, entry));
-    queries.onApplied();
+    state.apply(Entry.read(rules, entry), queries::onApplied);
   }
 
   @Override
@@ -168,11 +170,22 @@ public final class ShardMember implements StateMachine {
             shard, status.term(), known ? status.leader() : FromShard.Leader.NOBODY));
   }
 
+  /** Gets ready for the next window in slices, between which the loop commits and applies. */
+  private void prepare() {
+    preparing = !closed && state.decider().prepare(PLACES_PER_SLICE);
+    if (preparing) {
+      group.loop().schedule(SLICE_GAP_MICROS, this::prepare);
+    }
+  }
+
   private void beat() {
     if (closed) {
       return;
     }
     clock.tellOthers();
+    if (!preparing) {
+      prepare();
+    }
     onRoleChange();
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
       repair.scrub();

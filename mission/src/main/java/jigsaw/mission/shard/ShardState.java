@@ -44,11 +44,17 @@ final class ShardState implements ShardView {
     return streams.getOrDefault(source, StreamPosition.NONE);
   }
 
-  void apply(Entry entry) {
+  /**
+   * Runs {@code show} whenever the ledger has grown by records that should not wait for the rest.
+   */
+  void apply(Entry entry, Runnable show) {
+    timeMs = Math.max(timeMs, entry.timeMs());
+    ledger.append(decider.begin(timeMs));
+    show.run();
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
-    timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.decide(timeMs));
+    show.run();
   }
 
   /** The leader sends reports in order, but across leaders the log can repeat or skip one. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
+import jigsaw.client.PackedRecords;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
@@ -30,7 +31,9 @@ final class FeedEndpoints {
 
   /** Streams until the reader goes. Each page is flushed as soon as it comes. */
   void feed(Context request, Reply reply) throws IOException {
-    String given = new Parameters(request, "cursor").text("cursor");
+    Parameters parameters = new Parameters(request, "cursor", "format");
+    String given = parameters.text("cursor");
+    boolean packed = isPacked(parameters.text("format"));
     Cursor after;
     Feed feed;
     try {
@@ -42,9 +45,16 @@ final class FeedEndpoints {
     Feed.Page page = new Feed.Page(List.of(), after, List.of());
     List<Integer> toldUnavailable = List.of();
     while (true) {
-      for (Feed.Item item : page.items()) {
-        reply.line(json.get().write(item.verdict(), item.cursor().text()));
+      if (packed) {
+        for (PackedRecords records : PackedRecords.of(after, page.items())) {
+          reply.line(records.toLine());
+        }
+      } else {
+        for (Feed.Item item : page.items()) {
+          reply.line(json.get().write(item.verdict(), item.cursor().text()));
+        }
       }
+      after = page.cursor();
       if (page.items().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
         reply.line(heartbeat(page));
         toldUnavailable = page.unavailableShards();
@@ -52,6 +62,15 @@ final class FeedEndpoints {
       reply.flush();
       page = Reply.awaitSilently(feed.next());
     }
+  }
+
+  private static boolean isPacked(String format) {
+    return switch (format) {
+      case "packed" -> true;
+      case "json", "" -> false;
+      default ->
+          throw ApiException.badRequest("format: '" + format + "' is neither json nor packed");
+    };
   }
 
   private Cursor named(String end) {

@@ -187,7 +187,7 @@ public final class BenchReport {
 
   private List<String> slowest() {
     VerdictJson names = new VerdictJson(result.mission());
-    return waits.slowestLive(5).stream()
+    return waits.slowestLive(12).stream()
         .map(
             wait ->
                 String.format(

@@ -2,7 +2,9 @@ package jigsaw.swarm.bench;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.spec.RuleSpec;
@@ -69,10 +71,12 @@ public final class Waits {
         .toList();
   }
 
-  /** The live waits that a look at the logs should start from. */
+  /** The live waits that a look at the logs should start from, one for each rule and instant. */
   public List<Wait> slowestLive(int count) {
+    Set<List<Long>> seen = new HashSet<>();
     return of(Timing.Kind.LIVE)
         .sorted(Comparator.comparingDouble(Wait::ms).reversed())
+        .filter(wait -> seen.add(List.of((long) wait.rule(), wait.fromMs())))
         .limit(count)
         .toList();
   }

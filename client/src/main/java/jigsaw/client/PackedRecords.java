@@ -1,0 +1,70 @@
+package jigsaw.client;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.mission.ledger.RecordCodec;
+import jigsaw.mission.query.Feed;
+import jigsaw.wire.Cursor;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Consecutive records of one shard as one line of the feed. A window's start brings hundreds of
+ * Violations that share their blockers; packed, they take a twentieth of their JSON, and a reader
+ * that has them from another node drops them unread.
+ *
+ * @param first the shard's position before them
+ */
+public record PackedRecords(int shard, long first, int count, String base64) {
+  private static final int FORMAT = 1;
+
+  /** Packs the items that follow a cursor. */
+  public static List<PackedRecords> of(Cursor after, List<Feed.Item> items) {
+    List<PackedRecords> packed = new ArrayList<>();
+    for (int shard = 0; shard < after.positions().size(); shard++) {
+      long first = after.positions().get(shard);
+      RecordCodec records = new RecordCodec();
+      for (Feed.Item item : items) {
+        if (item.cursor().positions().get(shard) > first + records.count()) {
+          records.add(item.verdict());
+        }
+      }
+      if (records.count() > 0) {
+        ByteWriter out = new ByteWriter(records.sizeBytes() + 16).u8(FORMAT);
+        records.writeTo(out);
+        String base64 = Base64.getEncoder().encodeToString(out.toBytes());
+        packed.add(new PackedRecords(shard, first, records.count(), base64));
+      }
+    }
+    return packed;
+  }
+
+  static PackedRecords parse(String line) {
+    JsonNode content = ControlLine.PACKED.content(line);
+    return new PackedRecords(
+        content.required("shard").asInt(),
+        content.required("first").asLong(),
+        content.required("count").asInt(),
+        content.required("records").asString());
+  }
+
+  public String toLine() {
+    return ControlLine.PACKED.format(
+        Json.MAPPER
+            .createObjectNode()
+            .put("shard", shard)
+            .put("first", first)
+            .put("count", count)
+            .put("records", base64));
+  }
+
+  List<Verdict> verdicts() {
+    ByteReader in = new ByteReader(Base64.getDecoder().decode(base64));
+    in.version(FORMAT, "packed records of the feed");
+    return RecordCodec.read(in);
+  }
+}

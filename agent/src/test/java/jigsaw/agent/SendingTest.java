@@ -41,6 +41,23 @@ class SendingTest {
   }
 
   @Test
+  void anEventThatIsSyncedJustAsItsLinkClosesIsNotForgotten() {
+    rig.work(3000);
+    rig.robot.disk().holdSyncs(50);
+    Event urgent = rig.cross();
+    // The pause queues the sync's end behind the closes, and ahead of the review that they ask for.
+    rig.robot.pause();
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.world.runFor(100);
+    rig.robot.resume();
+    rig.idle(3000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).restart());
+    rig.idle(8000);
+
+    assertThat(rig.acknowledged.contains(urgent.seq())).isTrue();
+  }
+
+  @Test
   void aHintMakesStayingUrgent() {
     rig.work(1000);
     rig.cross();

@@ -75,6 +75,10 @@ final class Channel {
     handlers.put(kind, handler);
   }
 
+  String nameOf(int node) {
+    return peers.nameOf(node);
+  }
+
   int self() {
     return peers.self();
   }

@@ -1,5 +1,6 @@
 package jigsaw.consensus;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -94,29 +96,34 @@ final class Gate {
 
   String waitingFor() {
     if (fetch != null) {
-      return "is copying the log of node " + fetch.node();
+      return "is copying the log of " + names(List.of(fetch.node()));
     }
     if (!best().members().all().contains(self)) {
-      return "waits for the leader to add it to the members " + best().members().all();
+      return "waits for the leader to add it to the members " + names(best().members().all());
     }
-    return "waits for an answer from nodes %s, because its own disk may be out of date"
-        .formatted(awaited());
+    return "waits for an answer from %s, because its own disk may be out of date"
+        .formatted(names(awaited()));
   }
 
   /** Stops waiting for the silent voters, and says what that may cost. */
   String override() {
     Summary best = best();
     if (!best.members().all().contains(self)) {
-      return "is not among the members %s, so nothing was done".formatted(best.members().all());
+      return "is not among the members %s, so nothing was done"
+          .formatted(names(best.members().all()));
     }
     String cost =
-        ("starts without an answer from nodes %s. Entries after index %d that only they hold are"
+        ("starts without an answer from %s. Entries after index %d that only they hold are"
                 + " lost, so what was decided and shown in them may be decided again, differently."
                 + " If those nodes are in fact running, restart them before they can reach this one")
-            .formatted(awaited(), Math.max(0, best.lastIndex()));
+            .formatted(names(awaited()), Math.max(0, best.lastIndex()));
     overridden = true;
     advance();
     return cost;
+  }
+
+  private String names(Collection<Integer> nodes) {
+    return nodes.stream().map(channel::nameOf).collect(Collectors.joining(", "));
   }
 
   private void onSummary(int node, ByteReader message) {

@@ -66,7 +66,7 @@ class GateTest {
     cluster.group(z).overrideGate(said::add);
     assertThat(cluster.commit(1)).isTrue();
     assertThat(said)
-        .anyMatch(text -> text.contains("nodes [" + x + "]") && text.contains("are lost"))
+        .anyMatch(text -> text.contains("from n" + (x + 1)) && text.contains("are lost"))
         .anyMatch(text -> text.contains("nothing was done"));
 
     world.machine(x).restart();
@@ -84,7 +84,7 @@ class GateTest {
     GroupStatus status = cluster.group(y).status();
     assertThat(status.serving()).isFalse();
     assertThat(status.awaited()).containsExactly(x);
-    assertThat(status.waitingFor()).contains("nodes [" + x + "]");
+    assertThat(status.waitingFor()).contains("from n" + (x + 1));
 
     world.machine(x).resume();
     world.runFor(2_000);

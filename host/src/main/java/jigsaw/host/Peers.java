@@ -10,6 +10,11 @@ public interface Peers {
   /** This node's index in the placement. */
   int self();
 
+  /** What operators call the node. */
+  default String nameOf(int node) {
+    return "n" + (node + 1);
+  }
+
   /** A random number that identifies this run of this node. */
   long incarnation();
 

@@ -26,6 +26,7 @@ import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.UnavailableException;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.junit.jupiter.api.Test;
 
@@ -201,7 +202,9 @@ class MissionTierTest {
         .write(out);
     runTo(cluster, 2000);
     byte[] message =
-        new ToShard.Numbered(0, 7, ToShard.NO_STREAM, 1, 1, true, out.toBytes()).toBytes();
+        new ToShard.Numbered(
+                0, 7, ToShard.NO_STREAM, StreamPosition.NONE, 1, 1, true, out.toBytes())
+            .toBytes();
     cluster.world.machine(0).host().peers().send(cluster.leader(), ToShard.topic(0), message);
     runTo(cluster, 6000);
     assertThat(cluster.world.network().malformed())

@@ -22,6 +22,7 @@ import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
 /** The least that a squad replica must do: fold the fleet's logs, report, resend and testify. */
@@ -107,6 +108,7 @@ final class Reporter implements FoldSink {
                 0,
                 stream.id,
                 stream.replaces,
+                StreamPosition.NONE,
                 ++stream.sent,
                 fleet.mission.version(),
                 !report.facts().isEmpty(),
@@ -159,7 +161,7 @@ final class Reporter implements FoldSink {
       }
       case FromShard.Hot hot ->
           everHot = everHot.union(HotPlaces.read(new ByteReader(hot.places())));
-      case FromShard.Leader _ -> {}
+      case FromShard.Leader _, FromShard.Forgotten _ -> {}
     }
   }
 

@@ -99,6 +99,11 @@ public final class TlsPeers implements Peers {
   }
 
   @Override
+  public String nameOf(int node) {
+    return node < peers.size() ? peers.get(node).name : Peers.super.nameOf(node);
+  }
+
+  @Override
   public long incarnation() {
     return incarnation;
   }

@@ -11,14 +11,15 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.report.StreamPosition;
 
 /**
  * A stripe's state as one checksummed file.
  *
  * @param squads by squad, its partial state with the exact ranges folded
- * @param uncommitted by shard, what the folds have reported and the shard may not have
+ * @param streams by shard, what the folds have reported and the shard may not have
  */
-record Checkpoint(Map<Integer, byte[]> squads, List<List<Report>> uncommitted) {
+record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams) {
   static final Checkpoint NONE = new Checkpoint(Map.of(), List.of());
 
   private static final int FORMAT = 1;
@@ -27,7 +28,12 @@ record Checkpoint(Map<Integer, byte[]> squads, List<List<Report>> uncommitted) {
     ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT);
     out.text(mission.name()).varint(mission.version()).varint(mission.startsMs());
     out.list(squads.entrySet(), (squad, to) -> to.varint(squad.getKey()).blob(squad.getValue()));
-    out.list(uncommitted, (reports, to) -> to.list(reports, Report::write));
+    out.list(
+        streams,
+        (saved, to) -> {
+          saved.committed().write(to);
+          to.list(saved.uncommitted(), Report::write);
+        });
     return out.int32(checksum(out.array(), out.size())).toBytes();
   }
 
@@ -49,7 +55,12 @@ record Checkpoint(Map<Integer, byte[]> squads, List<List<Report>> uncommitted) {
     for (int left = in.count(); left > 0; left--) {
       squads.put(in.index(), in.blob());
     }
-    return new Checkpoint(squads, in.list(shard -> shard.list(one -> Report.read(rulebook, one))));
+    return new Checkpoint(
+        squads,
+        in.list(
+            shard ->
+                new ReportStream.Saved(
+                    StreamPosition.read(shard), shard.list(one -> Report.read(rulebook, one)))));
   }
 
   private static int checksum(byte[] bytes, int length) {

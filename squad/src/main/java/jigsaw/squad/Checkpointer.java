@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.rule.Rulebook;
@@ -30,6 +31,7 @@ final class Checkpointer {
   private long dueMs;
   private long savedChanges;
   private boolean underWay;
+  private boolean abandoned;
 
   Checkpointer(StripeContext stripe, Replicas replicas, Reports reports, Disk disk, Loop worker) {
     this.stripe = stripe;
@@ -52,9 +54,24 @@ final class Checkpointer {
     }
   }
 
+  /** Gives the loop the checkpoint that is on the disk. */
+  void reload(Consumer<Checkpoint> loaded) {
+    worker.execute(
+        () -> {
+          Checkpoint latest = load(disk, stripe.rulebook());
+          stripe.loop().execute(() -> loaded.accept(latest));
+        });
+  }
+
+  /** The folds have been replaced, so those that are saved so far no longer fit the reports. */
+  void abandon() {
+    abandoned = underWay;
+  }
+
   void tick() {
     if (!underWay && stripe.nowMs() >= dueMs && replicas.parcelsFolded() != savedChanges) {
       underWay = true;
+      abandoned = false;
       savedChanges = replicas.parcelsFolded();
       queueStep(new ArrayDeque<>(replicas.squads()), new TreeMap<>());
     }
@@ -66,9 +83,12 @@ final class Checkpointer {
 
   private int step(Deque<SquadReplica> left, Map<Integer, byte[]> saved) {
     SquadReplica squad = left.poll();
-    if (squad == null) {
+    if (abandoned || reports.streams().stream().anyMatch(ReportStream::overflowed)) {
+      underWay = false;
+      dueMs = stripe.nowMs() + INTERVAL_MS;
+    } else if (squad == null) {
       Checkpoint checkpoint =
-          new Checkpoint(saved, reports.streams().stream().map(ReportStream::uncommitted).toList());
+          new Checkpoint(saved, reports.streams().stream().map(ReportStream::save).toList());
       worker.execute(() -> write(checkpoint));
     } else {
       ByteWriter out = new ByteWriter(16 << 10);

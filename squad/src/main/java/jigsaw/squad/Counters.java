@@ -21,6 +21,7 @@ final class Counters {
     OFFERS_DROPPED,
     LINKS_REFUSED,
     REPORTS,
+    REFOLDS,
     CHECKPOINTS,
     CHECKPOINT_BYTES
   }

@@ -8,6 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.report.Report;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
 /**
@@ -21,6 +22,16 @@ final class ReportStream {
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
   private static final long TERM_MEMORY_MS = 3000;
+
+  private static final long CLAIM_EVERY_MS = 1000;
+
+  /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
+  private static final long STALLED_MS = 5000;
+
+  /** What a checkpoint keeps: how far the shard had committed, and all that came after. */
+  record Saved(StreamPosition committed, List<Report> uncommitted) {
+    static final Saved NOTHING = new Saved(StreamPosition.NONE, List.of());
+  }
 
   private record Sent(long number, Report report, byte[] message) {}
 
@@ -44,9 +55,15 @@ final class ReportStream {
   private long patienceMs = FIRST_PATIENCE_MS;
   private long resendAtMs;
   private boolean batchDue;
+  private final int maxWaitingItems;
+  private StreamPosition committed = StreamPosition.NONE;
+  private long claimAtMs = Long.MIN_VALUE;
+  private long progressMs;
+  private boolean overflowed;
 
-  ReportStream(StripeContext stripe, int shard, List<Integer> members) {
+  ReportStream(StripeContext stripe, int shard, List<Integer> members, int maxWaitingItems) {
     this.stripe = stripe;
+    this.maxWaitingItems = maxWaitingItems;
     this.topic = ToShard.topic(shard);
     this.members = members;
     this.leader = members.getFirst();
@@ -68,7 +85,9 @@ final class ReportStream {
 
   /** Sends what is due, as far as the window allows. */
   void send() {
-    while (unacknowledged.size() < WINDOW_REPORTS && unacknowledgedBytes < WINDOW_BYTES) {
+    while (!overflowed
+        && unacknowledged.size() < WINDOW_REPORTS
+        && unacknowledgedBytes < WINDOW_BYTES) {
       if (!urgent.isEmpty()) {
         sendNext(urgent, true);
       } else if (batchDue && !lazy.isEmpty()) {
@@ -93,9 +112,17 @@ final class ReportStream {
     int version = stripe.mission().version();
     byte[] message =
         new ToShard.Numbered(
-                stripe.index(), stream, replaces, nextNumber, version, commitAtOnce, body)
+                stripe.index(),
+                stream,
+                replaces,
+                nextNumber == 1 ? committed : StreamPosition.NONE,
+                nextNumber,
+                version,
+                commitAtOnce,
+                body)
             .toBytes();
     if (unacknowledged.isEmpty()) {
+      progressMs = stripe.nowMs();
       resendAtMs = stripe.nowMs() + patienceMs;
     }
     unacknowledged.add(new Sent(nextNumber++, report, message));
@@ -121,6 +148,8 @@ final class ReportStream {
       return;
     }
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().number() <= ack.through()) {
+      committed = new StreamPosition(stream, unacknowledged.getFirst().number());
+      progressMs = stripe.nowMs();
       unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
       patienceMs = FIRST_PATIENCE_MS;
       resendAtMs = stripe.nowMs() + patienceMs;
@@ -148,18 +177,52 @@ final class ReportStream {
     if (refusal.stream() != stream) {
       return false;
     }
-    List<Report> unsent = uncommitted();
-    unacknowledged.clear();
-    unacknowledgedBytes = 0;
-    unsent.forEach(lazy::addAll);
-    stream = newStream();
+    Saved now = save();
+    boolean incomplete = overflowed;
+    restart(now);
+    overflowed = incomplete;
     replaces = refusal.held();
-    nextNumber = 1;
     return true;
   }
 
+  /** Forgets all that came after that state, and goes on from it on a new stream. */
+  void restart(Saved from) {
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
+    dropWaiting();
+    from.uncommitted().forEach(lazy::addAll);
+    committed = from.committed();
+    overflowed = false;
+    stream = newStream();
+    nextNumber = 1;
+  }
+
+  /** Whether the shard has lost what this stream relies on. */
+  boolean isLost(FromShard.Forgotten news) {
+    return news.claimed().equals(committed);
+  }
+
+  /** Whether state has been dropped. Nothing more is sent, and nothing may be saved. */
+  boolean overflowed() {
+    return overflowed;
+  }
+
+  /** Whether the shard is back after an overflow, so that what was dropped must be folded again. */
+  boolean awaitsRefold() {
+    return overflowed && unacknowledged.isEmpty();
+  }
+
+  Saved save() {
+    return new Saved(committed, uncommitted());
+  }
+
+  private void dropWaiting() {
+    urgent.take(urgent.size());
+    lazy.take(lazy.size());
+  }
+
   /** All partial state that is not known to be committed. Coverage is left to the folds. */
-  List<Report> uncommitted() {
+  private List<Report> uncommitted() {
     return Stream.concat(
             unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
         .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
@@ -168,6 +231,17 @@ final class ReportStream {
   }
 
   void tick() {
+    overflowed |=
+        urgent.size() + lazy.size() > maxWaitingItems
+            && !unacknowledged.isEmpty()
+            && stripe.nowMs() - progressMs > STALLED_MS;
+    if (overflowed) {
+      dropWaiting();
+    }
+    if (stripe.nowMs() >= claimAtMs && !committed.equals(StreamPosition.NONE)) {
+      claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;
+      transmit(leader, new ToShard.Claim(stripe.index(), committed).toBytes());
+    }
     if (unacknowledged.isEmpty() || stripe.nowMs() < resendAtMs) {
       return;
     }

@@ -12,6 +12,9 @@ import jigsaw.wire.Placement;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
 final class Reports implements FoldSink {
+  /** What may wait for all shards together, at about 150 bytes each. */
+  static final int MAX_WAITING_ITEMS = 200_000;
+
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
   private final Coalesced sendUrgent;
@@ -23,7 +26,12 @@ final class Reports implements FoldSink {
     this.placement = placement;
     this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
     for (int shard = 0; shard < placement.shardCount(); shard++) {
-      streams.add(new ReportStream(stripe, shard, placement.shardMembers().get(shard)));
+      streams.add(
+          new ReportStream(
+              stripe,
+              shard,
+              placement.shardMembers().get(shard),
+              MAX_WAITING_ITEMS / placement.shardCount()));
       hotByShard.add(HotPlaces.NONE);
     }
   }
@@ -32,6 +40,15 @@ final class Reports implements FoldSink {
     placement = next;
     for (int shard = 0; shard < streams.size(); shard++) {
       streams.get(shard).setMembers(next.shardMembers().get(shard));
+    }
+  }
+
+  /** Goes back to what a checkpoint had saved. */
+  void restart(List<ReportStream.Saved> byShard) {
+    for (int shard = 0; shard < streams.size(); shard++) {
+      streams
+          .get(shard)
+          .restart(shard < byShard.size() ? byShard.get(shard) : ReportStream.Saved.NOTHING);
     }
   }
 

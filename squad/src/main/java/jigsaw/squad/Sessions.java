@@ -88,7 +88,9 @@ final class Sessions {
   void sweep() {
     for (Deque<Session> sessions : byAgent.values()) {
       for (Session session : sessions) {
-        if (session.agent.squad.dropped) {
+        if (session.agent.squad.dropped && replicas.agent(session.agent.index) != null) {
+          session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
+        } else if (session.agent.squad.dropped) {
           session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
         } else if (session.silentForMs() > IDLE_MS) {
           session.close();

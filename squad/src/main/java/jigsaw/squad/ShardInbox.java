@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -21,9 +22,16 @@ final class ShardInbox implements Peers.Receiver {
   private final Reports reports;
   private final Replicas replicas;
   private final Runnable hotPlacesChanged;
+  private final IntConsumer shardLostReports;
   private final Set<Question> unanswered = new HashSet<>();
 
-  ShardInbox(StripeContext stripe, Reports reports, Replicas replicas, Runnable hotPlacesChanged) {
+  ShardInbox(
+      StripeContext stripe,
+      Reports reports,
+      Replicas replicas,
+      Runnable hotPlacesChanged,
+      IntConsumer shardLostReports) {
+    this.shardLostReports = shardLostReports;
     this.stripe = stripe;
     this.reports = reports;
     this.replicas = replicas;
@@ -45,6 +53,11 @@ final class ShardInbox implements Peers.Receiver {
         if (stream.reopen(refusal)) {
           replicas.squads().forEach(squad -> squad.fold.reportAllCoverage());
           stream.sendBatch();
+        }
+      }
+      case FromShard.Forgotten news -> {
+        if (stream.isLost(news)) {
+          shardLostReports.accept(news.shard());
         }
       }
       case FromShard.Ask ask -> {

@@ -13,11 +13,14 @@ import jigsaw.store.EvidenceStore;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.report.FromShard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it.
  */
 final class Stripe implements PeerChannels.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);
   private static final long TICK_MICROS = 25_000;
   private static final int TICKS_PER_SUMMARY = 2;
 
@@ -43,6 +46,8 @@ final class Stripe implements PeerChannels.Listener {
   private final EvidenceReader evidence;
   private final Sessions sessions;
   private final Checkpointer checkpointer;
+  private Placement placement;
+  private boolean reloading;
   private long ticks;
 
   Stripe(
@@ -53,6 +58,7 @@ final class Stripe implements PeerChannels.Listener {
       Loop checkpointWorker,
       Placement placement) {
     this.context = context;
+    this.placement = placement;
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
@@ -71,13 +77,12 @@ final class Stripe implements PeerChannels.Listener {
   }
 
   void start(Placement placement, Checkpoint checkpoint) {
-    for (int shard = 0; shard < checkpoint.uncommitted().size(); shard++) {
-      checkpoint.uncommitted().get(shard).forEach(reports.streams().get(shard).lazy::addAll);
-    }
+    reports.restart(checkpoint.streams());
     place(placement, checkpoint);
     logs.store().onDamage(this::onDamage);
     channels.listen(this);
-    ShardInbox inbox = new ShardInbox(context, reports, replicas, sessions::hintAll);
+    ShardInbox inbox =
+        new ShardInbox(context, reports, replicas, sessions::hintAll, this::onShardLostReports);
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
     tick();
   }
@@ -88,7 +93,33 @@ final class Stripe implements PeerChannels.Listener {
     sessions.sweep();
   }
 
+  private void onShardLostReports(int shard) {
+    LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
+    rewind(Checkpoint.NONE);
+  }
+
+  private void refoldDroppedReports() {
+    LOG.warn("a shard is back after its outbox overflowed; folding again from the checkpoint");
+    reloading = true;
+    checkpointer.reload(
+        checkpoint -> {
+          reloading = false;
+          rewind(checkpoint);
+        });
+  }
+
+  /** Does to the folds and streams what a restart would. The store gives back all that is later. */
+  private void rewind(Checkpoint checkpoint) {
+    context.count(Counters.Name.REFOLDS, 1);
+    checkpointer.abandon();
+    List.copyOf(replicas.squads()).forEach(replicas::drop);
+    reports.restart(checkpoint.streams());
+    place(placement, checkpoint);
+    sessions.sweep();
+  }
+
   private void place(Placement placement, Checkpoint checkpoint) {
+    this.placement = placement;
     int self = context.peers().self();
     Set<Integer> peerNodes = new HashSet<>();
     for (int index = 0; index < placement.squadReplicas().size(); index++) {
@@ -138,6 +169,9 @@ final class Stripe implements PeerChannels.Listener {
     replicas.catchUp();
     checkpointer.tick();
     reports.streams().forEach(ReportStream::tick);
+    if (!reloading && reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
+      refoldDroppedReports();
+    }
     if (ticks % TICKS_PER_OVERDUE_CHECK == 0) {
       replicas.squads().forEach(squad -> squad.fold.reportOverdue(context.loop().wallMs()));
     }

@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -9,6 +10,8 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportingTest {
   private final TestCluster cluster = new TestCluster(4);
@@ -83,6 +86,57 @@ class ReportingTest {
     markFirstWindow(1, List.of());
     markFirstWindow(3, List.of());
     cluster.await(() -> shard.firstWindowAnswer() == Answer.CLEAR, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShardThatHasLostCommittedFactsGetsThemAgainBeforeAnyCoverage(boolean squadsRestart) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    cluster.store(0, piece);
+    world.runFor(TestCluster.WINDOW_MS);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      markFirstWindow(agent, agent == 0 ? piece.events() : List.of());
+    }
+    world.runFor(6000);
+    shard.forgetEverything();
+    for (int node = 0; squadsRestart && node < 3; node++) {
+      cluster.node(node).restart();
+    }
+    world.checkAlways(() -> assertThat(shard.firstWindowAnswer()).isNotEqualTo(Answer.CLEAR));
+
+    cluster.await(() -> shard.hasViolation(0), 5000);
+    world.runFor(3000);
+    assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(2);
+  }
+
+  @Test
+  void anOutboxThatOverflowsIsDroppedAndFoldedAgainWhenTheShardIsBack() {
+    int seconds = Reports.MAX_WAITING_ITEMS + 1000;
+    world.runFor(1000);
+    for (int node = 0; node <= TestCluster.SPARE + 3; node++) {
+      cluster.node(node).stepClock(seconds * 1000L);
+    }
+    world.network().isolate(4);
+    TestLink windowFiller = cluster.connect(1, 0);
+    for (int seq = 1; seq <= 130; seq++) {
+      Event emit = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1);
+      long timeMs = World.START_MS + seq * 10_000L;
+      windowFiller.sendUrgent(new EventBatch(1, List.of(emit.stamped(seq, timeMs))));
+      world.runFor(20);
+    }
+    List<Event> events = new ArrayList<>();
+    for (int seq = 1; seq <= seconds; seq++) {
+      events.add(
+          Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, seq == seconds ? 100 : 1)
+              .stamped(seq, World.START_MS + (seq - 1) * 1000L));
+    }
+    cluster.store(0, new EventBatch(0, events));
+    world.runFor(11_000);
+
+    shard.runAheadBy(seconds * 1000L);
+    world.network().heal();
+    cluster.await(() -> shard.hasViolation(0), 20_000);
+    assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(1);
   }
 
   @Test

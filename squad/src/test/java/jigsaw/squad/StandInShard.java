@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import jigsaw.host.Peers;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
 /** Speaks a shard's side of the report protocol around a real decider, with no consensus. */
@@ -27,12 +29,14 @@ final class StandInShard {
     long through;
   }
 
-  final Decider decider;
+  Decider decider;
   final List<Verdict> feed = new ArrayList<>();
 
   private final World world;
   private final Rulebook rulebook;
   private final Map<Integer, Received> streams = new TreeMap<>();
+  private final Map<Long, Long> takenOfStream = new HashMap<>();
+  private long aheadMs;
   private int leader;
   private long term = 1;
 
@@ -62,6 +66,18 @@ final class StandInShard {
     streams.clear();
   }
 
+  /** Starts again from nothing, as a shard does whose disks are all lost. */
+  void forgetEverything() {
+    decider = new Decider(rulebook, (rule, place) -> true);
+    streams.clear();
+    takenOfStream.clear();
+    feed.clear();
+  }
+
+  void runAheadBy(long ms) {
+    aheadMs = ms;
+  }
+
   boolean hasViolation(int rule) {
     return feed.stream().anyMatch(v -> v.rule() == rule && v.answer() == Answer.VIOLATION);
   }
@@ -82,17 +98,30 @@ final class StandInShard {
       return;
     }
     switch (message) {
-      case ToShard.Numbered report -> peers.send(node, replyTopic, apply(node, report).toBytes());
+      case ToShard.Numbered report -> {
+        if (includes(report.base())) {
+          peers.send(node, replyTopic, apply(node, report).toBytes());
+        }
+      }
+      case ToShard.Claim claim -> {
+        if (!includes(claim.committed())) {
+          peers.send(node, replyTopic, new FromShard.Forgotten(0, claim.committed()).toBytes());
+        }
+      }
       case ToShard.Answer answer ->
           decider.accept(Testimony.read(new ByteReader(answer.testimony())));
     }
-    feed.addAll(decider.decide(world.wallMs()));
+    feed.addAll(decider.decide(world.wallMs() + aheadMs));
     if (message instanceof ToShard.Numbered) {
       for (Inquiry inquiry : decider.inquiries()) {
         broadcast(peers, new FromShard.Ask(0, 1, encode(inquiry::write)));
       }
       broadcast(peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write)));
     }
+  }
+
+  private boolean includes(StreamPosition position) {
+    return takenOfStream.getOrDefault(position.stream(), 0L) >= position.through();
   }
 
   private FromShard apply(int node, ToShard.Numbered report) {
@@ -106,7 +135,7 @@ final class StandInShard {
       held.through = 0;
     }
     if (report.number() == held.through + 1) {
-      held.through++;
+      takenOfStream.put(held.stream, ++held.through);
       decider.accept(held.stream, Report.read(rulebook, new ByteReader(report.report())));
     }
     return new FromShard.Ack(0, held.stream, held.through);

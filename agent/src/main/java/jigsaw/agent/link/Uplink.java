@@ -143,7 +143,8 @@ public final class Uplink {
   private void transmit(Items items, Lane lane, boolean urgent) {
     backlog.waiting.addAll(items);
     Session session = failover.active();
-    if (session == null || gate.holding()) {
+    // A session that has just closed stays active until the next review, but has been requeued.
+    if (session == null || !replicas.open().contains(session) || gate.holding()) {
       return;
     }
     RangeSet events = items.events();

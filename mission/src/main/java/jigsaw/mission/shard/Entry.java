@@ -6,6 +6,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.wire.report.StreamPosition;
 
 /** One entry of a shard's log: its input since the last one, then a decision at this time. */
 record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
@@ -14,16 +15,29 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
   /**
    * A report and its place in its stream.
    *
-   * @param replaces matters only in report 1
+   * @param replaces matters only in report 1, as does {@code base}
    */
-  record StreamReport(Source source, long stream, long replaces, long number, Report report) {
+  record StreamReport(
+      Source source, long stream, long replaces, StreamPosition base, long number, Report report) {
+    /** Whether it is that stream's next report, or the first of a stream that replaces it. */
+    boolean follows(StreamPosition held) {
+      return stream == held.stream()
+          ? number == held.through() + 1
+          : number == 1 && replaces == held.stream();
+    }
+
+    StreamPosition position() {
+      return new StreamPosition(stream, number);
+    }
+
     StreamReport with(Report other) {
-      return new StreamReport(source, stream, replaces, number, other);
+      return new StreamReport(source, stream, replaces, base, number, other);
     }
 
     private void write(ByteWriter out) {
       source.write(out);
       out.int64(stream).varint(number).varint(number == 1 ? replaces : 0);
+      base.write(out);
       report.write(out);
     }
 
@@ -31,7 +45,8 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
       Source source = Source.read(in);
       long stream = in.int64();
       long number = in.varint();
-      return new StreamReport(source, stream, in.varint(), number, Report.read(rules, in));
+      return new StreamReport(
+          source, stream, in.varint(), StreamPosition.read(in), number, Report.read(rules, in));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.report.Report;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
 /**
@@ -68,22 +69,21 @@ final class Intake {
       return;
     }
     int bytes = sent.report().length + OVERHEAD_BYTES;
-    if (lane.takenBytes > MAX_BYTES_EACH) {
-
+    if (lane.takenBytes > MAX_BYTES_EACH || !state.includes(source, sent.base())) {
       return;
     }
     Report report = input.report(sent);
     Waiting arrived =
         new Waiting(
-            new Entry.StreamReport(source, sent.stream(), sent.replaces(), sent.number(), report),
+            new Entry.StreamReport(
+                source, sent.stream(), sent.replaces(), sent.base(), sent.number(), report),
             sent.urgent(),
             bytes);
     if (!lane.early.isEmpty()
         && lane.early.firstEntry().getValue().report.stream() != sent.stream()) {
       lane.dropEarly();
     }
-    if (lane.taken.isFollowedBy(arrived.report)) {
-
+    if (arrived.report.follows(lane.taken)) {
       take(lane, arrived);
     } else if (lane.earlyBytes < MAX_BYTES_EACH
         && lane.early.putIfAbsent(sent.number(), arrived) == null) {
@@ -103,7 +103,7 @@ final class Intake {
 
   private void take(Lane lane, Waiting first) {
     for (Waiting next = first; next != null; ) {
-      lane.taken = StreamPosition.after(next.report);
+      lane.taken = next.report.position();
       lane.takenBytes += next.bytes;
       inOrder.accept(next);
       next = lane.early.remove(lane.taken.through() + 1);

@@ -10,6 +10,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Loop;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class Leadership {
   private final Intake intake;
   private final Briefings briefings;
   private final Runnable onFailure;
+  private final Stripes stripes;
+  private final int shard;
   private final long term;
   private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
   private final Deque<Witnessed> testimonies = new ArrayDeque<>();
@@ -63,6 +66,8 @@ final class Leadership {
     this.state = state;
     this.clock = clock;
     this.onFailure = onFailure;
+    this.stripes = stripes;
+    this.shard = self.shard();
     this.term = self.term();
     this.input = new InputReader(rules);
     this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
@@ -82,6 +87,7 @@ final class Leadership {
   void receive(int node, ToShard message) {
     switch (message) {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
+      case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Answer answer -> {
         if (testimonyBytes < MAX_TESTIMONY_BYTES) {
           testimonies.add(new Witnessed(input.testimony(answer), answer.testimony().length));
@@ -89,6 +95,20 @@ final class Leadership {
           considerSoon();
         }
       }
+    }
+  }
+
+  /**
+   * The read rules out that this leader is deposed, and merely behind the one that acknowledged.
+   */
+  private void check(Source source, StreamPosition claimed) {
+    if (!state.includes(source, claimed)) {
+      group.read(
+          current -> {
+            if (current && !ended && !state.includes(source, claimed)) {
+              stripes.send(source, new FromShard.Forgotten(shard, claimed));
+            }
+          });
     }
   }
 

@@ -1,13 +1,12 @@
 package jigsaw.mission.shard;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.query.ShardView;
+import jigsaw.wire.report.StreamPosition;
 
 /** What a shard's log has decided. It is the same on every member after the same entries. */
 final class ShardState implements ShardView {
@@ -15,7 +14,7 @@ final class ShardState implements ShardView {
 
   private final Supplier<Decider> newDecider;
   private final Ledger ledger;
-  private final NavigableMap<Source, StreamPosition> streams = new TreeMap<>();
+  private final StreamHistory streams = new StreamHistory();
   private Decider decider;
   private long timeMs;
 
@@ -41,7 +40,11 @@ final class ShardState implements ShardView {
   }
 
   StreamPosition positionOf(Source source) {
-    return streams.getOrDefault(source, StreamPosition.NONE);
+    return streams.positionOf(source);
+  }
+
+  boolean includes(Source source, StreamPosition position) {
+    return streams.includes(source, position);
   }
 
   /**
@@ -60,23 +63,19 @@ final class ShardState implements ShardView {
   /** The leader sends reports in order, but across leaders the log can repeat or skip one. */
   private void accept(Entry.StreamReport next) {
     StreamPosition held = positionOf(next.source());
-    if (!held.isFollowedBy(next)) {
+    if (!next.follows(held) || !includes(next.source(), next.base())) {
       return;
     }
     if (held.stream() != next.stream() && !held.equals(StreamPosition.NONE)) {
       decider.closeStream(held.stream());
     }
-    streams.put(next.source(), StreamPosition.after(next));
+    streams.advance(next.source(), next.position());
     decider.accept(next.stream(), next.report());
   }
 
   byte[] snapshot() {
-    ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT).varint(timeMs).varint(streams.size());
-    streams.forEach(
-        (source, position) -> {
-          source.write(out);
-          out.int64(position.stream()).varint(position.through());
-        });
+    ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT).varint(timeMs);
+    streams.write(out);
     ledger.write(out);
     decider.write(out);
     return out.toBytes();
@@ -86,10 +85,7 @@ final class ShardState implements ShardView {
     ByteReader in = new ByteReader(snapshot);
     in.version(FORMAT, "a shard's snapshot");
     timeMs = in.varint();
-    streams.clear();
-    for (int left = in.count(); left > 0; left--) {
-      streams.put(Source.read(in), new StreamPosition(in.int64(), in.varint()));
-    }
+    streams.restore(in);
     ledger.restore(in);
     decider = newDecider.get();
     decider.restore(in);

@@ -24,6 +24,12 @@ public sealed interface FromShard {
   record UnknownStream(int shard, long stream, long held) implements FromShard {}
 
   /**
+   * The shard has lost reports that it had acknowledged, as after a restore from backup. The stripe
+   * must report all its evidence again before any more coverage.
+   */
+  record Forgotten(int shard, StreamPosition claimed) implements FromShard {}
+
+  /**
    * Who leads. A new leader announces itself to every stripe, and repeats that every second; a
    * member that does not lead answers with the leader that it knows. A stripe ignores a term below
    * one that it heard in the last few seconds. When the node or term is new, it resends at once
@@ -55,6 +61,7 @@ public sealed interface FromShard {
     switch (this) {
       case Ack m -> out.u8(0).int64(m.stream).varint(m.through);
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
+      case Forgotten m -> m.claimed.write(out.u8(5));
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.inquiry);
       case Hot m -> out.u8(4).varint(m.missionVersion).blob(m.places);
@@ -66,11 +73,12 @@ public sealed interface FromShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message from a shard");
     int shard = in.index();
-    return switch (in.index(5)) {
+    return switch (in.index(6)) {
       case 0 -> new Ack(shard, in.int64(), in.varint());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());
+      case 5 -> new Forgotten(shard, StreamPosition.read(in));
       default -> new Hot(shard, in.index(), in.blob());
     };
   }

@@ -33,6 +33,8 @@ public sealed interface ToShard {
    * @param replaces the stream that the shard holds for this node and stripe, as {@link
    *     FromShard.UnknownStream} told it, or at first {@link #NO_STREAM}. Report 1 opens the stream
    *     only while that is true, so no late message can reopen an old stream.
+   * @param base what earlier streams had reported, and this one will not repeat. Report 1 opens the
+   *     stream only if the shard still has that. Later reports give {@link StreamPosition#NONE}.
    * @param number from 1
    * @param urgent commit it at once, instead of with the next batch
    * @param report the bytes of core's Report
@@ -41,6 +43,7 @@ public sealed interface ToShard {
       int stripe,
       long stream,
       long replaces,
+      StreamPosition base,
       long number,
       int missionVersion,
       boolean urgent,
@@ -54,17 +57,20 @@ public sealed interface ToShard {
    */
   record Answer(int stripe, int missionVersion, byte[] testimony) implements ToShard {}
 
+  /**
+   * The shard has acknowledged this much. If it no longer has that, it answers with {@link
+   * FromShard.Forgotten}, and otherwise not at all.
+   */
+  record Claim(int stripe, StreamPosition committed) implements ToShard {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
-      case Numbered m ->
-          out.u8(0)
-              .int64(m.stream)
-              .int64(m.replaces)
-              .varint(m.number)
-              .varint(m.missionVersion)
-              .bool(m.urgent)
-              .blob(m.report);
+      case Numbered m -> {
+        m.base.write(out.u8(0).int64(m.stream).int64(m.replaces));
+        out.varint(m.number).varint(m.missionVersion).bool(m.urgent).blob(m.report);
+      }
+      case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.testimony);
     }
     return out.toBytes();
@@ -74,9 +80,19 @@ public sealed interface ToShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message to a shard");
     int stripe = in.index();
-    return in.index(2) == 0
-        ? new Numbered(
-            stripe, in.int64(), in.int64(), in.varint(), in.index(), in.bool(), in.blob())
-        : new Answer(stripe, in.index(), in.blob());
+    return switch (in.index(3)) {
+      case 0 ->
+          new Numbered(
+              stripe,
+              in.int64(),
+              in.int64(),
+              StreamPosition.read(in),
+              in.varint(),
+              in.index(),
+              in.bool(),
+              in.blob());
+      case 1 -> new Answer(stripe, in.index(), in.blob());
+      default -> new Claim(stripe, StreamPosition.read(in));
+    };
   }
 }

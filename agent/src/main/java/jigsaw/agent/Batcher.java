@@ -12,7 +12,7 @@ import jigsaw.core.rule.Urgency;
  */
 final class Batcher {
   /** Each leaves room for the sync within its promise, of 250 ms and of a second. */
-  private static final long SOON_MS = 200;
+  private static final long SOON_MS = 230;
 
   private static final long LATER_MS = 900;
 

@@ -87,8 +87,7 @@ final class Checkpointer {
       underWay = false;
       dueMs = stripe.nowMs() + INTERVAL_MS;
     } else if (squad == null) {
-      Checkpoint checkpoint =
-          new Checkpoint(saved, reports.streams().stream().map(ReportStream::save).toList());
+      Checkpoint checkpoint = new Checkpoint(saved, reports.save());
       worker.execute(() -> write(checkpoint));
     } else {
       ByteWriter out = new ByteWriter(16 << 10);

@@ -177,6 +177,9 @@ final class Offers {
     List<Pending> due = pending.values().stream().filter(e -> e.repeatAtMs <= nowMs).toList();
     for (Pending entry : due) {
       long ageMs = nowMs - entry.offeredMs;
+      if (ageMs > Steadiness.USUAL_WAIT_MS) {
+        stripe.steadiness().upset();
+      }
       if (entry.refusedBy != null && entry.agent.squad.peersHeard(nowMs) < 2) {
         pending.remove(entry.offer.id());
         conclude(entry, new RangeSet(), true);

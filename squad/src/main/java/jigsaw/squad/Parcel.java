@@ -8,6 +8,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
 
 /** The unit of replication: consecutive entries of one of an agent's logs. */
 sealed interface Parcel {
@@ -21,6 +22,8 @@ sealed interface Parcel {
   long first();
 
   long last();
+
+  long firstTimeMs(Mission mission);
 
   /** The entries with these numbers, which must lie within the parcel. */
   Parcel slice(long from, long through);
@@ -80,6 +83,11 @@ sealed interface Parcel {
     }
 
     @Override
+    public long firstTimeMs(Mission mission) {
+      return batch.first().timeMs();
+    }
+
+    @Override
     public Parcel slice(long from, long through) {
       return new OfEvents(batch.slice(from, through));
     }
@@ -119,6 +127,11 @@ sealed interface Parcel {
     @Override
     public long last() {
       return marker.window();
+    }
+
+    @Override
+    public long firstTimeMs(Mission mission) {
+      return mission.endOf(marker.window());
     }
 
     @Override

@@ -18,6 +18,9 @@ final class Peer {
   /** By lane, the highest id that it has answered. */
   final long[] latestAnswered = new long[2];
 
+  /** Whether it last said that it is steady, under the placement that this stripe follows. */
+  boolean steady;
+
   Peer(int node) {
     this.node = node;
   }

@@ -27,6 +27,11 @@ final class PeerChannels {
 
   private final class Channel {
     final Peer peer;
+
+    /** By priority, how many datagrams there have been, so that a loss is noticed. */
+    final long[] sent = new long[Priority.values().length];
+
+    final long[] received = new long[sent.length];
     final List<ByteWriter> unsent = List.of(new ByteWriter(), new ByteWriter(), new ByteWriter());
 
     Channel(int node) {
@@ -36,7 +41,14 @@ final class PeerChannels {
     ByteWriter open(Priority priority) {
       ByteWriter out = unsent.get(priority.ordinal());
       flush.request();
-      return out.size() > 0 ? out : out.u8(FORMAT).varint(stripe.mission().version());
+      if (out.size() == 0) {
+        out.u8(FORMAT)
+            .varint(stripe.mission().version())
+            .varint(++sent[priority.ordinal()])
+            .varint(placementVersion)
+            .bool(stripe.steadiness().isSteady());
+      }
+      return out;
     }
 
     void flush(int priority) {
@@ -53,6 +65,7 @@ final class PeerChannels {
   private final Map<Integer, Channel> channels = new TreeMap<>();
   private final ByteWriter encoded = new ByteWriter();
   private final Coalesced flush;
+  private long placementVersion;
 
   PeerChannels(StripeContext stripe) {
     this.stripe = stripe;
@@ -78,8 +91,21 @@ final class PeerChannels {
     return channels.computeIfAbsent(node, Channel::new).peer;
   }
 
-  void retainOnly(Set<Integer> nodes) {
+  /** Follows a placement, under which this stripe shares squads with these nodes. */
+  void follow(long version, Set<Integer> nodes) {
+    placementVersion = version;
+    stripe.steadiness().upset();
     channels.keySet().retainAll(nodes);
+  }
+
+  /** Upsets the stripe while a peer is silent. */
+  void tick() {
+    long nowMs = stripe.nowMs();
+    for (Channel channel : channels.values()) {
+      if (nowMs - channel.peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
+        stripe.steadiness().upset();
+      }
+    }
   }
 
   /** Sends every peer a datagram, even if there is nothing to put in it. */
@@ -122,6 +148,13 @@ final class PeerChannels {
     }
     Peer peer = channel.peer;
     peer.lastHeardMs = stripe.nowMs();
+    long number = in.varint();
+    if (number != channel.received[priority.ordinal()] + 1 || peer.incarnation != incarnation) {
+      stripe.steadiness().upset();
+    }
+    channel.received[priority.ordinal()] = number;
+    boolean samePlacement = in.varint() == placementVersion;
+    peer.steady = in.bool() && samePlacement;
     if (peer.incarnation != incarnation) {
       peer.incarnation = incarnation;
       listener.restarted(peer);

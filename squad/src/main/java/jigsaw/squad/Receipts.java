@@ -33,6 +33,7 @@ final class Receipts {
         || logs.isFull()
         || unansweredBytes[priority.ordinal()] >= BUDGET_BYTES[priority.ordinal()]) {
       stripe.count(Counters.Name.OFFERS_DROPPED, 1);
+      stripe.steadiness().upset();
       return;
     }
     stripe.scheduler().run(priority, new Unanswered(peer, priority, agent, offer)::admit);
@@ -58,6 +59,7 @@ final class Receipts {
 
     int admit() {
       if (replicas.admit(agent, offer.parcel()) == null) {
+        stripe.steadiness().upset();
         unansweredBytes[priority.ordinal()] -= bytes;
       } else {
         logs.whenSynced(
@@ -71,6 +73,7 @@ final class Receipts {
       if (peer.incarnation != incarnation) {
         // The peer has restarted, perhaps without its disk, so this may be the only copy.
         agent.unconfirmed.add(offer.parcel());
+        stripe.steadiness().upset();
         return 0;
       }
       RangeSet refused = replicas.settle(agent, offer.parcel(), offer.urgent());

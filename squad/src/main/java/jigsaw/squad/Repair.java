@@ -163,6 +163,7 @@ final class Repair {
   private void send(Request request) {
     long id = stripe.random().nextLong();
     requests.put(id, request);
+    stripe.steadiness().upset();
     channels.send(request.peer, priority, new PeerMessage.Fetch(id, request.wants));
   }
 

@@ -1,8 +1,6 @@
 package jigsaw.squad;
 
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -29,7 +27,7 @@ final class Replicas {
   private final PeerChannels channels;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
   private final @Nullable AgentReplica[] agents;
-  private final Deque<AgentReplica> changed = new ArrayDeque<>();
+
   private long parcelsFolded;
 
   Replicas(StripeContext stripe, StoredLogs logs, Reports reports, PeerChannels channels) {
@@ -63,26 +61,19 @@ final class Replicas {
     return parcelsFolded;
   }
 
-  /** Takes an agent whose durable ranges or disputes have changed, or null. */
-  @Nullable AgentReplica pollChanged() {
-    AgentReplica agent = changed.poll();
-    if (agent != null) {
-      agent.summaryDue = false;
-    }
-    return agent;
-  }
-
+  /** The agent's durable ranges or disputes have changed. */
   void noteChange(AgentReplica agent) {
     if (!agent.summaryDue) {
       agent.summaryDue = true;
-      changed.add(agent);
+      agent.squad.changed.add(agent);
     }
   }
 
   /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
   SquadReplica add(int index, byte @Nullable [] checkpoint) {
+    SquadReports sink = reports.sinkOf(index);
     SquadReplica squad =
-        new SquadReplica(index, new SquadFold(stripe.rulebook(), index, logs.store(), reports));
+        new SquadReplica(index, new SquadFold(stripe.rulebook(), index, logs.store(), sink), sink);
     for (int member : stripe.rulebook().roster().members(index)) {
       AgentReplica agent = new AgentReplica(member, squad);
       agents[member] = agent;
@@ -109,6 +100,7 @@ final class Replicas {
 
   void drop(SquadReplica squad) {
     squad.dropped = true;
+    squad.reports.release();
     squads.remove(squad.index);
     squad.agents.forEach(agent -> agents[agent.index] = null);
   }
@@ -167,14 +159,15 @@ final class Replicas {
     if (differing == null
         || agent.squad.dropped
         || !held.containsAll(parcel.first(), parcel.last())) {
+      stripe.steadiness().upset();
       agent.unconfirmed.add(parcel);
       return null;
     }
-    reports.setUrgent(urgent);
+    reports.beginFolding(urgent, parcel.firstTimeMs(stripe.mission()));
     for (Parcel run : parcel.without(differing)) {
       fold(agent, run);
     }
-    reports.setUrgent(false);
+    reports.endFolding();
     return differing;
   }
 
@@ -193,7 +186,7 @@ final class Replicas {
     }
     agent.durable.add(parcel);
     parcelsFolded++;
-    agent.squad.foldChanged = true;
+
     noteChange(agent);
   }
 
@@ -221,6 +214,7 @@ final class Replicas {
       return false;
     }
     agent.disputes.add(seq, seq);
+    stripe.steadiness().upset();
     agent.squad.fold.twoAccounts(agent.index, seq);
     noteChange(agent);
     String subject = seq == 0 ? "a window's marker" : "event " + seq;
@@ -239,7 +233,7 @@ final class Replicas {
   /** Lets each fold that has had input re-read what a closed gap now lets it seal. */
   void catchUp() {
     for (SquadReplica squad : squads.values()) {
-      if (squad.foldChanged && !squad.catchingUp) {
+      if (squad.fold.mayBeBehind() && !squad.catchingUp) {
         squad.catchingUp = true;
         stripe.scheduler().defer(Priority.REPLAY, () -> catchUp(squad));
       }
@@ -247,7 +241,7 @@ final class Replicas {
   }
 
   private int catchUp(SquadReplica squad) {
-    squad.foldChanged = false;
+
     squad.catchingUp = !squad.dropped && squad.fold.catchUp(Parcel.STEP_EVENTS);
     if (!squad.catchingUp) {
       return 0;

@@ -33,7 +33,7 @@ final class ReportStream {
     static final Saved NOTHING = new Saved(StreamPosition.NONE, List.of());
   }
 
-  private record Sent(long number, Report report, byte[] message) {}
+  private record Sent(long number, long sentMs, Report report, byte[] message) {}
 
   /** What leaves at the end of the present task. It never holds coverage. */
   final Outbox urgent = new Outbox();
@@ -125,7 +125,7 @@ final class ReportStream {
       progressMs = stripe.nowMs();
       resendAtMs = stripe.nowMs() + patienceMs;
     }
-    unacknowledged.add(new Sent(nextNumber++, report, message));
+    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, message));
     unacknowledgedBytes += message.length;
     stripe.count(Counters.Name.REPORTS, 1);
     transmit(leader, message);
@@ -187,6 +187,7 @@ final class ReportStream {
 
   /** Forgets all that came after that state, and goes on from it on a new stream. */
   void restart(Saved from) {
+    stripe.steadiness().upset();
     unacknowledged.clear();
     unacknowledgedBytes = 0;
     dropWaiting();
@@ -237,6 +238,11 @@ final class ReportStream {
             && stripe.nowMs() - progressMs > STALLED_MS;
     if (overflowed) {
       dropWaiting();
+    }
+    if (overflowed
+        || (!unacknowledged.isEmpty()
+            && stripe.nowMs() - unacknowledged.getFirst().sentMs() > FIRST_PATIENCE_MS)) {
+      stripe.steadiness().upset();
     }
     if (stripe.nowMs() >= claimAtMs && !committed.equals(StreamPosition.NONE)) {
       claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;

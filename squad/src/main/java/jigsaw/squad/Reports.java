@@ -2,12 +2,15 @@ package jigsaw.squad;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Report;
 import jigsaw.wire.Placement;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
@@ -15,14 +18,21 @@ final class Reports implements FoldSink {
   /** What may wait for all shards together, at about 150 bytes each. */
   static final int MAX_WAITING_ITEMS = 200_000;
 
+  /** Input that is older than this when it is folded is no live traffic. */
+  private static final long LIVE_AGE_MS = 3000;
+
+  private final StripeContext stripe;
+  private final Map<Integer, SquadReports> sinks = new TreeMap<>();
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
   private final Coalesced sendUrgent;
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
   private boolean urgent;
+  private boolean past = true;
 
   Reports(StripeContext stripe, Placement placement) {
+    this.stripe = stripe;
     this.placement = placement;
     this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
     for (int shard = 0; shard < placement.shardCount(); shard++) {
@@ -57,28 +67,80 @@ final class Reports implements FoldSink {
     return streams;
   }
 
-  /** Says whether what is being folded came in an urgent batch. */
-  void setUrgent(boolean isUrgent) {
+  SquadReports sinkOf(int squad) {
+    return sinks.computeIfAbsent(squad, _ -> new SquadReports(this));
+  }
+
+  /** By shard, what a checkpoint keeps, with all that the squads hold back. */
+  List<ReportStream.Saved> save() {
+    List<Report> held = sinks.values().stream().map(sink -> sink.held().peek()).toList();
+    List<Doubt> doubts = held.stream().flatMap(report -> report.doubts().stream()).toList();
+    List<ReportStream.Saved> byShard = new ArrayList<>();
+    for (ReportStream stream : streams) {
+      List<Fact> facts =
+          held.stream()
+              .flatMap(report -> report.facts().stream())
+              .filter(fact -> streamOf(fact).equals(stream))
+              .toList();
+      ReportStream.Saved saved = stream.save();
+      List<Report> reports = new ArrayList<>(saved.uncommitted());
+      reports.add(new Report(facts, doubts, List.of(), List.of()));
+      byShard.add(new ReportStream.Saved(saved.committed(), reports));
+    }
+    return byShard;
+  }
+
+  /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
+  void beginFolding(boolean isUrgent, long recordedMs) {
     urgent = isUrgent;
+    past = stripe.loop().wallMs() - recordedMs > LIVE_AGE_MS;
+  }
+
+  void endFolding() {
+    urgent = false;
+    past = true;
+  }
+
+  boolean isFoldingThePast() {
+    return past;
+  }
+
+  boolean isUrgent(Fact fact) {
+    return urgent || hot.contains(fact.rule(), fact.place());
   }
 
   HotPlaces hotPlaces() {
     return hot;
   }
 
-  /** Returns whether they differ from the shard's last. */
-  boolean setHotPlaces(int shard, HotPlaces places) {
-    if (hotByShard.set(shard, places).equals(places)) {
-      return false;
+  /** Returns the places that have become hot, whose waiting facts now leave at once. */
+  HotPlaces setHotPlaces(int shard, HotPlaces places) {
+    HotPlaces before = hotByShard.set(shard, places);
+    if (before.equals(places)) {
+      return HotPlaces.NONE;
     }
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
-    return true;
+    HotPlaces added = places.minus(before);
+    streams.get(shard).lazy.moveFacts(added, this);
+    sinks.values().forEach(sink -> sink.held().moveFacts(added, this));
+    return added;
+  }
+
+  /** Adds what a squad has held back to the next batch. */
+  void addAll(Report held) {
+    held.facts().forEach(fact -> streamOf(fact).lazy.fact(fact));
+    held.doubts().forEach(this::doubt);
+    held.coverage().forEach(this::coverage);
+  }
+
+  private ReportStream streamOf(Fact fact) {
+    return streams.get(placement.shardOf(fact.rule(), fact.place()));
   }
 
   @Override
   public void fact(Fact fact) {
-    ReportStream stream = streams.get(placement.shardOf(fact.rule(), fact.place()));
-    if (urgent || hot.contains(fact.rule(), fact.place())) {
+    ReportStream stream = streamOf(fact);
+    if (isUrgent(fact)) {
       stream.urgent.fact(fact);
       sendUrgent.request();
     } else {

@@ -3,9 +3,8 @@ package jigsaw.squad;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
@@ -20,7 +19,6 @@ final class Sessions {
 
   private static final int MOST_UNCHECKED_HELLOS = 8192;
   private static final long IDLE_MS = 30_000;
-  private static final int HINTS_PER_STEP = 256;
 
   private final StripeContext stripe;
   private final StoredLogs logs;
@@ -31,7 +29,7 @@ final class Sessions {
   private final Intake live;
   private final Intake replay;
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
-  private final SequencedSet<Session> unhinted = new LinkedHashSet<>();
+
   private int uncheckedHellos;
 
   Sessions(
@@ -101,22 +99,18 @@ final class Sessions {
     byAgent.values().removeIf(Deque::isEmpty);
   }
 
-  /** Tells the agents whom a change of hot places concerns. */
-  void hintAll() {
-    if (unhinted.isEmpty()) {
-      stripe.scheduler().defer(Priority.LIVE, this::hintSome);
+  /** Tells the agents in places that have become hot. An acknowledgement ends a hint. */
+  void hintAgentsIn(HotPlaces places) {
+    if (!places.isEmpty()) {
+      replicas.squads().forEach(squad -> squad.fold.forEachAgentIn(places, this::hint));
     }
-    byAgent.values().forEach(unhinted::addAll);
   }
 
-  private int hintSome() {
-    for (int i = 0; i < HINTS_PER_STEP && !unhinted.isEmpty(); i++) {
-      unhinted.removeFirst().hint(reports.hotPlaces());
+  private void hint(int agent) {
+    Deque<Session> sessions = byAgent.get(replicas.agent(agent));
+    if (sessions != null) {
+      sessions.forEach(session -> session.hint(reports.hotPlaces()));
     }
-    if (!unhinted.isEmpty()) {
-      stripe.scheduler().defer(Priority.LIVE, this::hintSome);
-    }
-    return HINTS_PER_STEP;
   }
 
   private void receive(Session session, byte[] frame) {

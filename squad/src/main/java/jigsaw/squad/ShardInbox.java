@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -21,7 +22,7 @@ final class ShardInbox implements Peers.Receiver {
   private final StripeContext stripe;
   private final Reports reports;
   private final Replicas replicas;
-  private final Runnable hotPlacesChanged;
+  private final Consumer<HotPlaces> becameHot;
   private final IntConsumer shardLostReports;
   private final Set<Question> unanswered = new HashSet<>();
 
@@ -29,13 +30,13 @@ final class ShardInbox implements Peers.Receiver {
       StripeContext stripe,
       Reports reports,
       Replicas replicas,
-      Runnable hotPlacesChanged,
+      Consumer<HotPlaces> becameHot,
       IntConsumer shardLostReports) {
     this.shardLostReports = shardLostReports;
     this.stripe = stripe;
     this.reports = reports;
     this.replicas = replicas;
-    this.hotPlacesChanged = hotPlacesChanged;
+    this.becameHot = becameHot;
   }
 
   @Override
@@ -66,9 +67,9 @@ final class ShardInbox implements Peers.Receiver {
         }
       }
       case FromShard.Hot hot -> {
-        if (hot.missionVersion() == version
-            && reports.setHotPlaces(hot.shard(), HotPlaces.read(new ByteReader(hot.places())))) {
-          hotPlacesChanged.run();
+        if (hot.missionVersion() == version) {
+          becameHot.accept(
+              reports.setHotPlaces(hot.shard(), HotPlaces.read(new ByteReader(hot.places()))));
         }
       }
     }

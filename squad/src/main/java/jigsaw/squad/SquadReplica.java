@@ -10,10 +10,17 @@ import jigsaw.core.fold.SquadFold;
 final class SquadReplica {
   final int index;
   final SquadFold fold;
+  final SquadReports reports;
   final List<AgentReplica> agents = new ArrayList<>();
+
+  /** The agents whose summaries the peers have yet to get. */
+  final List<AgentReplica> changed = new ArrayList<>();
 
   /** The squad's other replicas. */
   List<Peer> peers = List.of();
+
+  /** Whether this is the replica that reports for all three while they are steady. */
+  boolean speaker;
 
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   boolean reconciled;
@@ -24,12 +31,10 @@ final class SquadReplica {
   /** Whether the placement has moved the squad away, so that work still queued is void. */
   boolean dropped;
 
-  /** Whether the fold has had input since it was last asked to catch up. */
-  boolean foldChanged = true;
-
   boolean catchingUp;
 
-  SquadReplica(int index, SquadFold fold) {
+  SquadReplica(int index, SquadFold fold, SquadReports reports) {
+    this.reports = reports;
     this.index = index;
     this.fold = fold;
   }
@@ -40,6 +45,15 @@ final class SquadReplica {
       heard += peer.isHeard(nowMs) ? 1 : 0;
     }
     return heard;
+  }
+
+  boolean arePeersSteady() {
+    for (Peer peer : peers) {
+      if (!peer.steady) {
+        return false;
+      }
+    }
+    return true;
   }
 
   SquadStatus status(long nowMs) {

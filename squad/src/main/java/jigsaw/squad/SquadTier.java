@@ -66,7 +66,14 @@ public final class SquadTier {
       recover(
           host,
           new StripeContext(
-              index, loop, peers, rulebook, host.newRandom(), new Scheduler(loop), new Counters()),
+              index,
+              loop,
+              peers,
+              rulebook,
+              host.newRandom(),
+              new Scheduler(loop),
+              new Counters(),
+              new Steadiness(loop)),
           slot);
     }
   }

@@ -27,6 +27,11 @@ final class StoredLogs {
     return store;
   }
 
+  /** How long the oldest caller of {@link #whenSynced} has waited. */
+  long syncWaitMs() {
+    return store.syncWaitMicros() / 1000;
+  }
+
   boolean isFull() {
     return store.freeBytes() < RESERVE_BYTES;
   }

@@ -25,7 +25,10 @@ final class Stripe implements PeerChannels.Listener {
   private static final int TICKS_PER_SUMMARY = 2;
 
   /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */
-  private static final int TICKS_PER_REPORT = 6;
+  private static final int TICKS_PER_REPORT = 7;
+
+  /** Within {@code FoldSink.LONGEST_DEFERRAL_MS}, with room for the age of live input. */
+  private static final int TICKS_PER_RELEASE = 400;
 
   private static final int TICKS_PER_OVERDUE_CHECK = 10;
   private static final int TICKS_PER_SWEEP = 40;
@@ -82,7 +85,8 @@ final class Stripe implements PeerChannels.Listener {
     logs.store().onDamage(this::onDamage);
     channels.listen(this);
     ShardInbox inbox =
-        new ShardInbox(context, reports, replicas, sessions::hintAll, this::onShardLostReports);
+        new ShardInbox(
+            context, reports, replicas, sessions::hintAgentsIn, this::onShardLostReports);
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
     tick();
   }
@@ -127,14 +131,15 @@ final class Stripe implements PeerChannels.Listener {
       SquadReplica squad = replicas.squad(index);
       if (placement.stripeOf(index) == context.index() && nodes.contains(self)) {
         peerNodes.addAll(nodes);
-        setPeers(
-            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index)),
-            nodes.stream().filter(node -> node != self).map(channels::peer).toList());
+        SquadReplica placed =
+            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index));
+        placed.speaker = nodes.getFirst() == self;
+        setPeers(placed, nodes.stream().filter(node -> node != self).map(channels::peer).toList());
       } else if (squad != null) {
         replicas.drop(squad);
       }
     }
-    channels.retainOnly(peerNodes);
+    channels.follow(placement.version(), peerNodes);
   }
 
   private void setPeers(SquadReplica squad, List<Peer> peers) {
@@ -157,6 +162,11 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
+    channels.tick();
+    if (logs.isFull() || logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS) {
+      context.steadiness().upset();
+    }
+    boolean tookOver = chooseSpeakers();
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
     }
@@ -175,7 +185,7 @@ final class Stripe implements PeerChannels.Listener {
     if (ticks % TICKS_PER_OVERDUE_CHECK == 0) {
       replicas.squads().forEach(squad -> squad.fold.reportOverdue(context.loop().wallMs()));
     }
-    if (ticks % TICKS_PER_REPORT == 0) {
+    if (ticks % TICKS_PER_REPORT == 0 || tookOver) {
       reports.streams().forEach(ReportStream::sendBatch);
       reoffers.tick();
     }
@@ -183,6 +193,22 @@ final class Stripe implements PeerChannels.Listener {
       sessions.sweep();
     }
     ticks++;
+  }
+
+  /** Returns whether this replica has begun to speak for a squad. */
+  private boolean chooseSpeakers() {
+    boolean steady = context.steadiness().isSteady();
+    boolean tookOver = false;
+    for (SquadReplica squad : replicas.squads()) {
+      if (!squad.reconciled) {
+        context.steadiness().upset();
+      }
+      tookOver |= squad.reports.setSpeaking(squad.speaker || !steady || !squad.arePeersSteady());
+      if ((ticks + (long) TICKS_PER_REPORT * squad.index) % TICKS_PER_RELEASE == 0) {
+        squad.reports.release();
+      }
+    }
+    return tookOver;
   }
 
   @Override

@@ -14,7 +14,8 @@ record StripeContext(
     Rulebook rulebook,
     RandomGenerator random,
     Scheduler scheduler,
-    Counters counters) {
+    Counters counters,
+    Steadiness steadiness) {
   Mission mission() {
     return rulebook.mission();
   }

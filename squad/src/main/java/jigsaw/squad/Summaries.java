@@ -7,7 +7,7 @@ import java.util.SequencedMap;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A
- * summary goes out after each change, and again in a slow sweep in case that one was lost.
+ * slow sweep sends every summary. Each change gets one too, unless all replicas are steady.
  */
 final class Summaries {
   /** How long a gap may be put down to an offer that is still on its way. */
@@ -33,18 +33,24 @@ final class Summaries {
 
   void sendRound() {
     round = (round + 1) % ROUNDS_PER_SWEEP;
+    boolean steady = stripe.steadiness().isSteady();
+    channels.heartbeat();
     int position = 0;
     for (SquadReplica squad : replicas.squads()) {
       if (position++ % ROUNDS_PER_SWEEP == round) {
-        squad.agents.forEach(replicas::noteChange);
+        send(squad, squad.agents);
+      } else if (!steady || !squad.arePeersSteady()) {
+        send(squad, squad.changed);
       }
     }
-    channels.heartbeat();
-    for (AgentReplica agent = replicas.pollChanged();
-        agent != null;
-        agent = replicas.pollChanged()) {
-      channels.send(agent.squad.peers, Priority.LIVE, PeerMessage.Summary.of(agent));
+  }
+
+  private void send(SquadReplica squad, List<AgentReplica> agents) {
+    for (AgentReplica agent : agents) {
+      agent.summaryDue = false;
+      channels.send(squad.peers, Priority.LIVE, PeerMessage.Summary.of(agent));
     }
+    squad.changed.clear();
   }
 
   void onSummary(Peer peer, PeerMessage.Summary summary) {

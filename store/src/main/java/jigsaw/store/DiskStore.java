@@ -156,6 +156,11 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public long syncWaitMicros() {
+    return commits.longestWaitMicros();
+  }
+
+  @Override
   public RangeSet heldEvents(int agent) {
     return holdings.get(agent).events;
   }

@@ -53,6 +53,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Bytes appended and not yet synced. The caller bounds them by refusing input. */
   long unsyncedBytes();
 
+  /** How long the oldest caller that waits for a sync has waited, or 0. */
+  long syncWaitMicros();
+
   /** The numbers held. The set is live: do not change it. */
   RangeSet heldEvents(int agent);
 

@@ -28,7 +28,7 @@ final class GroupCommit {
     void committed();
   }
 
-  private record Waiter(long commit, Runnable callback) {}
+  private record Waiter(long commit, long sinceNanos, Runnable callback) {}
 
   GroupCommit(Loop loop, Loop worker, Source source) {
     this.loop = loop;
@@ -46,14 +46,19 @@ final class GroupCommit {
     return commit <= synced;
   }
 
+  long longestWaitMicros() {
+    return waiters.isEmpty() ? 0 : (loop.monotonicNanos() - waiters.getFirst().sinceNanos) / 1000;
+  }
+
   void await(long delayMicros, Runnable callback) {
-    waiters.add(new Waiter(dirty ? started + 1 : started, callback));
+    long nowNanos = loop.monotonicNanos();
+    waiters.add(new Waiter(dirty ? started + 1 : started, nowNanos, callback));
     if (!dirty) {
       resume();
     } else if (delayMicros <= 0) {
       startSoon();
     } else if (!wanted) {
-      long dueNanos = loop.monotonicNanos() + delayMicros * 1000;
+      long dueNanos = nowNanos + delayMicros * 1000;
       if (lazyStart == null || dueNanos - lazyStartNanos < 0) {
         cancelLazyStart();
         lazyStart = loop.schedule(delayMicros, this::startSoon);

@@ -109,7 +109,7 @@ public final class ByteReader {
   public String text() {
     int length = count();
     position += length;
-    return new String(bytes, position - length, length, StandardCharsets.UTF_8);
+    return length == 0 ? "" : new String(bytes, position - length, length, StandardCharsets.UTF_8);
   }
 
   public <T> List<T> list(Function<ByteReader, T> readItem) {
@@ -127,6 +127,11 @@ public final class ByteReader {
     if (found != expected) {
       throw new MalformedException(format + " has version " + found + ", not " + expected);
     }
+  }
+
+  /** A copy of what has been read from an earlier {@link #position} on. */
+  public byte[] readSince(int start) {
+    return Arrays.copyOfRange(bytes, start, position);
   }
 
   public int position() {

@@ -77,7 +77,7 @@ public final class ByteWriter {
   }
 
   public ByteWriter text(String value) {
-    return blob(value.getBytes(StandardCharsets.UTF_8));
+    return value.isEmpty() ? u8(0) : blob(value.getBytes(StandardCharsets.UTF_8));
   }
 
   /** The count, then each item. */

@@ -111,6 +111,11 @@ final class AgentFold {
     }
   }
 
+  /** Whether {@link #catchUp} has anything to do, or to try again. */
+  boolean isBehind() {
+    return log.numbers().contains(sealer.nextSeq()) || !waitingMarkers.isEmpty();
+  }
+
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
   int catchUp(int maxEvents) {
     long from = sealer.nextSeq();

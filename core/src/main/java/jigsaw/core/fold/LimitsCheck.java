@@ -88,9 +88,9 @@ final class LimitsCheck {
     if (!event.hasFix()) {
       return;
     }
-    Event tooFar = speed.check(event, next);
-    if (tooFar != null) {
-      report(Limit.SPEED, event, tooFar.seq());
+    long tooFarSeq = speed.check(event, next);
+    if (tooFarSeq != SpeedCheck.NONE_TOO_FAR) {
+      report(Limit.SPEED, event, tooFarSeq);
     }
     if (spec.area() != AgentSpec.NO_AREA
         && rulebook.reach().area(spec.area()).distanceM(event.latE7(), event.lonE7())

@@ -1,6 +1,7 @@
 package jigsaw.core.fold;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -8,7 +9,6 @@ import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a fix against every earlier fix of its agent. It keeps only those that still constrain:
@@ -16,66 +16,104 @@ import org.jspecify.annotations.Nullable;
  * everything that the later one allows.
  */
 final class SpeedCheck {
+  static final long NONE_TOO_FAR = -1;
+
   /** Only an agent whose noise outruns its top speed needs more; it loses the least telling. */
   private static final int MOST_FIXES = 128;
 
+  private static final int TIME = 0;
+  private static final int POSITION = 1;
+  private static final int SEQ = 2;
+  private static final int FIELDS = 3;
+
   private final double speedMpms;
   private final double errorM;
-  private final List<Event> fixes = new ArrayList<>(2);
+
+  /** Numbers and not events: every event reads them all, and the collector need not trace them. */
+  private long[] fixes = new long[4 * FIELDS];
+
+  private int end;
 
   SpeedCheck(AgentSpec agent, double errorM) {
     this.speedMpms = agent.maxSpeedMps() / 1000;
     this.errorM = errorM;
     Fix start = agent.start();
     if (start != null) {
-      fixes.add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
+      add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
     }
   }
 
   List<Event> fixes() {
-    return fixes;
+    List<Event> events = new ArrayList<>();
+    for (int at = 0; at < end; at += FIELDS) {
+      long timeMs = fixes[at + TIME];
+      events.add(Event.position(timeMs, latE7(at), lonE7(at)).stamped(fixes[at + SEQ], timeMs));
+    }
+    return events;
   }
 
-  /** An earlier fix that is too far from this one, or null. With {@code keep}, it joins them. */
-  @Nullable Event check(Event fix, boolean keep) {
-    Event tooFar = null;
+  /**
+   * The number of an earlier fix that is too far from this one, which is 0 for the roster's, or
+   * {@link #NONE_TOO_FAR}. With {@code keep}, it joins them.
+   */
+  long check(Event fix, boolean keep) {
+    long tooFar = NONE_TOO_FAR;
     int weakest = -1;
     double weakestExcessM = Double.MAX_VALUE;
     int kept = 0;
-    for (int i = 0; i < fixes.size(); i++) {
-      Event earlier = fixes.get(i);
+    for (int at = 0; at < end; at += FIELDS) {
       double excessM =
-          Geo.distanceM(earlier.latE7(), earlier.lonE7(), fix.latE7(), fix.lonE7())
-              - speedMpms * (double) Math.abs(fix.timeMs() - earlier.timeMs());
+          Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7())
+              - speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
       if (excessM > errorM) {
-        tooFar = earlier;
+        tooFar = fixes[at + SEQ];
       }
-      if (!keep || excessM > 0) {
+      if (keep && excessM > 0) {
         if (excessM < weakestExcessM) {
           weakest = kept;
           weakestExcessM = excessM;
         }
-        fixes.set(kept++, earlier);
+        fixes[kept + TIME] = fixes[at + TIME];
+        fixes[kept + POSITION] = fixes[at + POSITION];
+        fixes[kept + SEQ] = fixes[at + SEQ];
+        kept += FIELDS;
       }
     }
     if (keep) {
-      while (fixes.size() > kept) {
-        fixes.removeLast();
+      end = kept;
+      if (end == MOST_FIXES * FIELDS) {
+        end -= FIELDS;
+        System.arraycopy(fixes, weakest + FIELDS, fixes, weakest, end - weakest);
       }
-      if (kept == MOST_FIXES) {
-        fixes.remove(weakest);
-      }
-      fixes.add(fix);
+      add(fix);
     }
     return tooFar;
   }
 
+  private void add(Event fix) {
+    if (end == fixes.length) {
+      fixes = Arrays.copyOf(fixes, 2 * end);
+    }
+    fixes[end + TIME] = fix.timeMs();
+    fixes[end + POSITION] = (long) fix.latE7() << 32 | Integer.toUnsignedLong(fix.lonE7());
+    fixes[end + SEQ] = fix.seq();
+    end += FIELDS;
+  }
+
+  private int latE7(int at) {
+    return (int) (fixes[at + POSITION] >> 32);
+  }
+
+  private int lonE7(int at) {
+    return (int) fixes[at + POSITION];
+  }
+
   void write(ByteWriter out) {
-    out.list(fixes, StoredEvents::write);
+    out.list(fixes(), StoredEvents::write);
   }
 
   void restore(ByteReader in) {
-    fixes.clear();
-    fixes.addAll(in.list(StoredEvents::read));
+    end = 0;
+    in.list(StoredEvents::read).forEach(this::add);
   }
 }

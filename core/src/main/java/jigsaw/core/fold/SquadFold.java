@@ -1,9 +1,14 @@
 package jigsaw.core.fold;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Places;
+import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -37,6 +42,12 @@ public final class SquadFold {
   private final List<Folder> folders;
   private final List<AgentFold> agents;
 
+  /** By slot, the agents that may have something to catch up on. */
+  private final BitSet behind = new BitSet();
+
+  /** By slot, the latest latitude and longitude, side by side so that a search reads one array. */
+  private final int[] positions;
+
   public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
     this.rulebook = rulebook;
     this.squad = squad;
@@ -46,14 +57,17 @@ public final class SquadFold {
         rulebook.roster().members(squad).stream()
             .map(agent -> new AgentFold(rulebook, agent, folders, source, sink))
             .toList();
+    this.positions = new int[2 * agents.size()];
   }
 
   public void fold(EventBatch batch) {
     of(batch.agent()).fold(batch);
+    noteChange(rulebook.roster().slotOf(batch.agent()));
   }
 
   public void fold(Marker marker) {
     of(marker.agent()).fold(marker);
+    noteChange(rulebook.roster().slotOf(marker.agent()));
   }
 
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
@@ -68,17 +82,24 @@ public final class SquadFold {
    */
   public boolean catchUp(int maxEvents) {
     int left = maxEvents;
-    for (AgentFold agent : agents) {
+    for (int slot = behind.nextSetBit(0); slot >= 0; slot = behind.nextSetBit(slot + 1)) {
+      AgentFold agent = agents.get(slot);
       int read;
       do {
         read = agent.catchUp(left);
         left -= read;
       } while (read > 0 && left > 0);
+      behind.set(slot, agent.isBehind());
       if (left <= 0) {
         return true;
       }
     }
     return false;
+  }
+
+  /** False if {@link #catchUp} has nothing to do. */
+  public boolean mayBeBehind() {
+    return !behind.isEmpty();
   }
 
   /** The live set, which the caller must not change. */
@@ -130,12 +151,24 @@ public final class SquadFold {
     long mask = 0;
     if (latest != null && !hot.isEmpty()) {
       for (Rule rule : rulebook.rules()) {
-        for (int place : rule.places().holding(latest)) {
+        for (int place : rule.takesHints() ? rule.places().holding(latest) : Places.NONE) {
           mask |= hot.contains(rule.index(), place) ? 1L << rule.index() : 0;
         }
       }
     }
     return mask;
+  }
+
+  /** Names the agents whose latest position lies in one of the places, perhaps more than once. */
+  public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
+    for (long key : places.keys()) {
+      Shape shape = rulebook.shape(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
+      for (int slot = 0; slot < agents.size(); slot++) {
+        if (shape.contains(positions[2 * slot], positions[2 * slot + 1])) {
+          agent.accept(rulebook.roster().members(squad).get(slot));
+        }
+      }
+    }
   }
 
   /**
@@ -152,6 +185,19 @@ public final class SquadFold {
     in.version(VERSION, "the squad's fold");
     folders.forEach(folder -> folder.restore(in));
     agents.forEach(agent -> agent.restore(in));
+    IntStream.range(0, agents.size()).forEach(this::noteChange);
+  }
+
+  private void noteChange(int slot) {
+    AgentFold agent = agents.get(slot);
+    if (agent.isBehind()) {
+      behind.set(slot);
+    }
+    Event latest = agent.log().tail();
+    if (latest != null) {
+      positions[2 * slot] = latest.latE7();
+      positions[2 * slot + 1] = latest.lonE7();
+    }
   }
 
   private AgentFold of(int agent) {

@@ -12,6 +12,8 @@ import jigsaw.core.spec.PlaceSpec;
 public final class Places {
   public static final int[] NONE = {};
 
+  private static final int BOXED = 5;
+
   private final Shape[] shapes;
   private final int[][] alone;
   private final Map<String, Integer> byName = new HashMap<>();
@@ -19,6 +21,8 @@ public final class Places {
   private final int side;
   private final double rowsPerUnit;
   private final double columnsPerUnit;
+
+  /** For each square, its places, each followed by its box, so that a miss reads one array. */
   private final int[][] grid;
 
   public Places(List<PlaceSpec> specs) {
@@ -36,7 +40,7 @@ public final class Places {
       Box box = shapes[place].box();
       for (int row = row(box.south()); row <= row(box.north()); row++) {
         for (int column = column(box.west()); column <= column(box.east()); column++) {
-          grid[row * side + column] = with(grid[row * side + column], place);
+          grid[row * side + column] = withBoxed(grid[row * side + column], place, box);
         }
       }
     }
@@ -65,9 +69,16 @@ public final class Places {
       return near(event, 0);
     }
     int[] found = NONE;
-    for (int place : grid[row(event.latE7()) * side + column(event.lonE7())]) {
-      if (shapes[place].contains(event.latE7(), event.lonE7())) {
-        found = with(found, place);
+    int lat = event.latE7();
+    int lon = event.lonE7();
+    int[] square = grid[row(lat) * side + column(lon)];
+    for (int at = 0; at < square.length; at += BOXED) {
+      if (lat >= square[at + 1]
+          && lat <= square[at + 2]
+          && lon >= square[at + 3]
+          && lon <= square[at + 4]
+          && shapes[square[at]].contains(lat, lon)) {
+        found = with(found, square[at]);
       }
     }
     return found;
@@ -84,8 +95,9 @@ public final class Places {
     for (int row = row(box.south()); row <= row(box.north()); row++) {
       int lastColumn = wraps ? side - 1 : column(box.east());
       for (int column = wraps ? 0 : column(box.west()); column <= lastColumn; column++) {
-        for (int place : grid[row * side + column]) {
-          candidates.set(place);
+        int[] square = grid[row * side + column];
+        for (int at = 0; at < square.length; at += BOXED) {
+          candidates.set(square[at]);
         }
       }
     }
@@ -93,6 +105,17 @@ public final class Places {
         .filter(place -> box.intersects(shapes[place].box()))
         .filter(place -> shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM)
         .toArray();
+  }
+
+  private static int[] withBoxed(int[] square, int place, Box box) {
+    int at = square.length;
+    int[] longer = Arrays.copyOf(square, at + BOXED);
+    longer[at] = place;
+    longer[at + 1] = (int) Math.floor(box.south());
+    longer[at + 2] = (int) Math.ceil(box.north());
+    longer[at + 3] = (int) Math.floor(box.west());
+    longer[at + 4] = (int) Math.ceil(box.east());
+    return longer;
   }
 
   private int[] with(int[] places, int place) {

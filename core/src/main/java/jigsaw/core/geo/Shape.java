@@ -3,12 +3,10 @@ package jigsaw.core.geo;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.geom.util.PolygonExtracter;
@@ -25,14 +23,14 @@ public final class Shape {
   private final List<Coordinate[]> outlines = new ArrayList<>();
 
   /** Null when the shape is its own box. */
-  private final @Nullable IndexedPointInAreaLocator locator;
+  private final @Nullable Raster raster;
 
   public Shape(Geometry geometry) {
     this.geometry = geometry;
     Envelope bounds = geometry.getEnvelopeInternal();
     box = new Box(bounds.getMinY(), bounds.getMaxY(), bounds.getMinX(), bounds.getMaxX());
     boolean isBox = geometry.isRectangle() || geometry.getNumPoints() == 1;
-    locator = isBox ? null : new IndexedPointInAreaLocator(geometry);
+
     if (geometry.getDimension() == 0) {
       for (Coordinate point : geometry.getCoordinates()) {
         outlines.add(new Coordinate[] {point, point});
@@ -41,6 +39,7 @@ public final class Shape {
     for (Object ring : LinearComponentExtracter.getLines(geometry)) {
       outlines.add(((LineString) ring).getCoordinates());
     }
+    raster = isBox ? null : new Raster(geometry, outlines, box);
   }
 
   public Box box() {
@@ -101,7 +100,7 @@ public final class Shape {
         && lat <= box.north()
         && lon >= box.west()
         && lon <= box.east()
-        && (locator == null || locator.locate(new Coordinate(lon, lat)) != Location.EXTERIOR);
+        && (raster == null || raster.covers(lat, lon));
   }
 
   private static double edgeDistanceM(double lat, double lon, Coordinate from, Coordinate to) {

@@ -1,6 +1,5 @@
 package jigsaw.core.log;
 
-import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -38,6 +37,10 @@ public record EventBatch(int agent, List<Event> events) {
   /** Writes the events but not the agent, which the surrounding format gives. */
   public void write(ByteWriter out) {
     out.varint(firstSeq()).varint(events.size());
+    if (events instanceof DecodedEvents decoded) {
+      out.raw(decoded.encoded());
+      return;
+    }
     Event previous = EventCodec.ORIGIN;
     for (Event event : events) {
       EventCodec.write(event, previous, out);
@@ -51,12 +54,13 @@ public record EventBatch(int agent, List<Event> events) {
     if (firstSeq < 1 || firstSeq > MAX_SEQ || count == 0) {
       throw new MalformedException("a batch of " + count + " events starts at number " + firstSeq);
     }
-    List<Event> events = new ArrayList<>(count);
+    int start = in.position();
+    Event[] events = new Event[count];
     Event previous = EventCodec.ORIGIN;
     for (int i = 0; i < count; i++) {
       previous = EventCodec.read(firstSeq + i, previous, in);
-      events.add(previous);
+      events[i] = previous;
     }
-    return new EventBatch(agent, events);
+    return new EventBatch(agent, new DecodedEvents(events, in.readSince(start)));
   }
 }

@@ -90,17 +90,23 @@ public record Coverage(
   }
 
   public void write(ByteWriter out) {
+    write(new Columns(), out);
+  }
+
+  void write(Columns columns, ByteWriter out) {
     boolean unusual = (offUntilMs | heldEndMs | heldSeq | strayedSeq) != 0;
     out.u8(
-            (anchor != null ? ANCHORED : 0)
-                | (received.isEmpty() ? 0 : RECEIVED)
-                | (unusual ? UNUSUAL : 0)
-                | (fault != null ? FAULTY : 0))
-        .varint(agent)
-        .varint(markedEndMs / 1000)
-        .varint(sealedSeq);
+        (anchor != null ? ANCHORED : 0)
+            | (received.isEmpty() ? 0 : RECEIVED)
+            | (unusual ? UNUSUAL : 0)
+            | (fault != null ? FAULTY : 0));
+    columns.source.write(agent, out);
+    columns.second.write(markedEndMs / 1000, out);
+    columns.seq.write(sealedSeq, out);
     if (anchor != null) {
-      out.signed(anchor.timeMs() - markedEndMs).int32(anchor.latE7()).int32(anchor.lonE7());
+      out.signed(anchor.timeMs() - markedEndMs);
+      columns.lat.write(Integer.toUnsignedLong(anchor.latE7()), out);
+      columns.lon.write(Integer.toUnsignedLong(anchor.lonE7()), out);
     }
     if (!received.isEmpty()) {
       received.write(out);
@@ -114,12 +120,19 @@ public record Coverage(
   }
 
   public static Coverage read(ByteReader in) {
+    return read(new Columns(), in);
+  }
+
+  static Coverage read(Columns columns, ByteReader in) {
     int parts = in.u8();
-    int agent = in.index();
-    long markedEndMs = in.varint() * 1000;
-    long sealedSeq = in.varint();
+    int agent = columns.source.readIndex(in);
+    long markedEndMs = columns.second.read(in) * 1000;
+    long sealedSeq = columns.seq.read(in);
     Fix anchor =
-        (parts & ANCHORED) != 0 ? new Fix(markedEndMs + in.signed(), in.int32(), in.int32()) : null;
+        (parts & ANCHORED) != 0
+            ? new Fix(
+                markedEndMs + in.signed(), (int) columns.lat.read(in), (int) columns.lon.read(in))
+            : null;
     RangeSet received = (parts & RECEIVED) != 0 ? RangeSet.read(in) : new RangeSet();
     boolean unusual = (parts & UNUSUAL) != 0;
     return new Coverage(

@@ -16,10 +16,10 @@ public interface Fact {
   Fact merge(Fact other);
 
   /** Writes all but the rule and the place. */
-  void write(ByteWriter out);
+  void write(Columns columns, ByteWriter out);
 
   /** Reads what {@link Fact#write} wrote. */
   interface Reader {
-    Fact readFact(int rule, int place, ByteReader in);
+    Fact readFact(int rule, int place, Columns columns, ByteReader in);
   }
 }

@@ -2,7 +2,18 @@ package jigsaw.core.report;
 
 /** Takes what a squad's fold finds. Coverage must never overtake what was given before it. */
 public interface FoldSink {
+  /** A continuation is reported at most this long after its events' time. */
+  long LONGEST_DEFERRAL_MS = 15_000;
+
   void fact(Fact fact);
+
+  /**
+   * A fact that only prolongs one given before. For {@link #LONGEST_DEFERRAL_MS} it can complete no
+   * violation unless the earlier facts show its place to be near its limit, so it may be held back.
+   */
+  default void continuation(Fact fact) {
+    fact(fact);
+  }
 
   void doubt(Doubt doubt);
 

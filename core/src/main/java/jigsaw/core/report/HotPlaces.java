@@ -26,6 +26,20 @@ public record HotPlaces(Set<Long> keys) {
     return !keys.isEmpty() && keys.contains(key(rule, place));
   }
 
+  public static int ruleOf(long key) {
+    return (int) (key >> 32);
+  }
+
+  public static int placeOf(long key) {
+    return (int) key;
+  }
+
+  public HotPlaces minus(HotPlaces other) {
+    Set<Long> rest = new HashSet<>(keys);
+    rest.removeAll(other.keys);
+    return new HotPlaces(rest);
+  }
+
   public HotPlaces union(HotPlaces other) {
     Set<Long> both = new HashSet<>(keys);
     both.addAll(other.keys);

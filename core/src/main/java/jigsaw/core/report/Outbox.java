@@ -1,6 +1,7 @@
 package jigsaw.core.report;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,20 +9,30 @@ import java.util.Map;
 
 /** What a replica has yet to report to a shard. Updates to the same thing take the room of one. */
 public final class Outbox implements FoldSink {
-  private record FactKey(int rule, int place, long key) {}
+  /** Like items are neighbours in this order, which makes a report short. */
+  private static final Comparator<Fact> FACT_ORDER =
+      Comparator.comparingInt(Fact::rule).thenComparingInt(Fact::place);
 
   private record BreachKey(int agent, long window) {}
 
   private record DoubtKey(int rule, int agent, long seq, int cause, long fromMs) {}
 
-  private final Map<FactKey, Fact> facts = new LinkedHashMap<>();
+  /** By {@link HotPlaces#key}, then by {@link Fact#key}. */
+  private final Map<Long, Map<Long, Fact>> facts = new LinkedHashMap<>();
+
   private final Map<DoubtKey, Doubt> doubts = new LinkedHashMap<>();
   private final Map<BreachKey, Breach> breaches = new LinkedHashMap<>();
   private final Map<Integer, Coverage> coverage = new LinkedHashMap<>();
+  private int factCount;
 
   @Override
   public void fact(Fact fact) {
-    facts.merge(new FactKey(fact.rule(), fact.place(), fact.key()), fact, Fact::merge);
+    Map<Long, Fact> ofPlace =
+        facts.computeIfAbsent(
+            HotPlaces.key(fact.rule(), fact.place()), _ -> new LinkedHashMap<>(4));
+    factCount -= ofPlace.size();
+    ofPlace.merge(fact.key(), fact, Fact::merge);
+    factCount += ofPlace.size();
   }
 
   @Override
@@ -52,7 +63,7 @@ public final class Outbox implements FoldSink {
   }
 
   public int size() {
-    return facts.size() + doubts.size() + breaches.size() + coverage.size();
+    return factCount + doubts.size() + breaches.size() + coverage.size();
   }
 
   public boolean isEmpty() {
@@ -65,18 +76,46 @@ public final class Outbox implements FoldSink {
     int room = maxItems - takenBreaches.size();
     List<Doubt> takenDoubts = take(doubts, room);
     room -= takenDoubts.size();
-    List<Fact> takenFacts = take(facts, room);
+    List<Fact> takenFacts = takeFacts(room);
     room -= takenFacts.size();
-    return new Report(takenFacts, takenDoubts, takenBreaches, take(coverage, room));
+    List<Coverage> takenCoverage = take(coverage, room);
+    takenCoverage.sort(Comparator.comparingInt(Coverage::agent));
+    return new Report(takenFacts, takenDoubts, takenBreaches, takenCoverage);
+  }
+
+  /** Removes the facts of these places, and gives them to the sink. */
+  public void moveFacts(HotPlaces places, FoldSink sink) {
+    for (long place : places.keys()) {
+      Map<Long, Fact> ofPlace = facts.remove(place);
+      if (ofPlace != null) {
+        factCount -= ofPlace.size();
+        ofPlace.values().forEach(sink::fact);
+      }
+    }
   }
 
   /** Everything held, without removing it. */
   public Report peek() {
     return new Report(
-        List.copyOf(facts.values()),
+        facts.values().stream().flatMap(ofPlace -> ofPlace.values().stream()).toList(),
         List.copyOf(doubts.values()),
         List.copyOf(breaches.values()),
         List.copyOf(coverage.values()));
+  }
+
+  private List<Fact> takeFacts(int most) {
+    List<Fact> taken = new ArrayList<>(Math.min(most, factCount));
+    Iterator<Map<Long, Fact>> oldestFirst = facts.values().iterator();
+    while (taken.size() < most && oldestFirst.hasNext()) {
+      Map<Long, Fact> ofPlace = oldestFirst.next();
+      taken.addAll(take(ofPlace, most - taken.size()));
+      if (ofPlace.isEmpty()) {
+        oldestFirst.remove();
+      }
+    }
+    factCount -= taken.size();
+    taken.sort(FACT_ORDER);
+    return taken;
   }
 
   private static <T> List<T> take(Map<?, T> items, int most) {

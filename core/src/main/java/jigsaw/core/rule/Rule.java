@@ -3,6 +3,7 @@ package jigsaw.core.rule;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.spec.AgentSpec;
@@ -59,6 +60,11 @@ public abstract class Rule {
     return Places.NONE;
   }
 
+  /** Whether its places can be {@linkplain PlaceState#nearLimit near their limit}. */
+  public boolean takesHints() {
+    return true;
+  }
+
   /** Whether merely being somewhere is a piece. */
   public boolean countsPresence() {
     return false;
@@ -78,5 +84,5 @@ public abstract class Rule {
 
   public abstract PlaceState newPlaceState(int place);
 
-  public abstract Fact readFact(int place, ByteReader in);
+  public abstract Fact readFact(int place, Columns columns, ByteReader in);
 }

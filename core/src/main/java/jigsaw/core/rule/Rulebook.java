@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.budget.BudgetRule;
 import jigsaw.core.rule.collection.CollectionRule;
@@ -45,12 +47,21 @@ public final class Rulebook implements Fact.Reader {
     return rules;
   }
 
+  /** Throws {@link MalformedException} if there is no such place. */
+  public Shape shape(int rule, int place) {
+    return ruleWith(rule, place).places().shape(place);
+  }
+
   @Override
-  public Fact readFact(int rule, int place, ByteReader in) {
-    if (rule >= rules.size() || place >= rules.get(rule).places().count()) {
+  public Fact readFact(int rule, int place, Columns columns, ByteReader in) {
+    return ruleWith(rule, place).readFact(place, columns, in);
+  }
+
+  private Rule ruleWith(int rule, int place) {
+    if (rule >= rules.size() || place < 0 || place >= rules.get(rule).places().count()) {
       throw new MalformedException("the mission has no place " + place + " in rule " + rule);
     }
-    return rules.get(rule).readFact(place, in);
+    return rules.get(rule);
   }
 
   private static Rule compile(Mission mission, int index) {

@@ -10,6 +10,10 @@ import jigsaw.wire.report.FromShard;
 /** What a leader tells the squads unasked: that it leads, its hot places and its inquiries. */
 final class Briefings {
   private static final long REFRESH_NANOS = 1_000_000_000;
+
+  /** Squads hold back continuations until a place is hot, so a lost hint must not cost long. */
+  private static final long HINT_REFRESH_NANOS = 100_000_000;
+
   private static final long FIRST_RETRY_NANOS = 100_000_000;
 
   private record Asked(long againAtNanos, long waitNanos) {}
@@ -21,6 +25,7 @@ final class Briefings {
   private Map<Inquiry, Asked> asked = new HashMap<>();
   private HotPlaces hot = HotPlaces.NONE;
   private long refreshAtNanos;
+  private long hintedNanos;
 
   Briefings(
       FromShard.Leader leader,
@@ -44,7 +49,9 @@ final class Briefings {
     }
     ask(nowNanos);
     HotPlaces nowHot = state.decider().hotPlaces();
-    if (refresh || !nowHot.equals(hot)) {
+    boolean repeat = !nowHot.isEmpty() && nowNanos - hintedNanos >= HINT_REFRESH_NANOS;
+    if (refresh || repeat || !nowHot.equals(hot)) {
+      hintedNanos = nowNanos;
       hot = nowHot;
       ByteWriter out = new ByteWriter();
       hot.write(out);

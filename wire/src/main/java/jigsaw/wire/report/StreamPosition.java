@@ -15,12 +15,12 @@ public record StreamPosition(long stream, long through) {
   public void write(ByteWriter out) {
     out.varint(through);
     if (through > 0) {
-      out.int64(stream);
+      out.varint(stream);
     }
   }
 
   public static StreamPosition read(ByteReader in) {
     long through = in.varint();
-    return through == 0 ? NONE : new StreamPosition(in.int64(), through);
+    return through == 0 ? NONE : new StreamPosition(in.varint(), through);
   }
 }

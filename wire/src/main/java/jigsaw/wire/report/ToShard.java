@@ -67,7 +67,7 @@ public sealed interface ToShard {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
       case Numbered m -> {
-        m.base.write(out.u8(0).int64(m.stream).int64(m.replaces));
+        m.base.write(out.u8(0).int64(m.stream).varint(m.replaces));
         out.varint(m.number).varint(m.missionVersion).bool(m.urgent).blob(m.report);
       }
       case Claim m -> m.committed.write(out.u8(2));
@@ -85,7 +85,7 @@ public sealed interface ToShard {
           new Numbered(
               stripe,
               in.int64(),
-              in.int64(),
+              in.varint(),
               StreamPosition.read(in),
               in.varint(),
               in.index(),

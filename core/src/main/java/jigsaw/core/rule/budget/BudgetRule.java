@@ -1,10 +1,10 @@
 package jigsaw.core.rule.budget;
 
-import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
@@ -18,7 +18,7 @@ import jigsaw.core.spec.Mission;
 /** Broken when the emissions in a zone within the lookback reach its budget. */
 public final class BudgetRule extends Rule {
   /** An emission of this share of a budget is urgent by itself. */
-  private static final int LARGE_SHARE_DIVISOR = 50;
+  static final int LARGE_SHARE_DIVISOR = 200;
 
   public BudgetRule(Mission mission, int index) {
     super(mission, index);
@@ -41,23 +41,16 @@ public final class BudgetRule extends Rule {
 
   @Override
   public Watch newWatch(AgentSpec agent) {
-    return new Watch() {
-      private int[] lastZones = Places.NONE;
-
-      @Override
-      public Urgency observe(Event event, boolean hot) {
-        int[] zones = zonesOf(event);
-        if (zones.length == 0) {
-          return Urgency.LATER;
-        }
-        // No hint has come yet for a zone that the agent has just entered.
-        boolean urgent = hot || !Arrays.equals(zones, lastZones);
-        lastZones = zones;
-        for (int zone : zones) {
-          urgent |= event.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
-        }
-        return urgent ? Urgency.NOW : Urgency.SOON;
+    return (event, hot) -> {
+      int[] zones = zonesOf(event);
+      if (zones.length == 0) {
+        return Urgency.LATER;
       }
+      boolean urgent = hot;
+      for (int zone : zones) {
+        urgent |= event.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
+      }
+      return urgent ? Urgency.NOW : Urgency.SOON;
     };
   }
 
@@ -72,8 +65,9 @@ public final class BudgetRule extends Rule {
   }
 
   @Override
-  public Fact readFact(int place, ByteReader in) {
-    return new SquadTotal(index(), place, in.index(), in.varint(), in.varint());
+  public Fact readFact(int place, Columns columns, ByteReader in) {
+    return new SquadTotal(
+        index(), place, columns.source.readIndex(in), columns.second.read(in), in.varint());
   }
 
   long lookbackSeconds() {

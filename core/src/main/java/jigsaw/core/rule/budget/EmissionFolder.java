@@ -1,6 +1,8 @@
 package jigsaw.core.rule.budget;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
@@ -22,6 +24,7 @@ final class EmissionFolder implements Folder {
   private final int squad;
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
+  private final List<Tallies.Tally> raised = new ArrayList<>();
   private long latestSecond;
 
   EmissionFolder(BudgetRule rule, int squad, FoldSink sink) {
@@ -34,12 +37,17 @@ final class EmissionFolder implements Folder {
   public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
     for (Event event : batch.events()) {
       for (int zone : rule.zonesOf(event)) {
-        long second = event.timeMs() / 1000;
-        latestSecond = Math.max(latestSecond, second);
-        long total = tallies.add(zone, batch.agent(), event);
-        sink.fact(new SquadTotal(rule.index(), zone, squad, second, total));
+        Tallies.Tally tally = tallies.add(zone, batch.agent(), event);
+        if (raised.lastIndexOf(tally) < 0) {
+          raised.add(tally);
+        }
       }
     }
+    for (Tallies.Tally tally : raised) {
+      latestSecond = Math.max(latestSecond, tally.second);
+      sink.fact(new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total));
+    }
+    raised.clear();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package jigsaw.core.rule.budget;
 
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
 /** What one replica has seen its squad emit in a zone during one second. Never an increment. */
@@ -16,7 +17,9 @@ record SquadTotal(int rule, int place, int squad, long second, long total) imple
   }
 
   @Override
-  public void write(ByteWriter out) {
-    out.varint(squad).varint(second).varint(total);
+  public void write(Columns columns, ByteWriter out) {
+    columns.source.write(squad, out);
+    columns.second.write(second, out);
+    out.varint(total);
   }
 }

@@ -15,6 +15,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
 
 /** One squad's emissions by second and zone, and for recent seconds which events they were. */
 final class Tallies {
@@ -23,7 +24,13 @@ final class Tallies {
   private final NavigableMap<Long, Tally> tallies = new TreeMap<>();
   private long eventsFromSecond = Long.MIN_VALUE;
 
-  private static final class Tally {
+  /** The tallies last used, by zone and second, which spare most searches of the tree. */
+  private final @Nullable Tally[] recent = new Tally[32];
+
+  /** One zone's second. */
+  static final class Tally {
+    final long second;
+    final int zone;
     long total;
 
     /** Triples of agent, first number and last number; one for each agent. */
@@ -31,7 +38,12 @@ final class Tallies {
 
     int used;
 
-    void include(int agent, long seq) {
+    Tally(long key) {
+      second = key >> ZONE_BITS;
+      zone = (int) (key & ((1 << ZONE_BITS) - 1));
+    }
+
+    private void include(int agent, long seq) {
       int at = used - 3;
       while (at >= 0 && extents[at] != agent) {
         at -= 3;
@@ -50,15 +62,20 @@ final class Tallies {
     }
   }
 
-  /** Counts the emit, and returns the zone's total for its second. */
-  long add(int zone, int agent, Event emit) {
+  /** Counts the emit, and returns the zone's tally for its second. */
+  Tally add(int zone, int agent, Event emit) {
     long second = emit.timeMs() / 1000;
-    Tally tally = tallies.computeIfAbsent(key(second, zone), _ -> new Tally());
+    int slot = (int) (2L * zone + second) & (recent.length - 1);
+    Tally tally = recent[slot];
+    if (tally == null || tally.second != second || tally.zone != zone) {
+      tally = tallies.computeIfAbsent(key(second, zone), Tally::new);
+      recent[slot] = tally;
+    }
     tally.total = Amounts.plus(tally.total, emit.value());
     if (second >= eventsFromSecond) {
       tally.include(agent, emit.seq());
     }
-    return tally.total;
+    return tally;
   }
 
   boolean knowsEventsFrom(long second) {
@@ -74,7 +91,7 @@ final class Tallies {
     Map<Integer, RangeSet> emits = new TreeMap<>();
     for (Map.Entry<Long, Tally> entry :
         tallies.subMap(key(inquiry.fromMs() / 1000, 0), key(inquiry.toMs() / 1000, 0)).entrySet()) {
-      if ((entry.getKey() & ((1 << ZONE_BITS) - 1)) == inquiry.place()) {
+      if (entry.getValue().zone == inquiry.place()) {
         Tally tally = entry.getValue();
         amount = Amounts.plus(amount, tally.total);
         for (int at = 0; at < tally.used; at += 3) {
@@ -112,6 +129,7 @@ final class Tallies {
   /** Drops earlier seconds, except those whose events are still known. */
   void forgetBefore(long second) {
     tallies.headMap(key(Math.max(0, Math.min(second, eventsFromSecond)), 0)).clear();
+    Arrays.fill(recent, null);
   }
 
   /** Writes the totals only: an inquiry after a restart reads the events from disk. */
@@ -123,7 +141,7 @@ final class Tallies {
 
   void restore(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      tallies.computeIfAbsent(in.varint(), _ -> new Tally()).total = in.varint();
+      tallies.computeIfAbsent(in.varint(), Tally::new).total = in.varint();
     }
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ZoneState implements PlaceState {
   private static final long NO_SECOND = -1;
   private static final int MINUTE = MinuteTotals.SECONDS;
-  private static final double NEAR_SHARE = 0.8;
+
   private static final int BURST_SECONDS = 2;
 
   private final BudgetRule rule;
@@ -88,10 +88,11 @@ final class ZoneState implements PlaceState {
 
   @Override
   public boolean nearLimit(long nowMs) {
+    // What is not urgent is unseen for under half a second. Allow for that at the latest rate, and
+    // for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
-    double soon =
-        (double) sum(next - lookbackSeconds, next) + (double) sum(next - BURST_SECONDS, next);
-    return soon >= NEAR_SHARE * (double) budget;
+    long soon = Amounts.plus(sum(next - lookbackSeconds, next), sum(next - BURST_SECONDS, next));
+    return soon >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
   }
 
   @Override

@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
@@ -47,6 +48,11 @@ public final class CollectionRule extends Rule {
   }
 
   @Override
+  public boolean takesHints() {
+    return false;
+  }
+
+  @Override
   public long lastAffectedMs(long pieceMs) {
     return pieceMs + spec().withinMs();
   }
@@ -68,16 +74,7 @@ public final class CollectionRule extends Rule {
 
   @Override
   public Folder newFolder(int squad, FoldSink sink) {
-    return (batch, _, _) -> {
-      AgentSpec agent = mission().agents().get(batch.agent());
-      for (Event event : batch.events()) {
-        for (int site : sitesOf(event, agent)) {
-          Sighting seen = new Sighting(event.timeMs(), batch.agent(), event.seq());
-          long window = mission().windowOf(event.timeMs());
-          sink.fact(new Sightings(index(), site, kindOf(event), window, seen, seen));
-        }
-      }
-    };
+    return new SightingFolder(this, sink);
   }
 
   @Override
@@ -86,18 +83,18 @@ public final class CollectionRule extends Rule {
   }
 
   @Override
-  public Fact readFact(int place, ByteReader in) {
+  public Fact readFact(int place, Columns columns, ByteReader in) {
     int kind = in.index(spec().kinds().size());
-    Sighting first = Sighting.read(in);
-    Sighting last = in.bool() ? Sighting.read(in) : first;
+    Sighting first = Sighting.read(columns, in);
+    Sighting last = in.bool() ? Sighting.read(columns, in) : first;
     return new Sightings(index(), place, kind, mission().windowOf(first.timeMs()), first, last);
   }
 
-  private int kindOf(Event event) {
+  int kindOf(Event event) {
     return event.type() == EventType.COLLECT ? spec().kinds().indexOf(event.label()) : -1;
   }
 
-  private int[] sitesOf(Event event, AgentSpec agent) {
+  int[] sitesOf(Event event, AgentSpec agent) {
     if (kindOf(event) < 0) {
       return Places.NONE;
     }

@@ -2,14 +2,18 @@ package jigsaw.core.rule.collection;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 
 /** One collect. */
 record Sighting(long timeMs, int agent, long seq) {
-  void write(ByteWriter out) {
-    out.varint(timeMs).varint(agent).varint(seq);
+  void write(Columns columns, ByteWriter out) {
+    columns.timeMs.write(timeMs, out);
+    columns.source.write(agent, out);
+    columns.seq.write(seq, out);
   }
 
-  static Sighting read(ByteReader in) {
-    return new Sighting(in.varint(), in.index(), in.varint());
+  static Sighting read(Columns columns, ByteReader in) {
+    return new Sighting(
+        columns.timeMs.read(in), columns.source.readIndex(in), columns.seq.read(in));
   }
 }

@@ -1,6 +1,7 @@
 package jigsaw.core.rule.collection;
 
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
 /**
@@ -27,12 +28,12 @@ record Sightings(int rule, int place, int kind, long window, Sighting first, Sig
   }
 
   @Override
-  public void write(ByteWriter out) {
+  public void write(Columns columns, ByteWriter out) {
     boolean two = !last.equals(first);
-    first.write(out.varint(kind));
+    first.write(columns, out.varint(kind));
     out.bool(two);
     if (two) {
-      last.write(out);
+      last.write(columns, out);
     }
   }
 }

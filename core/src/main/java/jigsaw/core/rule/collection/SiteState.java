@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
@@ -88,12 +89,16 @@ final class SiteState implements PlaceState {
 
   @Override
   public void write(ByteWriter out) {
-    kinds.forEach(held -> out.list(held.values(), Sighting::write));
+    Columns columns = new Columns();
+    kinds.forEach(held -> out.list(held.values(), (seen, to) -> seen.write(columns, to)));
   }
 
   @Override
   public void restore(ByteReader in) {
-    kinds.forEach(held -> in.list(Sighting::read).forEach(seen -> held.put(seen.timeMs(), seen)));
+    Columns columns = new Columns();
+    for (NavigableMap<Long, Sighting> held : kinds) {
+      in.list(from -> Sighting.read(columns, from)).forEach(seen -> held.put(seen.timeMs(), seen));
+    }
   }
 
   private void add(NavigableMap<Long, Sighting> held, Sighting seen, Span changed) {

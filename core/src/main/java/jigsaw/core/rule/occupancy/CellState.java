@@ -10,7 +10,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
@@ -76,9 +78,29 @@ final class CellState implements PlaceState {
 
   @Override
   public boolean nearLimit(long nowMs) {
-    // Once too many were last seen inside, only their next events are needed for a proof.
-    return agents.size() > atMost
-        && agents.values().stream().filter(stays -> stays.getLast().open()).count() > atMost;
+    if (agents.size() <= atMost) {
+      return false;
+    }
+    // Whoever was last seen inside may have stayed. If that would make a crowd, now or while the
+    // rest of those stays may be held back, only their later events are needed for a proof.
+    long unprovedFromMs = Long.MAX_VALUE;
+    List<Visit> visits = new ArrayList<>();
+    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
+      Stay last = entry.getValue().getLast();
+      if (last.open()) {
+        unprovedFromMs = Math.min(unprovedFromMs, last.toMs());
+        visits.add(new Visit(entry.getKey(), last.unending()));
+      }
+    }
+    if (visits.isEmpty()) {
+      return false;
+    }
+    visits.addAll(
+        visits(
+            Math.max(unprovedFromMs, nowMs - FoldSink.LONGEST_DEFERRAL_MS),
+            Long.MAX_VALUE,
+            Set.of()));
+    return !firstCrowd(atMost, visits).isEmpty();
   }
 
   @Override
@@ -89,15 +111,19 @@ final class CellState implements PlaceState {
 
   @Override
   public void write(ByteWriter out) {
+    Columns columns = new Columns();
     out.list(
         agents.entrySet(),
-        (entry, to) -> to.varint(entry.getKey()).list(entry.getValue(), Stay::write));
+        (entry, to) ->
+            to.varint(entry.getKey())
+                .list(entry.getValue(), (stay, next) -> stay.write(columns, next)));
   }
 
   @Override
   public void restore(ByteReader in) {
+    Columns columns = new Columns();
     for (int left = in.count(); left > 0; left--) {
-      agents.put(in.index(), in.list(Stay::read));
+      agents.put(in.index(), in.list(from -> Stay.read(columns, from)));
     }
   }
 
@@ -112,9 +138,10 @@ final class CellState implements PlaceState {
 
   /** The visits at the first instant with more than {@code room} agents inside, or none. */
   private List<Visit> firstCrowd(long room, long fromMs, long toMs, Set<Integer> ignored) {
-    if (agents.size() <= room) {
-      return List.of();
-    }
+    return agents.size() <= room ? List.of() : firstCrowd(room, visits(fromMs, toMs, ignored));
+  }
+
+  private List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
     List<Visit> visits = new ArrayList<>();
     agents.forEach(
         (agent, stays) -> {
@@ -124,6 +151,10 @@ final class CellState implements PlaceState {
             }
           }
         });
+    return visits;
+  }
+
+  private static List<Visit> firstCrowd(long room, List<Visit> visits) {
     visits.sort(Comparator.comparingLong(visit -> visit.stay().fromMs()));
     Map<Integer, Visit> inside = new TreeMap<>();
     for (Visit visit : visits) {

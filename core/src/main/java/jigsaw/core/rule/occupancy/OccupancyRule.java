@@ -4,6 +4,7 @@ import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
@@ -64,7 +65,8 @@ public final class OccupancyRule extends Rule {
   }
 
   @Override
-  public Fact readFact(int place, ByteReader in) {
-    return new Presence(index(), place, in.index(), in.list(Stay::read));
+  public Fact readFact(int place, Columns columns, ByteReader in) {
+    return new Presence(
+        index(), place, columns.source.readIndex(in), in.list(from -> Stay.read(columns, from)));
   }
 }

@@ -3,6 +3,7 @@ package jigsaw.core.rule.occupancy;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
 /** Some of one agent's stays in one cell, in order of their ends. */
@@ -20,7 +21,8 @@ record Presence(int rule, int place, int agent, List<Stay> stays) implements Fac
   }
 
   @Override
-  public void write(ByteWriter out) {
-    out.varint(agent).list(stays, Stay::write);
+  public void write(Columns columns, ByteWriter out) {
+    columns.source.write(agent, out);
+    out.list(stays, (stay, to) -> stay.write(columns, to));
   }
 }

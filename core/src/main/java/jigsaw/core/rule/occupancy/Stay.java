@@ -3,6 +3,7 @@ package jigsaw.core.rule.occupancy;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Columns;
 
 /**
  * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
@@ -25,21 +26,24 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
     stays.add(at, added);
   }
 
+  Stay unending() {
+    return new Stay(fromMs, Long.MAX_VALUE, firstSeq, lastSeq, open);
+  }
+
   boolean covers(Stay other) {
     return touches(other) && equals(joined(other));
   }
 
-  void write(ByteWriter out) {
-    out.varint(fromMs)
-        .varint(toMs - fromMs)
-        .varint(firstSeq)
-        .varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
+  void write(Columns columns, ByteWriter out) {
+    columns.timeMs.write(fromMs, out);
+    columns.seq.write(firstSeq, out);
+    out.varint(toMs - fromMs).varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
   }
 
-  static Stay read(ByteReader in) {
-    long fromMs = in.varint();
+  static Stay read(Columns columns, ByteReader in) {
+    long fromMs = columns.timeMs.read(in);
+    long firstSeq = columns.seq.read(in);
     long toMs = fromMs + in.varint();
-    long firstSeq = in.varint();
     long rest = in.varint();
     return new Stay(fromMs, toMs, firstSeq, firstSeq + (rest >>> 1), (rest & 1) != 0);
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ final class StayFolder implements Folder {
       if (!stayed || !Arrays.equals(cells, nextCells)) {
         long toMs = Math.max(latest.timeMs() + 1, stayed ? next.timeMs() : 0);
         report(
-            batch.agent(), cells, new Stay(entry.timeMs(), toMs, entry.seq(), next.seq(), false));
+            batch.agent(),
+            cells,
+            new Stay(entry.timeMs(), toMs, entry.seq(), next.seq(), false),
+            false);
         entry = next;
         cells = nextCells;
       }
@@ -45,7 +49,8 @@ final class StayFolder implements Folder {
       report(
           batch.agent(),
           cells,
-          new Stay(entry.timeMs(), latest.timeMs() + 1, entry.seq(), latest.seq(), true));
+          new Stay(entry.timeMs(), latest.timeMs() + 1, entry.seq(), latest.seq(), true),
+          before != null && after == null && entry.seq() == before.seq());
     }
   }
 
@@ -55,13 +60,20 @@ final class StayFolder implements Folder {
       report(
           agent,
           rule.places().holding(last),
-          new Stay(last.timeMs(), untilMs, last.seq(), last.seq(), true));
+          new Stay(last.timeMs(), untilMs, last.seq(), last.seq(), true),
+          true);
     }
   }
 
-  private void report(int agent, int[] cells, Stay stay) {
+  /** {@code continues} says that the agent was already reported as still inside. */
+  private void report(int agent, int[] cells, Stay stay, boolean continues) {
     for (int cell : cells) {
-      sink.fact(new Presence(rule.index(), cell, agent, List.of(stay)));
+      Fact fact = new Presence(rule.index(), cell, agent, List.of(stay));
+      if (continues) {
+        sink.continuation(fact);
+      } else {
+        sink.fact(fact);
+      }
     }
   }
 

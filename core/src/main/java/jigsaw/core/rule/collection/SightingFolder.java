@@ -1,0 +1,53 @@
+package jigsaw.core.rule.collection;
+
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Folder;
+import org.jspecify.annotations.Nullable;
+
+/** Reports one squad's sightings. A repeat can wait while an earlier one still counts. */
+final class SightingFolder implements Folder {
+  private final CollectionRule rule;
+  private final FoldSink sink;
+
+  /** By site and kind, the last sighting that did not wait. Forgetting it only costs a report. */
+  private final Map<Long, Long> reportedMs = new HashMap<>();
+
+  SightingFolder(CollectionRule rule, FoldSink sink) {
+    this.rule = rule;
+    this.sink = sink;
+  }
+
+  @Override
+  public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
+    for (Event event : batch.events()) {
+      if (event.type() == EventType.COLLECT) {
+        for (int site : rule.sitesOf(event, rule.mission().agents().get(batch.agent()))) {
+          report(
+              site, rule.kindOf(event), new Sighting(event.timeMs(), batch.agent(), event.seq()));
+        }
+      }
+    }
+  }
+
+  private void report(int site, int kind, Sighting seen) {
+    long timeMs = seen.timeMs();
+    Fact fact =
+        new Sightings(rule.index(), site, kind, rule.mission().windowOf(timeMs), seen, seen);
+    long key = (long) kind << 32 | site;
+    Long earlierMs = reportedMs.get(key);
+    if (earlierMs != null
+        && earlierMs <= timeMs
+        && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS) {
+      sink.continuation(fact);
+    } else {
+      reportedMs.put(key, timeMs);
+      sink.fact(fact);
+    }
+  }
+}

@@ -24,6 +24,7 @@
     <module>judge</module>
     <module>swarm</module>
     <module>cli</module>
+    <module>simulation</module>
     <module>system-tests</module>
   </modules>
 

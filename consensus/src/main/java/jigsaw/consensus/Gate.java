@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
@@ -24,6 +25,7 @@ final class Gate {
   private final Channel channel;
   private final RandomGenerator random;
   private final History own;
+  private final Supplier<Summary> ownSummary;
   private final Consumer<History> open;
   private final Map<Integer, Summary> answers = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
@@ -41,14 +43,15 @@ final class Gate {
       Channel channel,
       RandomGenerator random,
       History own,
-      Summary ownSummary,
+      Supplier<Summary> ownSummary,
       Consumer<History> open) {
     this.channel = channel;
     this.random = random;
     this.own = own;
     this.open = open;
     self = channel.self();
-    record(self, ownSummary);
+    this.ownSummary = ownSummary;
+    record(self, ownSummary.get());
   }
 
   void start() {
@@ -62,6 +65,7 @@ final class Gate {
   }
 
   void tick() {
+    record(self, ownSummary.get());
     if (fetch != null && !fetch.tick()) {
       answers.remove(fetch.node());
       fetch = null;
@@ -82,24 +86,28 @@ final class Gate {
     return best().members().voters();
   }
 
-  /** The voters that have not answered, or that would found the group with other members. */
+  /**
+   * The voters that have not answered. A group is founded only if its founders and its placed
+   * members all hold nothing, and agree on who those are.
+   */
   List<Integer> awaited() {
     Summary best = best();
-    return voters().stream()
-        .filter(
-            node -> {
-              Summary answer = answers.get(node);
-              return answer == null || (best.holdsNothing() && !answer.equals(best));
-            })
-        .toList();
+    return (best.holdsNothing() ? best.members().all() : voters())
+        .stream()
+            .filter(
+                node -> {
+                  Summary answer = answers.get(node);
+                  return answer == null || (best.holdsNothing() && !answer.equals(best));
+                })
+            .toList();
   }
 
   String waitingFor() {
     if (fetch != null) {
       return "is copying the log of " + names(List.of(fetch.node()));
     }
-    if (!best().members().all().contains(self)) {
-      return "waits for the leader to add it to the members " + names(best().members().all());
+    if (!isMember()) {
+      return "waits for the leader to add it to the members " + names(voters());
     }
     return "waits for an answer from %s, because its own disk may be out of date"
         .formatted(names(awaited()));
@@ -108,9 +116,8 @@ final class Gate {
   /** Stops waiting for the silent voters, and says what that may cost. */
   String override() {
     Summary best = best();
-    if (!best.members().all().contains(self)) {
-      return "is not among the members %s, so nothing was done"
-          .formatted(names(best.members().all()));
+    if (!isMember()) {
+      return "is not among the members %s, so nothing was done".formatted(names(voters()));
     }
     String cost =
         ("starts without an answer from %s. Entries after index %d that only they hold are"
@@ -160,7 +167,12 @@ final class Gate {
   }
 
   private boolean satisfied() {
-    return best().members().all().contains(self) && (overridden || awaited().isEmpty());
+    return isMember() && (overridden || awaited().isEmpty());
+  }
+
+  private boolean isMember() {
+    Summary best = best();
+    return (best.holdsNothing() ? voters() : best.members().all()).contains(self);
   }
 
   private void pass(History best) {

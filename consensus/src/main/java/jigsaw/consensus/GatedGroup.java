@@ -30,7 +30,7 @@ final class GatedGroup implements Group {
   GatedGroup(Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
     this.name = name;
     founders = members.stream().sorted().toList();
-    String label = "raft-" + name;
+    String label = labelOf(name);
     loop = host.newWorker(label);
     RandomGenerator random = host.newRandom();
     parts =
@@ -43,6 +43,10 @@ final class GatedGroup implements Group {
             new Channel(peers, label, loop, random),
             new HistoryStore(host.disk(label)));
     status = idle(name, founders, List.of(), "is reading its disk");
+  }
+
+  static String labelOf(String name) {
+    return "raft-" + name;
   }
 
   @Override
@@ -143,11 +147,16 @@ final class GatedGroup implements Group {
     }
     machine = started;
     parts.store().recover(name);
-    Witness witness = new Witness(parts.channel(), loop, parts.store(), founders);
+    Witness witness =
+        new Witness(
+            parts.channel(),
+            loop,
+            parts.store(),
+            () -> Summary.ofNothing(founders, wanted.members()));
     History own =
         Objects.requireNonNullElse(
             parts.store().history(), new History(0, Snapshot.founding(founders), List.of()));
-    gate = new Gate(parts.channel(), parts.random(), own, witness.summary(), this::pass);
+    gate = new Gate(parts.channel(), parts.random(), own, witness::summary, this::pass);
     gate.alsoAsk(founders);
     gate.start();
     witness.start();

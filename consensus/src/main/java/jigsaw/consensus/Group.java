@@ -19,11 +19,21 @@ public interface Group {
    * Makes the member, which does nothing until {@link #start}. Any thread may call this.
    *
    * @param name unique in the cluster; the topic and the data folder are {@code raft-<name>}
-   * @param members the group's nodes in the latest placement that this node knows
+   * @param founders the group's nodes in the cluster's first placement; {@link #moveTo} gives later
+   *     ones
    */
   static Group open(
-      Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
-    return new GatedGroup(host, peers, name, members, settings);
+      Host host, Peers peers, String name, List<Integer> founders, GroupSettings settings) {
+    return new GatedGroup(host, peers, name, founders, settings);
+  }
+
+  /**
+   * For a node that starts without a place in the group. It may still be a voter there, which its
+   * disk cannot be trusted to say, and the others would wait for it for ever. The task runs on the
+   * loop when one of them asks, perhaps more than once, until a member is opened.
+   */
+  static void whenSummoned(Peers peers, String name, Loop loop, Runnable open) {
+    peers.listen(GatedGroup.labelOf(name), loop, (_, _, _) -> open.run());
   }
 
   /** The member's thread. It waits for syncs, so it carries no sockets. */

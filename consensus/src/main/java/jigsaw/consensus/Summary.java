@@ -1,18 +1,22 @@
 package jigsaw.consensus;
 
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
 /**
  * A member's answer to the gate: its term, where its log ends, and the members at that end. One
- * that holds nothing at all gives the members that it would found the group with.
+ * that holds nothing at all gives the founders as voters, and beside them the members that the
+ * placement wants by now: the group may have moved to those.
  */
 record Summary(int term, int lastTerm, long lastIndex, Members members) {
   private static final long NOTHING = -1;
 
-  static Summary ofNothing(List<Integer> founders) {
-    return new Summary(0, 0, NOTHING, Snapshot.founding(founders).members());
+  static Summary ofNothing(List<Integer> founders, List<Integer> placed) {
+    List<Integer> all =
+        Stream.concat(founders.stream(), placed.stream()).distinct().sorted().toList();
+    return new Summary(0, 0, NOTHING, new Members(0, all, founders));
   }
 
   boolean holdsNothing() {

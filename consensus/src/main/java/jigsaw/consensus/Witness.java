@@ -1,8 +1,8 @@
 package jigsaw.consensus;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
@@ -17,14 +17,14 @@ final class Witness {
   private final Channel channel;
   private final Loop loop;
   private final HistoryStore store;
-  private final List<Integer> founders;
+  private final Supplier<Summary> nothing;
   private final Map<Integer, Offer> offers = new HashMap<>();
 
-  Witness(Channel channel, Loop loop, HistoryStore store, List<Integer> founders) {
+  Witness(Channel channel, Loop loop, HistoryStore store, Supplier<Summary> nothing) {
     this.channel = channel;
     this.loop = loop;
     this.store = store;
-    this.founders = founders;
+    this.nothing = nothing;
   }
 
   void start() {
@@ -36,7 +36,7 @@ final class Witness {
 
   Summary summary() {
     History history = store.history();
-    return history == null ? Summary.ofNothing(founders) : history.summary();
+    return history == null ? nothing.get() : history.summary();
   }
 
   private void sendChunk(int node, ByteReader request) {

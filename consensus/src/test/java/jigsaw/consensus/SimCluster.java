@@ -41,7 +41,7 @@ final class SimCluster {
   }
 
   void open(SimHost host) {
-    Group group = Group.open(host, host.peers(), "g", placement.members(), settings);
+    Group group = Group.open(host, host.peers(), "g", FOUNDERS, settings);
     LedgerMachine machine = new LedgerMachine(this, host, group);
     machines.put(host.peers().self(), machine);
     group.start(machine);

@@ -3,6 +3,7 @@ package jigsaw.mission;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupSettings;
 import jigsaw.core.rule.Rulebook;
@@ -24,6 +25,7 @@ public final class MissionTier {
   private final Host host;
   private final Peers peers;
   private final Rulebook rules;
+  private final Placement founding;
   private final GroupSettings settings;
   private final Loop loop;
   private final QueryService queries;
@@ -32,16 +34,19 @@ public final class MissionTier {
 
   /** {@code clusterId} is the same on every node of a cluster and differs between clusters. */
   public MissionTier(Host host, Peers peers, Rulebook rules, Placement placement, long clusterId) {
-    this(host, peers, rules, placement, clusterId, GroupSettings.DEFAULT);
+    this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT);
   }
 
+  /** {@code founding} is the cluster's first placement. */
   public MissionTier(
       Host host,
       Peers peers,
       Rulebook rules,
+      Placement founding,
       Placement placement,
       long clusterId,
       GroupSettings settings) {
+    this.founding = founding;
     this.host = host;
     this.peers = peers;
     this.rules = rules;
@@ -57,6 +62,10 @@ public final class MissionTier {
             () -> this.placement,
             clusterId,
             host.newRandom().nextLong());
+    IntStream.range(0, placement.shardCount())
+        .forEach(
+            shard ->
+                Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard)));
     join();
   }
 
@@ -105,20 +114,29 @@ public final class MissionTier {
 
   private void join() {
     for (int shard = 0; shard < placement.shardCount(); shard++) {
-      if (isPlaced(shard) && !members.containsKey(shard)) {
-        members.put(shard, new ShardMember(host, peers, rules, shard, () -> placement, settings));
+      if (isPlaced(shard)) {
+        open(shard);
       }
     }
   }
 
-  /** A dropped member stays while it votes under a leader: the change may need its vote. */
+  private synchronized void open(int shard) {
+    if (!members.containsKey(shard)) {
+      members.put(
+          shard, new ShardMember(host, peers, rules, shard, founding, () -> placement, settings));
+      if (!isPlaced(shard)) {
+        loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+      }
+    }
+  }
+
+  /** A dropped member stays for as long as it is a voter: the change may need its vote. */
   private synchronized void retire(int shard) {
     ShardMember member = members.get(shard);
     if (member == null || isPlaced(shard)) {
       return;
     }
-    Group group = member.group();
-    if (group.leader() != Group.NO_LEADER && group.status().voters().contains(peers.self())) {
+    if (member.group().status().voters().contains(peers.self())) {
       loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
     } else {
       members.remove(shard);

@@ -49,6 +49,7 @@ final class Cluster {
                 .toList(),
             List.of(0, 1, 2),
             List.of(shardOfPost, shardOfPost));
+    Placement founding = placement;
     placement.nodes().forEach(node -> world.addMachine());
     world
         .machines()
@@ -59,7 +60,13 @@ final class Cluster {
                       tiers.put(
                           machine.node(),
                           new MissionTier(
-                              host, host.peers(), fleet.rules, placement, seed, OFTEN_SNAPSHOT));
+                              host,
+                              host.peers(),
+                              fleet.rules,
+                              founding,
+                              placement,
+                              seed,
+                              OFTEN_SNAPSHOT));
                       if (machine.node() >= outsider) {
                         reporters.add(new Reporter(host, host.peers(), fleet, placement));
                       }

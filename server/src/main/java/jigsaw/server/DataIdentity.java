@@ -1,6 +1,9 @@
 package jigsaw.server;
 
-import java.nio.charset.StandardCharsets;
+import java.util.List;
+import jigsaw.consensus.Checksummed;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Disk;
 
 /** Whose data a folder holds. Another's data would look like this node's own, and be believed. */
@@ -9,18 +12,19 @@ record DataIdentity(long clusterId, String nodeName) {
   private static final String HEADER = "Swarm Jigsaw Monitor data, format 1: ";
 
   /**
-   * Marks unmarked data as this node's.
+   * Marks unmarked data as this node's. A damaged mark counts as none, so that one bad bit does not
+   * cost the node.
    *
    * @throws ForeignDataException if it is another's, or of another format
    */
   void claim(Disk disk) {
     String own = HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
-    byte[] stored = disk.readAll(FILE);
-    if (stored == null) {
-      disk.replace(FILE, (own + "\n").getBytes(StandardCharsets.UTF_8));
+    List<ByteReader> stored = Checksummed.readAll(disk.readAll(FILE));
+    if (stored.isEmpty()) {
+      disk.replace(FILE, Checksummed.append(new ByteWriter(), out -> out.text(own)).toBytes());
       return;
     }
-    String found = new String(stored, StandardCharsets.UTF_8).strip();
+    String found = stored.getFirst().text();
     if (!found.equals(own)) {
       throw new ForeignDataException(
           "is marked '%s', not '%s'. Put this node's own data there, or empty the folder"

@@ -44,7 +44,14 @@ public final class Node {
     Rulebook rulebook = new Rulebook(known.mission());
     squads = new SquadTier(host, peers, rulebook, known.placement(), storeSettings);
     missionTier =
-        new MissionTier(host, peers, rulebook, known.placement(), clusterId, settings.group());
+        new MissionTier(
+            host,
+            peers,
+            rulebook,
+            first.placement(),
+            known.placement(),
+            clusterId,
+            settings.group());
     control.subscribe(host.newWorker("placement"), this::follow);
     control.start();
   }

@@ -66,6 +66,7 @@ public final class Control implements Administration {
     liveness = new Liveness(settings.replaceAfterMs());
     List<ByteReader> stored = Checksummed.readAll(disk.readAll(FILE));
     current = stored.isEmpty() ? first : first.orLater(stored.getFirst());
+    Group.whenSummoned(peers, NAME, loop, this::openMember);
     updateMember();
   }
 
@@ -199,22 +200,29 @@ public final class Control implements Administration {
     return true;
   }
 
-  private void updateMember() {
-    Placement placement = current.placement();
-    boolean placed = placement.controlMembers().contains(peers.self());
-    Group group = member;
-    if (group == null && placed) {
-      group = Group.open(host, peers, NAME, placement.controlMembers(), settings.group());
+  private synchronized void openMember() {
+    if (member == null) {
+      Group group =
+          Group.open(host, peers, NAME, first.placement().controlMembers(), settings.group());
+      group.moveTo(current.placement().version(), current.placement().controlMembers());
       group.start(new ControlMachine(first, next -> loop.execute(() -> onCommitted(next))));
       member = group;
     }
+  }
+
+  /** A dropped member stays for as long as it is a voter: the change may need its vote. */
+  private void updateMember() {
+    Placement placement = current.placement();
+    boolean placed = placement.controlMembers().contains(peers.self());
+    if (placed) {
+      openMember();
+    }
+    Group group = member;
     if (group == null) {
       return;
     }
     group.moveTo(placement.version(), placement.controlMembers());
-    boolean voteMayBeNeeded =
-        group.leader() != Group.NO_LEADER && group.status().voters().contains(peers.self());
-    if (!placed && !voteMayBeNeeded) {
+    if (!placed && !group.status().voters().contains(peers.self())) {
       group.close();
       member = null;
     }

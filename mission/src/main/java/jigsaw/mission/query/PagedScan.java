@@ -67,7 +67,8 @@ final class PagedScan implements VerdictScan {
 
   private List<Verdict.Subject> restOfShard() {
     List<Selector.Place> chosen = selector.chosen(selection, shard);
-    long toMs = selector.toMs(selection, loop.wallMs());
+    // This node's clock may be wrong, which must not leave a place out altogether.
+    long toMs = selector.toMs(selection, Math.max(loop.wallMs(), selector.fromMs(selection)));
     List<Verdict.Subject> rest = new ArrayList<>();
     for (int i = from.index(); i < chosen.size(); i++) {
       long fromMs = Math.max(selector.fromMs(selection), i == from.index() ? from.fromMs() : 0);

@@ -44,6 +44,7 @@ public final class QueryServer {
   private final LedgerRepair repair;
   private final Map<Call, Follower> followers = new LinkedHashMap<>();
   private final Set<Call> inHand = new HashSet<>();
+  private final Freshness freshness;
 
   public QueryServer(
       int shard,
@@ -62,6 +63,7 @@ public final class QueryServer {
     this.worker = worker;
     this.state = state;
     this.repair = repair;
+    freshness = new Freshness(group);
     peers.listen(
         Question.topic(shard),
         loop,
@@ -117,6 +119,7 @@ public final class QueryServer {
     } else if (followers.size() >= MAX_FOLLOWERS) {
       refuse(call);
     } else {
+      freshness.renew();
       followers.put(
           call,
           new Follower(position, loop.schedule(Question.Follow.HOLD_MICROS, () -> expire(call))));
@@ -128,7 +131,7 @@ public final class QueryServer {
     Follower follower = followers.remove(call);
     if (follower != null
         && group.serving()
-        && group.leader() != Group.NO_LEADER
+        && freshness.isFresh()
         && follower.position == state.ledger().records()) {
       answer(call, out -> writeBlocks(List.of(), out));
     } else if (follower != null) {

@@ -2,6 +2,7 @@ package jigsaw.mission.shard;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupSettings;
 import jigsaw.consensus.GroupStatus;
@@ -48,6 +49,7 @@ public final class ShardMember implements StateMachine {
       Peers peers,
       Rulebook rules,
       int shard,
+      Placement founding,
       Supplier<Placement> placement,
       GroupSettings settings) {
     this.shard = shard;
@@ -59,14 +61,21 @@ public final class ShardMember implements StateMachine {
             placement.get().shardMembers().get(shard).stream()
                 .filter(node -> node != peers.self())
                 .toList();
-    group = Group.open(host, peers, "shard-" + shard, first.shardMembers().get(shard), settings);
+    group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
     worker = host.newWorker("ledger-" + shard);
     stripes = new Stripes(peers, placement);
     Ledger ledger = new Ledger(host.disk("ledger-" + shard));
     state =
         new ShardState(
             () -> new Decider(rules, (rule, place) -> first.shardOf(rule, place) == shard), ledger);
-    repair = new LedgerRepair(ledger, peers, shard, worker, others);
+    // While the members change, the only whole ledgers may be those of voters that are to leave.
+    Supplier<List<Integer>> holders =
+        () ->
+            Stream.concat(others.get().stream(), group.status().voters().stream())
+                .filter(node -> node != peers.self())
+                .distinct()
+                .toList();
+    repair = new LedgerRepair(ledger, peers, shard, worker, holders);
     clock = new ShardClock(shard, group.loop(), peers, others);
     queries = new QueryServer(shard, rules.mission(), first, peers, group, worker, state, repair);
     peers.listen(
@@ -76,6 +85,10 @@ public final class ShardMember implements StateMachine {
     group.loop().execute(this::beat);
     group.moveTo(first.version(), first.shardMembers().get(shard));
     group.start(this);
+  }
+
+  public static String groupName(int shard) {
+    return "shard-" + shard;
   }
 
   public Group group() {

@@ -9,7 +9,8 @@ public final class DiskFault extends UncheckedIOException {
     super(new IOException(what));
   }
 
-  static boolean caused(Throwable thrown) {
+  /** Whether such a failure lies behind the exception. */
+  public static boolean caused(Throwable thrown) {
     for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
       if (cause instanceof DiskFault) {
         return true;

@@ -5,7 +5,7 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
 /** What one replica has seen its squad emit in a zone during one second. Never an increment. */
-record SquadTotal(int rule, int place, int squad, long second, long total) implements Fact {
+public record SquadTotal(int rule, int place, int squad, long second, long total) implements Fact {
   @Override
   public long key() {
     return second << 24 | squad;

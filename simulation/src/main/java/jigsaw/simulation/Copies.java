@@ -1,0 +1,81 @@
+package jigsaw.simulation;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.World;
+import jigsaw.judge.oracle.Arrivals;
+
+/** When each event and marker was first synced on each machine, as seen at the disks. */
+final class Copies {
+  /** An event by its number, or a marker by its window. */
+  record Item(int agent, boolean marker, long number) {
+    static Item event(int agent, long seq) {
+      return new Item(agent, false, seq);
+    }
+
+    static Item marker(int agent, long window) {
+      return new Item(agent, true, window);
+    }
+  }
+
+  private final Mission mission;
+  private final int nodeCount;
+  private final Map<Item, long[]> syncedMicros = new HashMap<>();
+
+  Copies(Mission mission, int nodeCount) {
+    this.mission = mission;
+    this.nodeCount = nodeCount;
+  }
+
+  void synced(Item item, int node, long atMicros) {
+    long[] times = syncedMicros.computeIfAbsent(item, _ -> never());
+    times[node] = Math.min(times[node], atMicros);
+  }
+
+  /** A process starts, so no sync of the last one, which may have been held up, ends any later. */
+  void restarted(int node, long atMicros) {
+    for (long[] times : syncedMicros.values()) {
+      times[node] =
+          times[node] == Arrivals.NEVER ? Arrivals.NEVER : Math.min(times[node], atMicros);
+    }
+  }
+
+  /** When the second machine synced it, or {@link Arrivals#NEVER}. */
+  long durableMicros(Item item) {
+    long first = Arrivals.NEVER;
+    long second = Arrivals.NEVER;
+    for (long atMicros : syncedMicros.getOrDefault(item, new long[0])) {
+      second = Math.min(second, Math.max(first, atMicros));
+      first = Math.min(first, atMicros);
+    }
+    return second;
+  }
+
+  /** The times at which evidence became durable, but none before {@code fromMs}, plus a shift. */
+  Arrivals arrivals(long fromMs, long shiftMs) {
+    return new Arrivals() {
+      @Override
+      public long eventMs(int agent, int seq, long eventTimeMs) {
+        return timeMs(Item.event(agent, seq));
+      }
+
+      @Override
+      public long markerMs(int agent, long windowEndMs) {
+        return timeMs(Item.marker(agent, mission.windowOf(windowEndMs - 1)));
+      }
+
+      private long timeMs(Item item) {
+        long micros = durableMicros(item);
+        return micros == NEVER ? NEVER : Math.max(fromMs, World.START_MS + micros / 1000) + shiftMs;
+      }
+    };
+  }
+
+  private long[] never() {
+    long[] times = new long[nodeCount];
+    Arrays.fill(times, Arrivals.NEVER);
+    return times;
+  }
+}

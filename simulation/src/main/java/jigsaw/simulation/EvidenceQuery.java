@@ -1,0 +1,73 @@
+package jigsaw.simulation;
+
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.server.Node;
+import jigsaw.squad.EvidencePage;
+
+/** Reads one agent's evidence from one node, and holds each page against the agent's own log. */
+final class EvidenceQuery {
+  private final Stage stage;
+  private final Cluster cluster;
+  private final int node;
+  private final int agent;
+  private final RangeSet owed;
+  private final Runnable complete;
+
+  /** {@code complete} runs if the node answers through to the log's end. */
+  EvidenceQuery(Stage stage, Cluster cluster, int node, int agent, Runnable complete) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.node = node;
+    this.agent = agent;
+    this.complete = complete;
+    owed = stage.logs().get(agent).acknowledged().copy();
+  }
+
+  void readFrom(long fromSeq) {
+    Node running = cluster.node(node);
+    if (running != null) {
+      cluster.whenDone(
+          running.squads().evidence(agent, fromSeq),
+          page -> {
+            if (page instanceof EvidencePage.Events(List<Event> events)) {
+              take(fromSeq, events);
+            }
+          });
+    }
+  }
+
+  private void take(long fromSeq, List<Event> events) {
+    long nextSeq = fromSeq;
+    for (Event event : events) {
+      if (event.seq() < nextSeq
+          || owed.nextPresent(nextSeq) < event.seq()
+          || !event.equals(stage.logs().get(agent).events().get(event.seq()))) {
+        wrong(nextSeq, event.toString());
+      }
+      nextSeq = event.seq() + 1;
+    }
+    if (!events.isEmpty()) {
+      readFrom(nextSeq);
+    } else if (owed.max() >= fromSeq) {
+      wrong(fromSeq, "nothing");
+    } else {
+      stage.referee().note("evidence read", node);
+      complete.run();
+    }
+  }
+
+  private void wrong(long fromSeq, String answer) {
+    stage
+        .referee()
+        .broken(
+            Invariant.ACKNOWLEDGED_SURVIVES,
+            "agent %d has %s acknowledged, and from %d on node %d has %s",
+            agent,
+            owed,
+            fromSeq,
+            node,
+            answer);
+  }
+}

@@ -1,0 +1,125 @@
+package jigsaw.simulation;
+
+import java.util.List;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.World;
+import jigsaw.judge.oracle.Trace;
+import jigsaw.judge.sample.RandomLog;
+import jigsaw.judge.sample.RandomMission;
+import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.store.StoreSettings;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+
+/**
+ * What a seed decides before its run begins.
+ *
+ * @param actions what each robot does, whether or not its agent is running
+ */
+record Setup(
+    Rulebook rulebook,
+    Trace actions,
+    Placement placement,
+    ControlSettings control,
+    StoreSettings store,
+    Severity severity) {
+  /** How much goes wrong in the cluster. Agents and their radios fail in every run. */
+  enum Severity {
+    NONE,
+    ONE_MACHINE,
+    ANYTHING
+  }
+
+  private static final List<SigningKey> KEYS =
+      IntStream.range(0, 8).mapToObj(Setup::newKey).toList();
+
+  static Setup draw(Random random) {
+    Mission bare = RandomMission.of(random, random.nextInt(16) == 0 ? 20_000 : 6000);
+    Mission mission =
+        bare.withAgents(
+            IntStream.range(0, bare.agents().size())
+                .mapToObj(agent -> bare.agents().get(agent).withKey(key(agent).publicBase64()))
+                .toList());
+    Trace actions = RandomLog.trace(mission, random, random.nextInt(6) > 0, random.nextInt(1, 6));
+    GroupSettings group = new GroupSettings(oneOf(random, 50, 100), oneOf(random, 5, 20, 5000));
+    int severity = random.nextInt(16);
+    return new Setup(
+        new Rulebook(mission),
+        actions,
+        placement(mission, random),
+        new ControlSettings(oneOf(random, 1000, 2000, 60_000), group),
+        new StoreSettings(oneOf(random, 512, 2048, 32_768), oneOf(random, 300_000, 10_000_000)),
+        severity == 0 ? Severity.NONE : severity < 4 ? Severity.ONE_MACHINE : Severity.ANYTHING);
+  }
+
+  static SigningKey key(int agent) {
+    return KEYS.get(agent);
+  }
+
+  Mission mission() {
+    return rulebook.mission();
+  }
+
+  int agentCount() {
+    return mission().agents().size();
+  }
+
+  int nodeCount() {
+    return placement.nodes().size();
+  }
+
+  @Override
+  public String toString() {
+    return "%s, %d agents, %d ms in windows of %d, %s, %s, squads %s, shards %s, control %s"
+        .formatted(
+            severity,
+            agentCount(),
+            mission().endsMs() - World.START_MS,
+            mission().windowMs(),
+            control,
+            store,
+            placement.squadReplicas(),
+            placement.shardMembers(),
+            placement.controlMembers());
+  }
+
+  /** The planner's placement, but with shards and their places drawn at random. */
+  private static Placement placement(Mission mission, Random random) {
+    List<Placement.Node> nodes =
+        IntStream.range(0, oneOf(random, 3, 3, 3, 4, 4, 5))
+            .mapToObj(node -> new Placement.Node("n" + node, "site", "host", 1, 2, 3))
+            .toList();
+    Placement planned = PlacementPlanner.plan(mission, nodes, oneOf(random, 1, 1, 2));
+    List<List<Integer>> shards =
+        Stream.generate(() -> random.ints(0, nodes.size()).distinct().limit(3).boxed().toList())
+            .limit(oneOf(random, 1, 1, 1, 1, 2, 2, 3))
+            .toList();
+    return new Placement(
+        planned.version(),
+        nodes,
+        planned.stripes(),
+        planned.squadReplicas(),
+        shards,
+        planned.controlMembers(),
+        planned.shardOfPlace().stream()
+            .map(places -> random.ints(places.size(), 0, shards.size()).boxed().toList())
+            .toList());
+  }
+
+  static int oneOf(RandomGenerator random, int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private static SigningKey newKey(int agent) {
+    byte[] seed = new byte[SigningKey.SEED_BYTES];
+    new Random(agent).nextBytes(seed);
+    return new SigningKey(seed);
+  }
+}

@@ -1,0 +1,39 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The seeds that CI runs. {@code simulation/sweep} runs more, and tells one seed's story. */
+class SimulationTest {
+  @Test
+  void aFixedSetOfSeedsKeepsEveryInvariantAndReachesEveryFault() throws InterruptedException {
+    Sweep sweep = new Sweep(1, 60, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("power loss", "power loss in mid-write", "kill", "pause", "blackout")
+        .contains("empty disk", "old disk", "flipped bits", "full disk", "failed sync")
+        .contains("cut", "bad network", "jam", "deaf radio", "node clock step", "clock drift")
+        .contains("replacement", "second account", "progress under faults")
+        .contains("ends clear complete", "ends violation complete", "ends unknown lost");
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    Simulation.Result first = Simulation.run(7);
+
+    assertThat(Simulation.run(7)).isEqualTo(first);
+    assertThat(Simulation.run(8).fingerprint()).isNotEqualTo(first.fingerprint());
+  }
+
+  /** See journal/bugs-found-by-simulation.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 161, 429, 531, 1478})
+  void aSeedThatFoundABugPasses(long seed) {
+    Simulation.run(seed);
+  }
+}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
 public final class Agent {
   /** The fleet's markers fall due together, so each agent sends its own this much later at most. */
-  private static final long MARKER_SPREAD_MS = 400;
+  private static final long MARKER_SPREAD_MS = 850;
 
   /** How often to look again at a window that has ended and that the feed has not vouched for. */
   private static final long MARKER_RETRY_MS = 50;

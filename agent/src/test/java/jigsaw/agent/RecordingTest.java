@@ -25,7 +25,7 @@ class RecordingTest {
 
     assertThat(squad.markers).hasSize(5);
     squad.markerArrivalsMs.forEach(
-        (window, atMs) -> assertThat(atMs - Rig.MISSION.endOf(window)).isBetween(0L, 600L));
+        (window, atMs) -> assertThat(atMs - Rig.MISSION.endOf(window)).isBetween(0L, 900L));
     assertThat(squad.blinds()).allMatch(blind -> blind.value() < World.START_MS + 10);
     squad.assertSealed();
   }

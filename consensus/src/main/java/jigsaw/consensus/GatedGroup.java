@@ -31,7 +31,8 @@ final class GatedGroup implements Group {
     this.name = name;
     founders = members.stream().sorted().toList();
     String label = labelOf(name);
-    loop = host.newWorker(label);
+    // It syncs, but the only sockets that wait for that are the group's own.
+    loop = host.newLoop(label);
     RandomGenerator random = host.newRandom();
     parts =
         new Member.Parts(

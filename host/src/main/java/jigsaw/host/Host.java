@@ -4,7 +4,7 @@ import java.util.random.RandomGenerator;
 
 /** A machine, real or simulated. Logic gets all its threads, files and randomness here. */
 public interface Host {
-  /** A loop that may also carry sockets, so its tasks must not wait for a sync. */
+  /** A loop that may also carry sockets, which wait while a task of it blocks. */
   Loop newLoop(String name);
 
   /** A loop for tasks that block or run long: syncs, compaction, signature checks. */

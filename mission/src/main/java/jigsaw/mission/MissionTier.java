@@ -52,7 +52,7 @@ public final class MissionTier {
     this.rules = rules;
     this.settings = settings;
     this.placement = placement;
-    loop = host.newWorker("queries");
+    loop = host.newLoop("queries");
     queries =
         new QueryService(
             loop,

@@ -1,6 +1,7 @@
 package jigsaw.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -11,23 +12,29 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import jigsaw.host.Loop;
 
 /** Epoll where its native library loads, and the JDK's selectors elsewhere. */
-final class Transport {
+public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   private Transport() {}
 
-  static IoHandlerFactory ioHandlers() {
+  public static IoHandlerFactory ioHandlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  static Channel newSocket() {
+  public static Channel newSocket() {
     return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerChannel newServerSocket() {
+  public static ServerChannel newServerSocket() {
     return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /** The thread behind a {@link NettyHost#newLoop}, for other sockets to share. */
+  public static EventLoop eventsOf(Loop loop) {
+    return NettyLoop.requireSockets(loop).events();
   }
 
   /** Has the kernel close the socket once sent data has gone unacknowledged for so long. */

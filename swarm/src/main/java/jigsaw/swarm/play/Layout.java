@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 record Layout(int agents, int processes, int shares) {
   private static final int AGENTS_PER_SHARE = 750;
 
+  /** Each process compiles the same code again, which a small machine feels for a minute. */
+  private static final int AGENTS_PER_PROCESS = 3 * AGENTS_PER_SHARE;
+
   /** Two links of three sockets each, the proxy's included, and room for those being replaced. */
   private static final double FILES_PER_AGENT = 6.5;
 
@@ -23,7 +26,7 @@ record Layout(int agents, int processes, int shares) {
     long wanted =
         wantedProcesses > 0
             ? Math.max(wantedProcesses, Math.ceilDiv(agents, fitting))
-            : Math.ceilDiv(agents, Math.min(AGENTS_PER_SHARE, Math.max(1, fitting / 2)));
+            : Math.ceilDiv(agents, Math.clamp(fitting * 2 / 3, 1, AGENTS_PER_PROCESS));
     int processes = Math.clamp(wanted, 1, Math.max(1, agents));
     int sharesEach = Math.max(1, Math.ceilDiv(agents, processes * AGENTS_PER_SHARE));
     return new Layout(agents, processes, processes * sharesEach);

@@ -19,6 +19,7 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.net.TlsDialer;
+import jigsaw.net.Transport;
 import jigsaw.swarm.proxy.FaultProxy;
 import jigsaw.swarm.proxy.ProxyLink;
 import jigsaw.wire.Placement;
@@ -60,7 +61,8 @@ final class Share implements GroupListener {
   Share(Stage stage, int index) {
     this.stage = stage;
     this.index = index;
-    FaultProxy proxy = new FaultProxy(index);
+    Loop loop = stage.host().newLoop("agents-" + index);
+    FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
     InetSocketAddress entrance = proxy.listenForTickets();
     List<InetSocketAddress> nodes =
         stage.placement().nodes().stream()
@@ -80,7 +82,7 @@ final class Share implements GroupListener {
       links.add(link);
       members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
     }
-    Loop loop = stage.host().newLoop("agents-" + index);
+
     TraceClock clock = new TraceClock();
     AgentGroup.Setup setup =
         new AgentGroup.Setup(stage.rulebook(), stage.placement(), SETTINGS, clock);

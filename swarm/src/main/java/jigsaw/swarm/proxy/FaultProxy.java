@@ -3,14 +3,14 @@ package jigsaw.swarm.proxy;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import jigsaw.net.Transport;
 
 /**
  * A TCP proxy on loopback, on one thread, that delays, throttles, jams and cuts. A connection
@@ -31,14 +32,21 @@ import java.util.function.Consumer;
 public final class FaultProxy implements AutoCloseable {
   private record Route(ProxyLink link, InetSocketAddress target) {}
 
-  private final EventLoop loop =
-      new SingleThreadIoEventLoop(
-          null, new DefaultThreadFactory("fault-proxy", true), NioIoHandler.newFactory());
+  private final EventLoop loop;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
   private final SplittableRandom random;
 
   /** The seed fixes each link's draws of jitter and loss. */
   public FaultProxy(long seed) {
+    this(
+        seed,
+        new SingleThreadIoEventLoop(
+            null, new DefaultThreadFactory("fault-proxy", true), Transport.ioHandlers()));
+  }
+
+  /** On its callers' own thread, which spares each packet a wake-up. Closing it ends the thread. */
+  public FaultProxy(long seed, EventLoop loop) {
+    this.loop = loop;
     random = new SplittableRandom(seed);
   }
 
@@ -73,7 +81,7 @@ public final class FaultProxy implements AutoCloseable {
     Channel server =
         new ServerBootstrap()
             .group(loop)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -3,12 +3,13 @@ package jigsaw.swarm.proxy;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import jigsaw.net.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** One proxied connection: the accepted socket, the one to the target, and a pipe each way. */
@@ -53,7 +54,7 @@ final class Relay {
     ChannelFuture connecting =
         new Bootstrap()
             .group(caller.eventLoop())
-            .channel(NioSocketChannel.class)
+            .channelFactory((ChannelFactory<Channel>) Transport::newSocket)
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(new End(inward, outward))
             .connect(address);

@@ -41,10 +41,10 @@ class TracePartsTest {
 
   @Test
   void processesFitTheLimitOnOpenFiles() {
-    assertThat(Layout.of(6000, 0, 20_000)).isEqualTo(new Layout(6000, 8, 8));
+    assertThat(Layout.of(6000, 0, 20_000)).isEqualTo(new Layout(6000, 3, 9));
     assertThat(Layout.of(6000, 1, 20_000)).isEqualTo(new Layout(6000, 2, 8));
     assertThat(Layout.of(6000, 1000, 20_000)).isEqualTo(new Layout(6000, 1000, 1000));
     assertThat(Layout.of(5, 1000, 20_000)).isEqualTo(new Layout(5, 5, 5));
-    assertThat(Layout.of(600, 0, 1024).processes()).isEqualTo(10);
+    assertThat(Layout.of(600, 0, 1024).processes()).isEqualTo(8);
   }
 }

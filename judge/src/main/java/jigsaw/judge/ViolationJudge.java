@@ -23,7 +23,8 @@ public final class ViolationJudge {
   public static Judgement judge(Oracle oracle, Run run) {
     Findings findings = new Findings();
     Seals earliest = new Seals(oracle, run.earliest(), true);
-    Seals latest = new Seals(oracle, run.latest(), false);
+    // Such a monitor checks no limits, so every agent's word is taken.
+    Seals latest = new Seals(oracle, run.latest(), true);
     List<Case> cases = new ArrayList<>();
     List<RuleSpec> rules = oracle.mission().rules();
     for (int rule = 0; rule < rules.size(); rule++) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 /** The peer's settings. The defaults gave the best live wait at the standard load. */
 final class Tuning {
   @Option(names = "--linger-ms", description = "How long a producer gathers events for one record.")
-  int lingerMs = 50;
+  int lingerMs = 70;
 
   @Option(names = "--producers", description = "Kafka producers; 0 gives each squad its own.")
   int producers;
@@ -20,7 +20,7 @@ final class Tuning {
   String compression = "none";
 
   @Option(names = "--parallelism", description = "Flink's parallelism.")
-  int parallelism = 3;
+  int parallelism = 4;
 
   @Option(names = "--buffer-timeout-ms", description = "Flink's buffer timeout.")
   int bufferTimeoutMs = 5;

@@ -2,7 +2,8 @@ package jigsaw.judge.oracle;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -17,7 +18,7 @@ public final class Oracle {
   private final Markers markers;
   private final List<Rule> rules;
   private final List<Shape> areas;
-  private final List<List<Limits.Breach>> breaches;
+  private final Map<Integer, List<Limits.Breach>> breaches = new ConcurrentHashMap<>();
   private final List<Pieces> pieces;
   private final List<Blockers> blockers;
 
@@ -27,11 +28,6 @@ public final class Oracle {
     markers = new Markers(trace);
     rules = trace.mission().rules().stream().map(Rule::new).toList();
     areas = trace.mission().areas().stream().map(area -> new Shape(area.shape())).toList();
-    breaches =
-        IntStream.range(0, trace.mission().agents().size())
-            .parallel()
-            .mapToObj(agent -> breachesIn(agent, trace.log(agent).events()))
-            .toList();
     pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
     blockers = rules.stream().map(rule -> new Blockers(this, rule)).toList();
   }
@@ -69,9 +65,12 @@ public final class Oracle {
     return pieces(rule).broken(place, markers.firstWindow(), markers.lastWindow(), Held.EVERYTHING);
   }
 
-  /** Every breach of the agent's limits in its whole log. */
+  /**
+   * Every breach of the agent's limits in its whole log. Dense logs make it slow, so it is worked
+   * out when first asked for.
+   */
   public List<Limits.Breach> breaches(int agent) {
-    return breaches.get(agent);
+    return breaches.computeIfAbsent(agent, a -> breachesIn(a, trace.log(a).events()));
   }
 
   /** The breaches that some of an agent's events, in order, prove on their own. */

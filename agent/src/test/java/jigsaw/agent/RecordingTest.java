@@ -3,7 +3,9 @@ package jigsaw.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
@@ -129,6 +131,21 @@ class RecordingTest {
     rig.work(10_000);
 
     assertThat(rig.robot.disk().usedBytes()).isLessThan(jammedBytes / 2);
+  }
+
+  @Test
+  void damageToTheLastBlockIsNotTakenForATornWrite() {
+    rig.work(1000);
+    Event sent = rig.cross();
+    rig.world.runFor(100);
+    assertThat(squad.events).containsKey(sent.seq());
+    byte[] log = Objects.requireNonNull(rig.robot.host().disk("spool").readAll("log-1"));
+    rig.robot.kill();
+    int lastBlock = new String(log, StandardCharsets.ISO_8859_1).lastIndexOf("JSP1");
+    rig.robot.disk().flipBit("spool", "log-1", lastBlock + 14);
+
+    assertThatThrownBy(rig.robot::restart)
+        .hasStackTraceContaining("log-1 is damaged at byte " + lastBlock);
   }
 
   @Test

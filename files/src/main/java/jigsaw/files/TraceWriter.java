@@ -100,7 +100,7 @@ public final class TraceWriter implements AutoCloseable {
     JsonNode extra;
     try {
       extra = LineFields.EXACT.readTree(event.extra());
-    } catch (JacksonException e) {
+    } catch (JacksonException | NumberFormatException e) {
       extra = Json.MAPPER.missingNode();
     }
     List<String> own = new ArrayList<>(List.of("agent", "seq", "t", "type", "lat", "lon"));
@@ -112,7 +112,7 @@ public final class TraceWriter implements AutoCloseable {
           case POSITION, OTHER -> List.<String>of();
         });
     if (extra.isObject() && own.stream().noneMatch(extra::has)) {
-      extra.forEachEntry((name, value) -> out.writeName(name).writeRawValue(value.toString()));
+      extra.forEachEntry((name, value) -> out.writeName(name).writeTree(value));
     } else {
       out.writeStringProperty("extra", event.extra());
     }

@@ -34,7 +34,7 @@ public final class Fleet implements EventSource {
   private static final int LON_E7 = 10_000_000;
 
   final Mission mission;
-  final Rulebook rules;
+  public final Rulebook rules;
   final List<List<Event>> logs = new ArrayList<>();
   final List<List<Marker>> markers = new ArrayList<>();
   final Set<Integer> jammed = new TreeSet<>();

@@ -1,9 +1,12 @@
 package jigsaw.squad;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.verdict.Missing;
 
 /** What this replica knows of one agent's logs, beyond what the store holds. */
 final class AgentReplica {
@@ -48,6 +51,17 @@ final class AgentReplica {
   /** Whether {@link #durable} has all that this replica could have vouched for before a restart. */
   boolean isConfirmed() {
     return offersFromDisk == 0 && unconfirmed.isEmpty();
+  }
+
+  /** The latest problem of each cause, and a wrong digest for as long as it holds up sealing. */
+  List<Problem> problemsAt(long wallMs) {
+    List<Problem> all = new ArrayList<>(problems.values());
+    if (squad.fold.coverage(index).fault() == Missing.Cause.WRONG_DIGEST) {
+      all.add(
+          new Problem(
+              Problem.Cause.WRONG_DIGEST, "its latest marker does not match its events", wallMs));
+    }
+    return all;
   }
 
   boolean isCurrentAt(Peer peer) {

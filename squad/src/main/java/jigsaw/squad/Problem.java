@@ -6,6 +6,7 @@ public record Problem(Cause cause, String detail, long atMs) {
   public enum Cause {
     BAD_SIGNATURE,
     OTHER_MISSION,
+    WRONG_DIGEST,
     FUTURE_DATED,
     CONFLICT,
     MALFORMED

@@ -256,7 +256,7 @@ final class Stripe implements PeerChannels.Listener {
                 sessions.isConnected(agent),
                 agent.lastHeardMs,
                 agent.clockOffsetMs,
-                List.copyOf(agent.problems.values())));
+                agent.problemsAt(context.loop().wallMs())));
       }
     }
     return new TierStatus(agents, squads, logs.isFull(), context.counters().snapshot());

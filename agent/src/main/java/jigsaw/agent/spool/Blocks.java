@@ -1,7 +1,9 @@
 package jigsaw.agent.spool;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
@@ -12,7 +14,14 @@ final class Blocks {
   private static final int MAGIC = 0x4A53_5031;
   private static final int HEADER_BYTES = 12;
 
+  /** Follows the last block once that is synced, until the next block overwrites it. */
+  private static final byte[] SYNCED = "JSP-synced".getBytes(StandardCharsets.US_ASCII);
+
   private Blocks() {}
+
+  static ByteBuffer syncedStamp() {
+    return ByteBuffer.wrap(SYNCED.clone());
+  }
 
   static ByteBuffer frame(byte[] content) {
     return ByteBuffer.allocate(HEADER_BYTES + content.length)
@@ -25,7 +34,7 @@ final class Blocks {
 
   /**
    * The whole blocks at the start of a file. A block is synced before the next is written, so only
-   * the last can be torn; a bad block with a good one after it is damage.
+   * the last can be torn; a bad block with a good one or the stamp after it is damage.
    */
   static List<ByteReader> read(String name, byte[] file) {
     List<ByteReader> blocks = new ArrayList<>();
@@ -34,11 +43,16 @@ final class Blocks {
       blocks.add(new ByteReader(file, offset + HEADER_BYTES, length));
     }
     for (int later = offset + 1; later < file.length; later++) {
-      if (file[later] == MAGIC >> 24 && lengthAt(file, later) >= 0) {
+      if (file[later] == MAGIC >> 24 && (lengthAt(file, later) >= 0 || isStampAt(file, later))) {
         throw new MalformedException(name + " is damaged at byte " + offset);
       }
     }
     return blocks;
+  }
+
+  private static boolean isStampAt(byte[] file, int offset) {
+    int end = offset + SYNCED.length;
+    return end <= file.length && Arrays.equals(file, offset, end, SYNCED, 0, SYNCED.length);
   }
 
   /** The content's length, or -1 if no whole block starts here. */

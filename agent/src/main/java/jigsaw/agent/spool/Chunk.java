@@ -29,6 +29,6 @@ record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
   }
 
   static Chunk read(ByteReader in) {
-    return new Chunk(in.varint(), in.index(), in.varint(), in.blob());
+    return new Chunk(in.varint(), in.count(), in.varint(), in.blob());
   }
 }

@@ -88,6 +88,8 @@ final class SpoolFiles {
       allocatedBytes = end + GROWTH_BYTES;
     }
     file.sync();
+    // The block may now be sent, so damage to it must never pass for a torn write.
+    file.write(end, Blocks.syncedStamp());
   }
 
   void closeLog() {

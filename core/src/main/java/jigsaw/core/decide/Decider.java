@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Box;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
@@ -19,6 +20,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -33,6 +35,7 @@ public final class Decider {
 
   private static final int NOT_OWNED = -1;
 
+  private final Rulebook rulebook;
   private final Mission mission;
   private final FleetCoverage coverage;
   private final LimitsDocket limits;
@@ -50,6 +53,7 @@ public final class Decider {
   private final BitSet[] blockedBySquad;
 
   public Decider(Rulebook rulebook, Ownership ownership) {
+    this.rulebook = rulebook;
     mission = rulebook.mission();
     coverage = new FleetCoverage(rulebook);
     limits = new LimitsDocket(mission, ownership);
@@ -73,13 +77,7 @@ public final class Decider {
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
     report.breaches().forEach(limits::accept);
-    for (Doubt doubt : report.doubts()) {
-      for (int docket : docketOf[doubt.rule()]) {
-        if (docket != NOT_OWNED) {
-          dockets.get(docket).accept(doubt);
-        }
-      }
-    }
+    report.doubts().forEach(this::accept);
     for (Fact fact : report.facts()) {
       int docket = docketOf[fact.rule()][fact.place()];
       if (docket != NOT_OWNED) {
@@ -89,6 +87,25 @@ public final class Decider {
     }
     for (Coverage entry : report.coverage()) {
       coverage.accept(stream, entry);
+    }
+  }
+
+  /**
+   * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
+   */
+  private void accept(Doubt doubt) {
+    Rule rule = rulebook.rules().get(doubt.rule());
+    Box reach =
+        rule.spec().scope() == RuleSpec.Scope.FLEET
+            ? Box.EVERYWHERE
+            : rulebook
+                .reach()
+                .box(mission.agents().get(doubt.agent()), doubt.anchor(), doubt.throughMs());
+    int[] ofPlace = docketOf[doubt.rule()];
+    for (int place = 0; place < ofPlace.length; place++) {
+      if (ofPlace[place] != NOT_OWNED && reach.intersects(rule.places().shape(place).box())) {
+        dockets.get(ofPlace[place]).accept(doubt);
+      }
     }
   }
 

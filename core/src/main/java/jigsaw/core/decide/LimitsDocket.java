@@ -94,9 +94,7 @@ final class LimitsDocket {
             Objects.requireNonNull(breach.broke()),
             EventRange.joined(
                 Stream.concat(breach.events().stream(), contradiction.events().stream()).toList()),
-            Stream.concat(breach.contradicts().stream(), Stream.of(contradiction.clear()))
-                .toList());
-    latest.put(record.place(), record);
+            List.of(contradiction.clear()));
     out.add(record);
     return true;
   }

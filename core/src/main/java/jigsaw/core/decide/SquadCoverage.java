@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -121,14 +122,24 @@ final class SquadCoverage {
 
   void restore(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      strayedSeqs.put(in.index(), in.varint());
+      strayedSeqs.put(member(in.index()), in.varint());
     }
     for (int left = in.count(); left > 0; left--) {
       SquadView view = newView();
       streams.put(in.int64(), view);
-      in.list(Coverage::read).forEach(view::put);
+      for (Coverage coverage : in.list(Coverage::read)) {
+        member(coverage.agent());
+        view.put(coverage);
+      }
     }
     listViews();
+  }
+
+  private int member(int agent) {
+    if (agent >= rulebook.mission().agents().size() || rulebook.roster().squadOf(agent) != squad) {
+      throw new MalformedException("squad " + squad + " has no agent " + agent);
+    }
+    return agent;
   }
 
   private SquadView newView() {

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class AgentFold {
   private static final int MOST_EVENTS_PER_READ = 4096;
 
+  /** Every place that an agent blocks repeats its gaps, so any more are named as one. */
+  private static final int MOST_REPORTED_RANGES = 32;
+
   private final Rulebook rulebook;
   private final Mission mission;
   private final int agent;
@@ -151,11 +154,20 @@ final class AgentFold {
         fault == null ? sealed.offUntilMs() : 0,
         sealed.seq(),
         sealed.anchor(),
-        log.numbers().within(sealed.seq() + 1, Long.MAX_VALUE),
+        receivedAfter(sealed.seq()),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
         strayedSeq > sealed.seq() ? strayedSeq : 0,
         fault);
+  }
+
+  private RangeSet receivedAfter(long sealedSeq) {
+    RangeSet received = log.numbers().within(sealedSeq + 1, Long.MAX_VALUE);
+    int last = received.rangeCount() - 1;
+    if (last >= MOST_REPORTED_RANGES) {
+      received.remove(received.first(MOST_REPORTED_RANGES - 1), received.first(last) - 1);
+    }
+    return received;
   }
 
   private void foldNew(EventBatch batch) {
@@ -173,17 +185,7 @@ final class AgentFold {
         }
       }
     }
-    long firstCounted = batch.firstSeq();
-    for (int i = 0; i < batch.events().size() && !counts(batch.events().get(i)); i++) {
-      firstCounted++;
-    }
-    if (firstCounted <= batch.lastSeq()) {
-      EventBatch counted = batch.slice(firstCounted, batch.lastSeq());
-      boolean follows = firstCounted == batch.firstSeq() && before != null && counts(before);
-      for (Folder folder : folders) {
-        folder.fold(counted, follows ? before : null, after);
-      }
-    }
+    foldCounted(batch, ifCounted(before), ifCounted(after));
     for (Marker marker : waitingMarkers.descendingMap().values()) {
       if (marker.lastSeq() <= batch.lastSeq()) {
         stayed(
@@ -194,6 +196,26 @@ final class AgentFold {
     }
   }
 
+  /** Gives the rules each run of events that count. A clock that steps back can cut a batch. */
+  private void foldCounted(EventBatch batch, @Nullable Event before, @Nullable Event after) {
+    List<Event> events = batch.events();
+    for (int from = 0, to = 0; from < events.size(); from = ++to) {
+      while (to < events.size() && counts(events.get(to))) {
+        to++;
+      }
+      if (to > from) {
+        EventBatch run = batch.slice(batch.firstSeq() + from, batch.firstSeq() + to - 1);
+        for (Folder folder : folders) {
+          folder.fold(run, from == 0 ? before : null, to == events.size() ? after : null);
+        }
+      }
+    }
+  }
+
+  private @Nullable Event ifCounted(@Nullable Event event) {
+    return event != null && counts(event) ? event : null;
+  }
+
   private void acceptInOrder(EventBatch batch) {
     for (Event event : batch.events()) {
       sealer.accept(event);
@@ -201,6 +223,8 @@ final class AgentFold {
         limits.accept(event);
         whereabouts.accept(event);
         reportIfBehindMarker(event);
+      } else {
+        limits.checkClock(event);
       }
     }
   }

@@ -75,10 +75,15 @@ final class LimitsCheck {
     }
   }
 
-  private void check(Event event, boolean next) {
+  /** The only check of an event that is dated before the mission's start. */
+  void checkClock(Event event) {
     if (event.timeMs() < latestMs) {
       report(Limit.CLOCK, event, latestSeq);
     }
+  }
+
+  private void check(Event event, boolean next) {
+    checkClock(event);
     if (event.timeMs() < offUntilMs) {
       report(Limit.OFF, event, offSeq);
     }

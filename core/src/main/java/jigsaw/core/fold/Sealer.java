@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes one agent's log in order, and matches markers against it. */
 final class Sealer {
+  /** An honest log has one boundary in each unsealed window. A clock that steps back adds more. */
+  private static final int SPARE_BOUNDARIES = 64;
+
   private final Mission mission;
   private final int agent;
   private final Whereabouts whereabouts;
@@ -117,7 +121,12 @@ final class Sealer {
   }
 
   private void closeSegment() {
-    if (boundaries.getLast().seq() + 1 < nextSeq()) {
+    if (latest != null && boundaries.getLast().seq() < latest.seq()) {
+      long unsealedWindows = mission.windowOf(latest.timeMs()) - mission.windowOf(markedEndMs) + 1;
+      if (boundaries.size() >= SPARE_BOUNDARIES + Math.max(0, unsealedWindows)) {
+        // A marker that ends there then seals nothing, and a later one still can.
+        boundaries.removeLast();
+      }
       boundaries.add(new Boundary(latest, chain.close(), whereabouts.anchor()));
     }
   }
@@ -130,6 +139,9 @@ final class Sealer {
     markedEndMs = in.varint();
     boundaries.clear();
     boundaries.addAll(in.list(Boundary::read));
+    if (boundaries.isEmpty()) {
+      throw new MalformedException("agent " + agent + " has no sealed boundary");
+    }
     latest = StoredEvents.readOptional(in);
     chain = new DigestChain(mission.windowMs(), boundaries.getLast().digest());
     hashedSeq = boundaries.getLast().seq();

@@ -1,5 +1,6 @@
 package jigsaw.core.log;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public record Event(
 
   /** The end of the year 9999. */
   public static final long MAX_TIME_MS = 253_402_300_799_999L;
+
+  private static final Set<String> BUILT_IN_TYPES =
+      Set.of("position", "collect", "emit", "blind", "off");
 
   public static Event position(long timeMs, int latE7, int lonE7) {
     return new Event(0, timeMs, EventType.POSITION, latE7, lonE7, 0, "", "", "");
@@ -66,6 +70,9 @@ public record Event(
     }
     if (label.length() + site.length() + extra.length() > MAX_TEXT_CHARS) {
       return "its text fields exceed " + MAX_TEXT_CHARS + " characters";
+    }
+    if (type == EventType.OTHER && BUILT_IN_TYPES.contains(label)) {
+      return "its type is named like a built-in one";
     }
     if (value < 0) {
       return "its amount or until is negative";

@@ -7,7 +7,8 @@ import jigsaw.core.bytes.MalformedException;
 
 /** One or more events of one agent, with consecutive numbers. */
 public record EventBatch(int agent, List<Event> events) {
-  private static final long MAX_SEQ = 1L << 56;
+  /** The highest number of any event. It leaves room for arithmetic. */
+  static final long MAX_SEQ = 1L << 56;
 
   public Event first() {
     return events.getFirst();
@@ -51,7 +52,7 @@ public record EventBatch(int agent, List<Event> events) {
   public static EventBatch read(int agent, ByteReader in) {
     long firstSeq = in.varint();
     int count = in.count();
-    if (firstSeq < 1 || firstSeq > MAX_SEQ || count == 0) {
+    if (firstSeq < 1 || firstSeq > MAX_SEQ - count + 1 || count == 0) {
       throw new MalformedException("a batch of " + count + " events starts at number " + firstSeq);
     }
     int start = in.position();

@@ -34,7 +34,10 @@ public record Marker(
   public static Marker read(int agent, ByteReader in) {
     long window = in.varint();
     long lastSeq = in.varint();
-    if (window < 0 || window > Event.MAX_TIME_MS / 1000 || lastSeq < 0) {
+    if (window < 0
+        || window > Event.MAX_TIME_MS / 1000
+        || lastSeq < 0
+        || lastSeq > EventBatch.MAX_SEQ) {
       throw new MalformedException("a marker has window " + window + " and number " + lastSeq);
     }
     return new Marker(

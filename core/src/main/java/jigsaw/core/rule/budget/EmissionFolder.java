@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.report.FoldSink;
@@ -84,6 +85,9 @@ final class EmissionFolder implements Folder {
   @Override
   public void restore(ByteReader in) {
     latestSecond = in.varint();
+    if (latestSecond < 0 || latestSecond > Event.MAX_TIME_MS / 1000) {
+      throw new MalformedException("no event can be dated at second " + latestSecond);
+    }
     tallies.restore(in);
     tallies.forgetEventsBefore(latestSecond + 1);
   }

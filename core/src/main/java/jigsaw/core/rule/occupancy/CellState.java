@@ -129,7 +129,7 @@ final class CellState implements PlaceState {
 
   private static boolean covered(List<Stay> held, Stay stay) {
     for (int i = held.size() - 1; i >= 0 && held.get(i).toMs() >= stay.toMs(); i--) {
-      if (held.get(i).covers(stay)) {
+      if (held.get(i).covers(stay) || held.get(i).eclipses(stay)) {
         return true;
       }
     }

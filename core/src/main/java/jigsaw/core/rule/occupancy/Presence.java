@@ -8,9 +8,14 @@ import jigsaw.core.report.Fact;
 
 /** Some of one agent's stays in one cell, in order of their ends. */
 record Presence(int rule, int place, int agent, List<Stay> stays) implements Fact {
+  private static final int RUN_BITS = 10;
+  private static final int AGENT_BITS = 24;
+
   @Override
   public long key() {
-    return agent;
+    // Coalescing stays within a run of numbers, so no fact outgrows a report.
+    long run = stays.isEmpty() ? 0 : stays.getFirst().firstSeq() >>> RUN_BITS;
+    return run << AGENT_BITS | agent;
   }
 
   @Override

@@ -30,6 +30,11 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
     return new Stay(fromMs, Long.MAX_VALUE, firstSeq, lastSeq, open);
   }
 
+  /** Whether the other is a separate visit within the same instants, and so proves no more. */
+  boolean eclipses(Stay other) {
+    return !touches(other) && fromMs <= other.fromMs && other.toMs <= toMs;
+  }
+
   boolean covers(Stay other) {
     return touches(other) && equals(joined(other));
   }

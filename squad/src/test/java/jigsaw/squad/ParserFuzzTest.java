@@ -1,0 +1,176 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Outbox;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.Testimony;
+import jigsaw.host.sim.ParserFuzzer;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Reports, answers and checkpoints are sampled from a small cluster. */
+class ParserFuzzTest {
+  private final TestCluster cluster = new TestCluster(7);
+  private final EventBatch batch =
+      new EventBatch(
+          0,
+          List.of(
+              cluster.emit(1, 60),
+              cluster.emit(2, 60),
+              new Event(
+                  3, cluster.world.wallMs(), EventType.COLLECT, 0, 0, 0, "kind", "site", "{}")));
+
+  private List<byte[]> traffic(String topicPrefix) {
+    List<byte[]> messages = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .dropIf(
+            (from, to, topic, message) -> {
+              if (topic.startsWith(topicPrefix) && message.length > 2) {
+                messages.add(message);
+              }
+              return false;
+            });
+    cluster.store(0, batch);
+    cluster.connect(0, 1).sendUrgent(cluster.emission(0, 1, 5));
+    cluster.node(2).crash();
+    cluster.node(2).disk().wipe();
+    cluster.node(2).restart();
+    cluster.world.runFor(6000);
+    return messages;
+  }
+
+  @Test
+  void agentsFrames() {
+    ParserFuzzer.fuzz(
+        List.of(
+            TestCluster.key(0).hello("mission", "agent", 1, new byte[32]).encode(),
+            new FromAgent.Events(Lane.LIVE, true, batch).encode(),
+            new FromAgent.Markers(Lane.REPLAY, List.of(cluster.firstMarker(0, batch.events())))
+                .encode()),
+        frame -> {
+          // Whatever is accepted is stored and sent on, so it must read back the same.
+          byte[] again = FromAgent.decode(0, frame).encode();
+          assertThat(FromAgent.decode(0, again).encode()).isEqualTo(again);
+        });
+  }
+
+  @Test
+  void framesForAgents() {
+    RangeSet some = RangeSet.of(3, 900);
+    ParserFuzzer.fuzz(
+        Stream.of(
+                new ToAgent.Welcome(1, new Credit(2, 3)),
+                new ToAgent.Ack(some, some, new Credit(2, 3)),
+                new ToAgent.Reject(ToAgent.Reject.Cause.CONFLICT, some, some, 1),
+                new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "busy"))
+            .map(ToAgent::encode)
+            .toList(),
+        ToAgent::decode);
+  }
+
+  @Test
+  void peersMessages() {
+    Parcel events = new Parcel.OfEvents(batch);
+    Parcel marker = new Parcel.OfMarker(cluster.firstMarker(0, batch.events()));
+    RangeSet some = RangeSet.of(3, 900);
+    Holdings held = new Holdings(some, some);
+    ByteWriter out = new ByteWriter();
+    new PeerMessage.Offer(1, true, events).write(out);
+    new PeerMessage.Receipt(1, some).write(out);
+    new PeerMessage.Fetch(1, List.of(new PeerMessage.Want(0, held))).write(out);
+    new PeerMessage.Supply(1, List.of(events, marker)).write(out);
+    new PeerMessage.RollCall(1, List.of(0, 1)).write(out);
+    new PeerMessage.Roll(1, true, List.of(new PeerMessage.Summary(0, held, some))).write(out);
+    new PeerMessage.Proof(marker).write(out);
+    ParserFuzzer.fuzz(
+        List.of(out.toBytes()),
+        messages -> {
+          ByteReader in = new ByteReader(messages);
+          while (in.remaining() > 0) {
+            PeerMessage.read(in);
+          }
+        });
+  }
+
+  @Test
+  void reportsAndTestimonies() {
+    ParserFuzzer.fuzz(
+        traffic(ToShard.topic(0)),
+        message -> {
+          switch (ToShard.read(message)) {
+            case ToShard.Numbered sent ->
+                Report.read(cluster.rulebook, new ByteReader(sent.report()));
+            case ToShard.Answer answer -> Testimony.read(new ByteReader(answer.testimony()));
+            default -> {}
+          }
+        });
+  }
+
+  @Test
+  void messagesFromShards() {
+    ParserFuzzer.fuzz(
+        traffic(FromShard.topic(0)),
+        message -> {
+          switch (FromShard.read(message)) {
+            case FromShard.Ask ask -> Inquiry.read(new ByteReader(ask.inquiry()));
+            case FromShard.Hot hot -> HotPlaces.read(new ByteReader(hot.places()));
+            default -> {}
+          }
+        });
+  }
+
+  @Test
+  void checkpointsWithARightChecksum() {
+    traffic("");
+    byte[] file =
+        Objects.requireNonNull(cluster.node(0).host().disk("folds-0").readAll("checkpoint"));
+    ParserFuzzer.fuzz(
+        List.of(Arrays.copyOf(file, file.length - Integer.BYTES)),
+        content -> {
+          CRC32C crc = new CRC32C();
+          crc.update(content);
+          byte[] sealed = new ByteWriter().raw(content).int32((int) crc.getValue()).toBytes();
+          for (byte[] squad : Checkpoint.read(sealed, cluster.rulebook).squads().values()) {
+            ByteReader in = new ByteReader(squad);
+            cluster.rulebook.roster().members(0).forEach(_ -> Holdings.read(in));
+            new SquadFold(cluster.rulebook, 0, new NothingStored(), new Outbox()).restore(in);
+          }
+        });
+  }
+
+  private static final class NothingStored implements EventSource {
+    @Override
+    public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+      return null;
+    }
+
+    @Override
+    public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {}
+  }
+}

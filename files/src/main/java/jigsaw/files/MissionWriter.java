@@ -1,7 +1,6 @@
 package jigsaw.files;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,16 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.Polygon;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.csv.CsvWriteFeature;
@@ -124,35 +118,12 @@ final class MissionWriter {
       if (!limitKey.isEmpty() && place.limit() != usualLimit) {
         properties.put(limitKey, place.limit());
       }
-      feature
-          .putObject("geometry")
-          .put("type", place.shape().getGeometryType())
-          .set("coordinates", coordinates(place.shape()));
+      feature.set("geometry", GeoJson.of(place.shape()));
       lines.add(feature.toString());
     }
     return "{\"type\":\"FeatureCollection\",\"features\":[\n"
         + String.join(",\n", lines)
         + "\n]}\n";
-  }
-
-  private static ArrayNode coordinates(Geometry shape) {
-    ArrayNode json = Json.MAPPER.createArrayNode();
-    if (shape.getDimension() == 0) {
-      addPosition(shape.getCoordinate(), json);
-    } else if (shape instanceof LineString ring) {
-      Stream.of(ring.getCoordinates()).forEach(corner -> addPosition(corner, json.addArray()));
-    } else {
-      Geometry parts = shape instanceof Polygon ? shape.getBoundary() : shape;
-      for (int i = 0; i < parts.getNumGeometries(); i++) {
-        json.add(coordinates(parts.getGeometryN(i)));
-      }
-    }
-    return json;
-  }
-
-  private static void addPosition(Coordinate at, ArrayNode json) {
-    json.add(new BigDecimal(Degrees.format(Math.round(at.x))))
-        .add(new BigDecimal(Degrees.format(Math.round(at.y))));
   }
 
   private static long usualLimit(List<PlaceSpec> places) {

@@ -4,9 +4,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
 
 /** Serves pages of durable events that never skip an acknowledged one. */
 final class EvidenceReader {
+  private static final int PAGE_MARKERS = 256;
+
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Replicas replicas;
@@ -38,6 +41,17 @@ final class EvidenceReader {
             }
           });
     }
+  }
+
+  /** The next durable markers here; none says only that this replica has no later one. */
+  List<Marker> markers(int index, long fromWindow) {
+    AgentReplica agent = replicas.agent(index);
+    long first = agent == null ? Long.MAX_VALUE : agent.durable.windows().nextPresent(fromWindow);
+    if (agent == null || first == Long.MAX_VALUE) {
+      return List.of();
+    }
+    long last = Math.min(agent.durable.windows().nextAbsent(first), first + PAGE_MARKERS) - 1;
+    return logs.markers(index, first, last);
   }
 
   private void readLater(AgentReplica agent, long fromSeq, Consumer<EvidencePage> answer) {

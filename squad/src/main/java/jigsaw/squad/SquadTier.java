@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Roster;
 import jigsaw.host.Disk;
@@ -141,6 +142,15 @@ public final class SquadTier {
       slot.loop.execute(() -> stripe.readEvidence(agent, Math.max(1, fromSeq), page::complete));
     }
     return page;
+  }
+
+  /** The agent's next durable markers on this node, if it has any. */
+  public CompletableFuture<List<Marker>> markers(int agent, long fromWindow) {
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    return stripe == null
+        ? CompletableFuture.completedFuture(List.of())
+        : CompletableFuture.supplyAsync(() -> stripe.readMarkers(agent, fromWindow), slot.loop);
   }
 
   /** A snapshot. It leaves out the squads of a stripe that is still recovering. */

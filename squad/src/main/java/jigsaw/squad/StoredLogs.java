@@ -23,6 +23,10 @@ final class StoredLogs {
     this.store = store;
   }
 
+  List<Marker> markers(int agent, long fromWindow, long throughWindow) {
+    return store.markers(agent, fromWindow, throughWindow);
+  }
+
   EvidenceStore store() {
     return store;
   }

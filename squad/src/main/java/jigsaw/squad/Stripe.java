@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.Link;
@@ -242,6 +243,10 @@ final class Stripe implements PeerChannels.Listener {
 
   void readEvidence(int agent, long fromSeq, Consumer<EvidencePage> answer) {
     evidence.read(agent, fromSeq, answer);
+  }
+
+  List<Marker> readMarkers(int agent, long fromWindow) {
+    return evidence.markers(agent, fromWindow);
   }
 
   TierStatus status() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -241,6 +242,11 @@ public final class Decider {
   /** The same up to a window's end, so that the last record names that window's blockers. */
   public List<Verdict> open(int rule, int place, long toMs) {
     return dockets.get(docketOf[rule][place]).open(Math.min(now.begun(), mission.windowOf(toMs)));
+  }
+
+  /** The places that are close to their limit now. They are no verdicts. */
+  public List<Warning> warnings() {
+    return dockets.stream().map(docket -> docket.warning(now)).filter(Objects::nonNull).toList();
   }
 
   /** The end of an owned place's last settled window. */

@@ -64,6 +64,13 @@ final class Docket {
     return HotPlaces.key(rule.index(), place);
   }
 
+  @Nullable Warning warning(Calendar now) {
+    PlaceState.Usage usage = findings.state().usage(now.nowMs());
+    return usage.close() && !findings.isBroken(now.begun() - 1)
+        ? new Warning(rule.index(), place, usage.used(), usage.breaksAt())
+        : null;
+  }
+
   long settledThroughMs() {
     return mission.startOf(settledTo);
   }

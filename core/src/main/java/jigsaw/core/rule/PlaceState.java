@@ -28,6 +28,9 @@ public interface PlaceState {
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
 
+  /** How much of its limit the place has used now, by what has been received. */
+  Usage usage(long nowMs);
+
   /** No window that starts before this time will be judged again. */
   void forgetBefore(long timeMs);
 
@@ -51,4 +54,9 @@ public interface PlaceState {
 
   /** The totals prove it; the squads must name events that add up to the place's limit. */
   record Counted(Inquiry inquiry) implements Finding {}
+
+  /**
+   * The rule breaks when {@code used} reaches {@code breaksAt}; {@code close} is worth a warning.
+   */
+  record Usage(long used, long breaksAt, boolean close) {}
 }

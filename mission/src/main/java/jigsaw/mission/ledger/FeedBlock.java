@@ -5,15 +5,18 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
 
-/** Consecutive records of a shard's feed, packed as they are on disk and on the wire. */
-public record FeedBlock(long firstPosition, int count, byte[] payload) {
+/**
+ * Consecutive records of a shard's feed, packed as on disk and on the wire, and the shard's time
+ * when it decided them.
+ */
+public record FeedBlock(long firstPosition, long decidedMs, int count, byte[] payload) {
   /** The first byte of the payload: this kind of block, in its first version. */
   private static final int FORMAT = 0x11;
 
-  static FeedBlock of(long firstPosition, RecordCodec records) {
-    ByteWriter out = new ByteWriter().u8(FORMAT).varint(firstPosition);
+  static FeedBlock of(long firstPosition, long decidedMs, RecordCodec records) {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(firstPosition).varint(decidedMs);
     records.writeTo(out);
-    return new FeedBlock(firstPosition, records.count(), out.toBytes());
+    return new FeedBlock(firstPosition, decidedMs, records.count(), out.toBytes());
   }
 
   static boolean isOne(byte[] payload) {
@@ -23,7 +26,7 @@ public record FeedBlock(long firstPosition, int count, byte[] payload) {
   public static FeedBlock parse(byte[] payload) {
     ByteReader in = new ByteReader(payload);
     in.version(FORMAT, "a block of the feed");
-    return new FeedBlock(in.varint(), in.count(), payload);
+    return new FeedBlock(in.varint(), in.varint(), in.count(), payload);
   }
 
   public long endPosition() {
@@ -32,6 +35,7 @@ public record FeedBlock(long firstPosition, int count, byte[] payload) {
 
   public List<Verdict> records() {
     ByteReader in = new ByteReader(payload, 1, payload.length - 1);
+    in.varint();
     in.varint();
     return RecordCodec.read(in);
   }

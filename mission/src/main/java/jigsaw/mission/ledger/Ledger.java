@@ -47,7 +47,7 @@ public final class Ledger {
   }
 
   /** Writes without a sync: the Raft log can decide the records again until the next snapshot. */
-  public void append(List<Verdict> decided) {
+  public void append(List<Verdict> decided, long decidedMs) {
     if (decided.isEmpty()) {
       return;
     }
@@ -58,7 +58,7 @@ public final class Ledger {
       while (next.hasNext() && packed.sizeBytes() < BLOCK_BYTES && packed.count() < PAGE_RECORDS) {
         packed.add(next.next());
       }
-      FeedBlock block = FeedBlock.of(records, packed);
+      FeedBlock block = FeedBlock.of(records, decidedMs, packed);
       positions.note(records, extent.bytes());
       records = block.endPosition();
       keepRecent(block);

@@ -14,7 +14,7 @@ public interface Feed {
   CompletableFuture<Page> next();
 
   /** A record, and the cursor that resumes just after it. */
-  record Item(Verdict verdict, Cursor cursor) {}
+  record Item(Verdict verdict, long decidedMs, Cursor cursor) {}
 
   /**
    * The next records.

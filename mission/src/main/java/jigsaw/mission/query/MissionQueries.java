@@ -36,4 +36,7 @@ public interface MissionQueries {
   CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection);
 
   CompletableFuture<MissionStatus> status();
+
+  /** Fails with {@link UnavailableException}. */
+  CompletableFuture<Situation> situation();
 }

@@ -112,7 +112,7 @@ final class PulledFeed implements Feed {
     for (Verdict verdict : block.records()) {
       if (position++ == cursor.positions().get(shard)) {
         cursor = cursor.with(shard, position);
-        items.add(new Item(verdict, cursor));
+        items.add(new Item(verdict, block.decidedMs(), cursor));
       }
     }
   }

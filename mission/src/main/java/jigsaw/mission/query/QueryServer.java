@@ -108,6 +108,16 @@ public final class QueryServer {
                             .varint(state.timeMs())
                             .varint(state.ledger().records()));
               });
+      case Question.Look look ->
+          whenCurrent(
+              call,
+              () ->
+                  answerOnWorker(
+                      call,
+                      Situation.of(
+                              state.decider(),
+                              look.withAgents() ? selector.mission().agents().size() : 0)
+                          ::write));
       case Question.Scan scan ->
           whenCurrent(call, () -> build(call, new PageBuilder(scan, selector, shard)));
     }

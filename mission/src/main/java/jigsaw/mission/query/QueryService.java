@@ -112,6 +112,30 @@ public final class QueryService implements MissionQueries {
     return status;
   }
 
+  @Override
+  public CompletableFuture<Situation> situation() {
+    return IntStream.range(0, start.positions().size())
+        .mapToObj(this::look)
+        .reduce((some, more) -> some.thenCombine(more, Situation::plus))
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Situation> look(int shard) {
+    CompletableFuture<Situation> part = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            calls.ask(
+                shard,
+                new Question.Look(shard == 0),
+                PagedScan.PATIENCE_MS,
+                Situation::read,
+                answer ->
+                    answer.ifPresentOrElse(
+                        part::complete,
+                        () -> part.completeExceptionally(new UnavailableException(shard)))));
+    return part;
+  }
+
   private <T> void summarise(PagedScan scan, Summary<T> summary, CompletableFuture<T> result) {
     loop.execute(
         () ->

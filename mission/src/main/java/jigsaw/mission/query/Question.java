@@ -27,6 +27,9 @@ sealed interface Question {
   /** Asks for a {@link ScanPage}. */
   record Scan(Selection selection, Detail detail, ScanPage.Resume from) implements Question {}
 
+  /** Asks for the shard's part of a {@link Situation}; one shard is enough for the agents. */
+  record Look(boolean withAgents) implements Question {}
+
   /** What a scan's records carry. */
   enum Detail {
     FULL,
@@ -39,6 +42,7 @@ sealed interface Question {
   default void write(ByteWriter out) {
     switch (this) {
       case Head _ -> out.u8(0);
+      case Look look -> out.u8(3).bool(look.withAgents);
       case Follow follow -> out.u8(1).signed(follow.position);
       case Scan(Selection chosen, Detail detail, ScanPage.Resume from) -> {
         out.u8(2).signed(chosen.rule()).text(chosen.place());
@@ -48,7 +52,8 @@ sealed interface Question {
   }
 
   static Question read(ByteReader in) {
-    return switch (in.index(3)) {
+    return switch (in.index(4)) {
+      case 3 -> new Look(in.bool());
       case 0 -> new Head();
       case 1 -> new Follow(Math.max(0, in.signed()));
       default ->

@@ -52,11 +52,11 @@ final class ShardState implements ShardView {
    */
   void apply(Entry entry, Runnable show) {
     timeMs = Math.max(timeMs, entry.timeMs());
-    ledger.append(decider.begin(timeMs));
+    ledger.append(decider.begin(timeMs), timeMs);
     show.run();
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
-    ledger.append(decider.decide(timeMs));
+    ledger.append(decider.decide(timeMs), timeMs);
     show.run();
   }
 

@@ -51,7 +51,8 @@ class LedgerTest {
       ledger.append(
           IntStream.range(0, 3440)
               .mapToObj(place -> Verdict.clear(about(place, now), false))
-              .toList());
+              .toList(),
+          0);
     }
     assertThat((double) ledger.sizeBytes() / ledger.records()).isLessThan(1.1);
     assertThat(snapshot(ledger).length).isLessThan(3440 * 16);
@@ -125,7 +126,7 @@ class LedgerTest {
               default -> Verdict.clear(about, false);
             });
       }
-      ledger.append(batch);
+      ledger.append(batch, 0);
       written.addAll(batch);
     }
     return written;

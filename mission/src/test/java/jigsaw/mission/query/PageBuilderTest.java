@@ -50,7 +50,7 @@ class PageBuilderTest {
                     Evidence.COMPLETE,
                     List.of(new EventRange(0, window, window)),
                     List.of()));
-        view.ledger.append(List.of(history.getLast()));
+        view.ledger.append(List.of(history.getLast()), 0);
       }
     }
     List<Integer> inShardZero = Collections.nCopies(Fleet.POSTS, 0);

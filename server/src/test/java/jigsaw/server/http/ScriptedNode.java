@@ -18,6 +18,7 @@ import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.UnavailableException;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.squad.EvidencePage;
@@ -131,7 +132,7 @@ final class ScriptedNode implements MissionQueries, Administration {
     for (int shard = 0; shard < feeds.size(); shard++) {
       for (int i = after.positions().get(shard).intValue(); i < feeds.get(shard).size(); i++) {
         cursor = cursor.with(shard, i + 1);
-        items.add(new Feed.Item(feeds.get(shard).get(i), cursor));
+        items.add(new Feed.Item(feeds.get(shard).get(i), 0, cursor));
       }
     }
     return new Feed.Page(items, cursor, List.of());
@@ -143,5 +144,10 @@ final class ScriptedNode implements MissionQueries, Administration {
             ? new EvidencePage.Unavailable("it is reconciling")
             : new EvidencePage.Events(
                 events.stream().filter(e -> e.seq() >= fromSeq).limit(EVIDENCE_PAGE).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Situation> situation() {
+    return CompletableFuture.completedFuture(new Situation(List.of(), List.of()));
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A zone's emissions by second: the largest total that each squad has reported, summed. */
 final class ZoneState implements PlaceState {
   private static final long NO_SECOND = -1;
+  private static final double WARNING_SHARE = 0.8;
   private static final int MINUTE = MinuteTotals.SECONDS;
 
   private static final int BURST_SECONDS = 2;
@@ -93,6 +94,14 @@ final class ZoneState implements PlaceState {
     long next = nowMs / 1000 + 1;
     long soon = Amounts.plus(sum(next - lookbackSeconds, next), sum(next - BURST_SECONDS, next));
     return soon >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
+  }
+
+  @Override
+  public Usage usage(long nowMs) {
+    long next = nowMs / 1000 + 1;
+    long used = sum(next - lookbackSeconds, next);
+    return new Usage(
+        used, budget, used < budget && (double) used >= WARNING_SHARE * (double) budget);
   }
 
   @Override

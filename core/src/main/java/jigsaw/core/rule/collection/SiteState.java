@@ -78,6 +78,15 @@ final class SiteState implements PlaceState {
   }
 
   @Override
+  public Usage usage(long nowMs) {
+    long seen =
+        kinds.stream()
+            .filter(held -> firstInstantWithAll(List.of(held), nowMs, nowMs + 1) != NO_INSTANT)
+            .count();
+    return new Usage(seen, kinds.size(), seen > 0 && seen == kinds.size() - 1);
+  }
+
+  @Override
   public void forgetBefore(long timeMs) {
     for (NavigableMap<Long, Sighting> held : kinds) {
       Long latest = held.lowerKey(timeMs);

@@ -104,6 +104,12 @@ final class CellState implements PlaceState {
   }
 
   @Override
+  public Usage usage(long nowMs) {
+    long inside = agents.values().stream().filter(stays -> stays.getLast().open()).count();
+    return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
+  }
+
+  @Override
   public void forgetBefore(long timeMs) {
     agents.values().forEach(stays -> stays.removeIf(stay -> stay.toMs() < timeMs));
     agents.values().removeIf(List::isEmpty);

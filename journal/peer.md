@@ -50,3 +50,26 @@ One producer for each squad is the default because the targets were set against 
 
 Not swept: Flink's buffer timeout (only 5 and 2 ms were run at the standard load), compression, the brokers' thread
 counts and their timeouts.
+
+## Results
+
+Each row is one run of the `standard` preset. The judge found no Violation missed or false in any but the last. A rule
+has about 70 to 220 samples in 60 s, so its p99 is its worst sample or nearly.
+
+| run | live wait, p99 of the worst rule, ms | late wait after the replay, ms | cores | disk, bytes an event and copy | memory of all four, MiB |
+|---|---|---|---|---|---|
+| 60 s, seed 1, parallelism 3 | 247 | 508 | 10.0 | 11.3 | 5,005 |
+| 60 s, seed 2 | 132 | 272 | 10.6 | 11.4 | 5,208 |
+| 60 s, seed 1, 12 regional gateways, parallelism 3 | 90 | 269 | 5.4 | 11.2 | 4,889 |
+| 40 s, the controller's broker killed at 19 s | 2,967 in the next 10 s; 308 after its return | 3,244 | 9.1 | 11.1 | 4,328 |
+| 20 s, 3 million events/s | 4,116 | 6,346 | 6.9 | 9.6 | 5,641 |
+| 20 s, 6 million events/s: **failed** | 5,597, and 12 Violations not there 5 s after the end | 12,760 | 6.8 | 9.4 | 5,744 |
+
+The 247 ms is one Violation that came during the replay; that run's next slowest took 159 ms. In the run with the kill,
+the replay also fell in the 10 s after it.
+
+**3 million events/s is a lower bound on the peer's rate.** `--rate` also multiplies the dark squad's backlog, to 12 and
+24 million events. It all goes through one producer and one partition, and the generator ran 2.9 s and 11 s late at p99,
+probably waiting for that producer's 32 MB buffer. The median live wait was under 180 ms in both runs, and the cluster
+used 7 of the 16 cores. Larger batches and buffers, or a topic of their own for backlogs, are untried and should raise
+the figure.

@@ -20,6 +20,7 @@
     <module>consensus</module>
     <module>mission</module>
     <module>client</module>
+    <module>operator</module>
     <module>server</module>
     <module>judge</module>
     <module>swarm</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-operator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-squad</artifactId>
       <version>${project.version}</version>
     </dependency>

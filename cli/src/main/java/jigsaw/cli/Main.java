@@ -31,6 +31,13 @@ import picocli.CommandLine.ScopeType;
       VerdictsCommand.class,
       EvidenceCommand.class,
       StatusCommand.class,
+      ExplainCommand.class,
+      ReportCommand.class,
+      IncidentsCommand.class,
+      AcknowledgeCommand.class,
+      AlertsCommand.class,
+      ProveCommand.class,
+      VerifyCommand.class,
       AuditCommand.class,
       CommandLine.HelpCommand.class,
     })

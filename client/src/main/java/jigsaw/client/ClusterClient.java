@@ -115,15 +115,27 @@ public final class ClusterClient {
 
   /** Gives the consumer an agent's durable events in order, each once, as trace lines. */
   public void evidence(int agent, Consumer<String> lines) {
+    evidence(agent, 1, Long.MAX_VALUE, lines);
+  }
+
+  /** The same for the numbers from one to another, both included. */
+  public void evidence(int agent, long fromSeq, long toSeq, Consumer<String> lines) {
     String name = mission.agents().get(agent).name();
-    String[] lastLine = {"{\"seq\":0}"};
+    String[] lastLine = {"{\"seq\":" + (fromSeq - 1) + "}"};
     failover.ask(
         placement.squadReplicas().get(roster.squadOf(agent)),
         node -> {
           long next = Json.MAPPER.readTree(lastLine[0]).path("seq").asLong() + 1;
           return requests.stream(
               node,
-              NodeRequests.target("evidence", "agent", name, "from_seq", Long.toString(next)),
+              NodeRequests.target(
+                  "evidence",
+                  "agent",
+                  name,
+                  "from_seq",
+                  Long.toString(next),
+                  "to_seq",
+                  Long.toString(toSeq)),
               line -> {
                 lines.accept(line);
                 lastLine[0] = line;
@@ -155,6 +167,30 @@ public final class ClusterClient {
   /** The document that {@code jigsaw status --json} prints. */
   public ObjectNode status() {
     return new ClusterStatus(requests, roster).gather(failover);
+  }
+
+  /** One JSON document under /v1. The parameters are names and values in turn. */
+  public ObjectNode document(String path, String... parameters) {
+    return failover.ask(List.of(), node -> documentOf(node, path, parameters));
+  }
+
+  /** The same from one node, with no second try. */
+  public ObjectNode documentOf(int node, String path, String... parameters) throws IOException {
+    return requests.get(node, NodeRequests.target(path, parameters));
+  }
+
+  /** An agent's log, exactly as signed, through its first marker from the window on or its last. */
+  public List<String> signedLog(int agent, long window) {
+    String target =
+        NodeRequests.target(
+            "log", "agent", mission.agents().get(agent).name(), "window", Long.toString(window));
+    return failover.ask(
+        placement.squadReplicas().get(roster.squadOf(agent)),
+        node -> {
+          List<String> lines = new ArrayList<>();
+          requests.stream(node, target, lines::add);
+          return lines;
+        });
   }
 
   /** What a node says of itself, if it serves. */

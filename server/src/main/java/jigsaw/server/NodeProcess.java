@@ -98,6 +98,7 @@ public final class NodeProcess {
             node.missionTier().queries(),
             node.squads()::status,
             node.squads()::evidence,
+            node.squads()::markers,
             node::awaited,
             node.control()));
   }

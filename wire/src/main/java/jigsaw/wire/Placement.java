@@ -26,6 +26,10 @@ public record Placement(
   /** A machine, and where agents, other nodes and operators reach it. */
   public record Node(
       String name, String site, String host, int agentPort, int peerPort, int httpPort) {
+    public String consoleAddress() {
+      return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + httpPort + "/";
+    }
+
     void write(ByteWriter out) {
       out.text(name).text(site).text(host).varint(agentPort).varint(peerPort).varint(httpPort);
     }

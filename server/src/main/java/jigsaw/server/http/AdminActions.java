@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
+import jigsaw.operator.alert.Route;
 import tools.jackson.databind.JsonNode;
 
 /** Every order that the API takes, by its name under {@code /v1/admin/}. */
@@ -15,6 +16,8 @@ final class AdminActions {
   static Map<String, AdminEndpoints.Action> all() {
     Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
     actions.put("note", of(_ -> (current, _) -> new Outcome(current, List.of())));
+    actions.put("alerts-add", of(Route::adding, Route.FIELDS.toArray(String[]::new)));
+    actions.put("alerts-remove", of(Route::removing, "name"));
     return actions;
   }
 

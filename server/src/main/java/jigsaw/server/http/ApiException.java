@@ -4,6 +4,8 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.util.concurrent.TimeoutException;
 import jigsaw.client.ControlLine;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
 import jigsaw.files.Json;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.query.UnavailableException;
@@ -23,7 +25,9 @@ final class ApiException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case ApiException known -> known;
-      case UnavailableException _, TimeoutException _ -> unavailable(message);
+      case UnavailableException _, UnreachableException _, TimeoutException _ ->
+          unavailable(message);
+      case RefusedException _ -> notFound(message);
       case RefusedChangeException _ -> new ApiException(HttpStatus.CONFLICT, message);
       case HttpResponseException http ->
           new ApiException(HttpStatus.forStatus(http.getStatus()), message);

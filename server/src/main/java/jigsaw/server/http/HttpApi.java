@@ -6,6 +6,7 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import jigsaw.client.NodeFolder;
@@ -14,6 +15,7 @@ import jigsaw.files.VerdictJson;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionQueries;
+import jigsaw.net.FileDisk;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -30,9 +32,15 @@ public final class HttpApi implements AutoCloseable {
   private static final long MAX_BODY_BYTES = 16 << 20;
 
   private final Javalin javalin;
+  private final OperatorEndpoints operator;
 
   /** Binds the node's HTTP port and starts to serve. */
   public HttpApi(NodeFolder node, NodeServices services) {
+    Supplier<Selections> selections =
+        new Derived<>(services.administration()::current, now -> new Selections(now.mission()));
+    operator =
+        new OperatorEndpoints(
+            node, services, selections, new FileDisk(node.data().resolve("operator")));
     javalin =
         Javalin.create(
             config -> {
@@ -43,24 +51,30 @@ public final class HttpApi implements AutoCloseable {
               config.http.maxRequestSize = MAX_BODY_BYTES;
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
-              config.routes.before(new Tokens(node.adminToken(), node.readToken())::admit);
-              route(config, node, services);
+              config.routes.before("/v1/*", new Tokens(node.adminToken(), node.readToken())::admit);
+              route(config, node, services, selections, operator);
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);
             });
     javalin.start();
+    operator.start();
   }
 
   @Override
   public void close() {
+    operator.close();
     javalin.stop();
   }
 
-  private static void route(JavalinConfig config, NodeFolder node, NodeServices services) {
+  private static void route(
+      JavalinConfig config,
+      NodeFolder node,
+      NodeServices services,
+      Supplier<Selections> selections,
+      OperatorEndpoints operator) {
     MissionQueries queries = services.queries();
     Administration administration = services.administration();
     Supplier<Configuration> current = administration::current;
-    Supplier<Selections> selections = new Derived<>(current, now -> new Selections(now.mission()));
     Supplier<VerdictJson> json = new Derived<>(current, now -> new VerdictJson(now.mission()));
     FeedEndpoints feed = new FeedEndpoints(queries, json);
     Supplier<NodeEndpoints> self =
@@ -78,11 +92,10 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/feed", () -> feed::feed);
     get.accept(
         "/v1/verdicts", () -> new VerdictEndpoint(selections.get(), queries, json.get())::verdicts);
-    get.accept(
-        "/v1/evidence",
-        () ->
-            new EvidenceEndpoint(current.get().mission(), selections.get(), services.evidence())
-                ::evidence);
+    Supplier<EvidenceEndpoint> evidence =
+        () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
+    get.accept("/v1/evidence", () -> evidence.get()::evidence);
+    get.accept("/v1/log", () -> evidence.get()::signedLog);
     get.accept(
         "/v1/status",
         () ->
@@ -91,12 +104,20 @@ public final class HttpApi implements AutoCloseable {
                 ::status);
     get.accept("/v1/configuration", () -> admin::configuration);
     get.accept("/v1/audit", () -> admin::audit);
-    AdminActions.all()
-        .forEach(
-            (name, action) ->
-                config.routes.post(
-                    "/v1/admin/" + name,
-                    request -> Reply.serve(request, admin.serving(name, action))));
+    get.accept("/v1/map", () -> operator::map);
+    get.accept("/v1/situation", () -> operator::situation);
+    get.accept("/v1/cluster", () -> operator::cluster);
+    get.accept("/v1/incidents", () -> operator::incidents);
+    get.accept("/v1/alerts", () -> operator::alerts);
+    get.accept("/v1/explain", () -> operator::explain);
+    config.routes.get("/", OperatorEndpoints::console);
+    config.routes.get("/console/{file}", OperatorEndpoints::console);
+    Map<String, AdminEndpoints.Action> actions = AdminActions.all();
+    actions.put("acknowledge", operator.acknowledge());
+    actions.forEach(
+        (name, action) ->
+            config.routes.post(
+                "/v1/admin/" + name, request -> Reply.serve(request, admin.serving(name, action))));
   }
 
   private static void fail(Exception thrown, Context request) {

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import jigsaw.core.log.Marker;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.squad.EvidencePage;
@@ -17,10 +18,16 @@ public record NodeServices(
     MissionQueries queries,
     Supplier<CompletableFuture<TierStatus>> squads,
     EvidencePages evidence,
+    MarkerPages markers,
     Supplier<List<String>> awaited,
     Administration administration) {
   /** Reads an agent's durable events. */
   public interface EvidencePages {
     CompletableFuture<EvidencePage> from(int agent, long seq);
+  }
+
+  /** Reads an agent's durable markers. */
+  public interface MarkerPages {
+    CompletableFuture<List<Marker>> from(int agent, long window);
   }
 }

@@ -47,7 +47,12 @@ final class ScriptedNode implements MissionQueries, Administration {
   NodeServices services(Configuration first) {
     configuration = first;
     return new NodeServices(
-        this, () -> CompletableFuture.completedFuture(tier), this::evidence, () -> awaited, this);
+        this,
+        () -> CompletableFuture.completedFuture(tier),
+        this::evidence,
+        (_, _) -> CompletableFuture.completedFuture(List.of()),
+        () -> awaited,
+        this);
   }
 
   @Override

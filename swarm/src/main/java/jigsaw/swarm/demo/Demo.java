@@ -50,6 +50,11 @@ public final class Demo {
               .formatted(workload.agents(), DURATION_MS / 1000));
       progress.accept(
           "In another terminal, try: ./jigsaw status --cluster " + cluster.folder().path() + "\n");
+      progress.accept(
+          "The console, whose certificate is the demo's own: %s#token=%s\n"
+              .formatted(
+                  cluster.folder().placement().nodes().getFirst().consoleAddress(),
+                  cluster.folder().adminToken()));
       FutureTask<PlayReport> play =
           new FutureTask<>(
               () -> Swarm.play(cluster.folder(), workload, new SwarmOptions(1, null, _ -> {})));

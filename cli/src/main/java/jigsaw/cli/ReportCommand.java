@@ -1,0 +1,72 @@
+package jigsaw.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.UnreachableException;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.InputException;
+import jigsaw.files.Times;
+import jigsaw.operator.explain.ReportRows;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "report",
+    description = "Prints a rule's or a place's verdicts over a period, with no holes in time.")
+final class ReportCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--rule", paramLabel = "R", description = "Only this rule, which may be limits.")
+  private String rule = "";
+
+  @Option(names = "--place", paramLabel = "P", description = "Only this place; in limits, agent.")
+  private String place = "";
+
+  @Option(names = "--from", paramLabel = "T", description = "The start (default: the mission's).")
+  private String from = "";
+
+  @Option(
+      names = "--to",
+      paramLabel = "T",
+      description = "The end (default: now, or the mission's if that is past).")
+  private String to = "";
+
+  @Option(names = "--json", description = "Print JSON lines in place of CSV.")
+  private boolean json;
+
+  @Override
+  public Integer call() {
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    Mission mission = client.mission();
+    long fromMs = time("--from", from, mission.startsMs());
+    long toMs = time("--to", to, Math.min(System.currentTimeMillis(), mission.endsMs()));
+    if (toMs <= fromMs) {
+      throw new InputException(
+          "--to", 0, "the period must end after it starts, at " + Times.format(fromMs));
+    }
+    List<ObjectNode> rows = new ArrayList<>();
+    boolean whole = ReportRows.of(client, rule, place, fromMs, toMs, rows::add);
+    try (Output out = new Output()) {
+      if (!json) {
+        out.data(ReportRows.csvHeader());
+      }
+      rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row)));
+    }
+    if (!whole) {
+      throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");
+    }
+    return 0;
+  }
+
+  private static long time(String option, String text, long ifAbsentMs) {
+    try {
+      return text.isEmpty() ? ifAbsentMs : Times.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new InputException(option, 0, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package jigsaw.cli;
+
+import jigsaw.files.InputException;
+import jigsaw.files.Times;
+import picocli.CommandLine.Parameters;
+
+/** The words that name one verdict. */
+final class VerdictAddress {
+  @Parameters(index = "0", paramLabel = "RULE", description = "The rule, which may be limits.")
+  String rule = "";
+
+  @Parameters(index = "1", paramLabel = "PLACE", description = "The place; in limits, the agent.")
+  String place = "";
+
+  @Parameters(
+      index = "2",
+      paramLabel = "TIME",
+      description = "A time in the window: RFC 3339 or epoch milliseconds.")
+  private String time = "";
+
+  long timeMs() {
+    try {
+      return Times.parse(time);
+    } catch (IllegalArgumentException e) {
+      throw new InputException("TIME", 0, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package jigsaw.operator;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Optional;
+
+/** The web console's files. They hold no data, so they need no token. */
+public final class Console {
+  /** The page loads nothing from elsewhere, and runs no script that is not one of these files. */
+  public static final String POLICY =
+      "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
+
+  private static final String LEAFLET = "/META-INF/resources/webjars/leaflet/1.9.4/dist/";
+  private static final Map<String, String> TYPES =
+      Map.of("html", "text/html", "js", "text/javascript", "css", "text/css");
+
+  private Console() {}
+
+  /** One of the files. */
+  public record Asset(String contentType, byte[] bytes) {}
+
+  public static Optional<Asset> asset(String name) throws IOException {
+    if (!name.matches("[a-z]+\\.(html|js|css)")) {
+      return Optional.empty();
+    }
+    try (InputStream in =
+        Console.class.getResourceAsStream(
+            (name.startsWith("leaflet.") ? LEAFLET : "/console/") + name)) {
+      String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
+      return in == null ? Optional.empty() : Optional.of(new Asset(type, in.readAllBytes()));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package jigsaw.operator.alert;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
+import jigsaw.files.Json;
+import jigsaw.host.Disk;
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.mission.control.Configuration;
+import jigsaw.operator.SavedState;
+import jigsaw.operator.incident.Acknowledgements;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentDesk;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Sends alerts at least once. Every member of the control group knows the same incidents and copies
+ * the others' deliveries; for each route, the first that is able sends. Two senders at once cause
+ * only repeats, so this needs no election.
+ */
+public final class Dispatcher {
+  private static final long ROUND_MS = 250;
+  private static final long COMPARE_EVERY_MS = 1000;
+  private static final long SAVE_EVERY_MS = 10_000;
+
+  private final int self;
+  private final IncidentDesk desk;
+  private final Supplier<Configuration> configuration;
+  private final Supplier<ClusterClient> cluster;
+  private final SavedState saved;
+  private final Deliveries deliveries = new Deliveries();
+  private final Map<Route, Courier> couriers = new ConcurrentHashMap<>();
+  private final Map<Courier, Thread> rounds = new HashMap<>();
+  private final Map<Integer, Long> copiedThrough = new ConcurrentHashMap<>();
+  private @Nullable HttpClient http;
+
+  /** The routes that an earlier member is serving; null until the others have been asked. */
+  private volatile @Nullable Set<String> servedElsewhere;
+
+  public Dispatcher(
+      int self,
+      IncidentDesk desk,
+      Supplier<Configuration> configuration,
+      Supplier<ClusterClient> cluster,
+      Disk disk) {
+    this.self = self;
+    this.desk = desk;
+    this.configuration = configuration;
+    this.cluster = cluster;
+    this.saved = new SavedState(disk, "deliveries");
+  }
+
+  /** The routes, how this node fares with each, and its deliveries after a number. */
+  public ObjectNode describe(long after) {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    ArrayNode routes = document.putArray("routes");
+    for (Route route : Route.in(configuration.get())) {
+      Courier courier = couriers.get(route);
+      String failure = courier == null ? "" : courier.failure();
+      routes.add(
+          route
+              .describe()
+              .put("failure", failure)
+              .put("able", failure.isEmpty() && desk.isCurrent()));
+    }
+    deliveries.describeAfter(after, document);
+    return document;
+  }
+
+  /** Sends until the thread is interrupted. */
+  public void send() throws InterruptedException {
+    while (true) {
+      Thread.sleep(ROUND_MS);
+      Configuration now = configuration.get();
+      List<Route> routes = routesOf(now);
+      Set<String> served = servedElsewhere;
+      List<Route> own =
+          routes.stream()
+              .filter(route -> served != null && !served.contains(route.name()))
+              .toList();
+      couriers.keySet().retainAll(own);
+      rounds.values().removeIf(round -> !round.isAlive());
+      if (!own.isEmpty() && desk.isCurrent()) {
+        startRounds(own, now);
+      }
+    }
+  }
+
+  /** Compares deliveries with the other members until the thread is interrupted. */
+  public void compare() throws InterruptedException {
+    saved.load(deliveries::restore);
+    long savedMark = deliveries.mark();
+    long savedAtMs = 0;
+    while (true) {
+      Configuration now = configuration.get();
+      servedElsewhere =
+          routesOf(now).isEmpty() ? null : askOthers(now.placement().controlMembers());
+      if (deliveries.mark() != savedMark
+          && System.currentTimeMillis() - savedAtMs > SAVE_EVERY_MS) {
+        savedMark = deliveries.mark();
+        savedAtMs = System.currentTimeMillis();
+        saved.save(deliveries.snapshot());
+      }
+      Thread.sleep(COMPARE_EVERY_MS);
+    }
+  }
+
+  private List<Route> routesOf(Configuration now) {
+    return now.placement().controlMembers().contains(self) ? Route.in(now) : List.of();
+  }
+
+  private void startRounds(List<Route> routes, Configuration now) {
+    List<Incident> incidents = desk.incidents();
+    Map<String, AuditEntry> acknowledged = Acknowledgements.in(now);
+    for (Route route : routes) {
+      Courier courier = couriers.computeIfAbsent(route, _ -> newCourier(route, now));
+      rounds.computeIfAbsent(
+          courier,
+          _ ->
+              Thread.startVirtualThread(
+                  () -> courier.deliver(incidents, acknowledged, System.currentTimeMillis())));
+    }
+  }
+
+  private Courier newCourier(Route route, Configuration now) {
+    if (http == null) {
+      http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    }
+    return new Courier(
+        route,
+        deliveries,
+        http,
+        now.mission().name(),
+        now.placement().nodes().get(self).consoleAddress());
+  }
+
+  private Set<String> askOthers(List<Integer> members) {
+    Set<String> served = new HashSet<>();
+    for (int member : members) {
+      for (JsonNode route : member == self ? Json.MAPPER.missingNode() : copyFrom(member)) {
+        if (member < self && route.path("able").asBoolean()) {
+          served.add(route.path("name").asString());
+        }
+      }
+    }
+    return served;
+  }
+
+  /** Takes over a member's deliveries and returns its routes; none if it does not answer. */
+  private JsonNode copyFrom(int member) {
+    try {
+      ObjectNode answer;
+      do {
+        answer =
+            cluster
+                .get()
+                .documentOf(
+                    member, "alerts", "after", copiedThrough.getOrDefault(member, 0L).toString());
+        answer.path("delivered").forEach(key -> deliveries.add(key.asString()));
+        copiedThrough.put(member, answer.path("through").asLong());
+      } while (answer.path("more").asBoolean());
+      return answer.path("routes");
+    } catch (IOException | RefusedException away) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package jigsaw.operator.alert;
+
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.files.Durations;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Spelling;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentBook;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Where some alerts go.
+ *
+ * @param rules empty for all. A squad's alert has no rule, and goes to every route of its region
+ * @param regions empty for all
+ * @param addedMs incidents that were over before then are not sent
+ */
+public record Route(
+    String name,
+    Format format,
+    URI url,
+    List<String> rules,
+    List<String> regions,
+    long unknownAfterMs,
+    long heartbeatMs,
+    long addedMs) {
+  public static final List<String> FIELDS =
+      List.of("name", "format", "url", "rules", "regions", "unknown_after", "heartbeat");
+
+  private static final String SETTING = "alert-route-1/";
+
+  /** What the receiver speaks. */
+  public enum Format {
+    WEBHOOK,
+    ALERTMANAGER
+  }
+
+  public static List<Route> in(Configuration configuration) {
+    return configuration.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(SETTING) && !setting.getValue().isEmpty())
+        .map(setting -> Json.MAPPER.readValue(setting.getValue(), Route.class))
+        .toList();
+  }
+
+  public static Administration.Change adding(JsonNode body) {
+    String name = body.path("name").asString("");
+    URI url = URI.create(body.path("url").asString(""));
+    if (name.isBlank()
+        || url.getHost() == null
+        || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
+      throw new IllegalArgumentException(
+          "a route needs a name, and a URL that starts with http:// or https://");
+    }
+    Format format =
+        Json.constant(Format.values(), body.path("format").asString("webhook"), "format");
+    long unknownAfterMs = duration(body, "unknown_after", IncidentBook.LEAST_WAIT_MS);
+    long heartbeatMs = duration(body, "heartbeat", 1000);
+    return (current, nowMs) -> {
+      Mission mission = current.mission();
+      Stream<String> rules =
+          Stream.concat(mission.rules().stream().map(RuleSpec::name), Stream.of(Names.LIMITS));
+      Route route =
+          new Route(
+              name,
+              format,
+              url,
+              known(body, "rule", rules),
+              known(body, "region", mission.agents().stream().map(AgentSpec::region)),
+              unknownAfterMs,
+              heartbeatMs,
+              nowMs);
+      return new Outcome(
+          current.withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
+          List.of("alerts go to " + name + " at " + url.getHost()));
+    };
+  }
+
+  public static Administration.Change removing(JsonNode body) {
+    String name = body.path("name").asString("");
+    return (current, _) -> {
+      List<String> names = in(current).stream().map(Route::name).toList();
+      if (!names.contains(name)) {
+        throw new RefusedChangeException(Spelling.unknown("route", name, names));
+      }
+      return new Outcome(
+          current.withSetting(SETTING + name, ""), List.of("alerts no longer go to " + name));
+    };
+  }
+
+  boolean carries(Incident incident) {
+    return (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
+        && (regions.isEmpty()
+            || incident.regions().isEmpty()
+            || !Collections.disjoint(regions, incident.regions()));
+  }
+
+  /** Leaves out the URL's path and query, which often hold a secret. */
+  public ObjectNode describe() {
+    ObjectNode json =
+        Json.MAPPER.createObjectNode().put("name", name).put("format", Json.word(format));
+    json.put("host", url.getHost());
+    rules.forEach(json.putArray("rules")::add);
+    regions.forEach(json.putArray("regions")::add);
+    return json.put("unknown_after", Durations.format(unknownAfterMs))
+        .put("heartbeat", Durations.format(heartbeatMs));
+  }
+
+  private static long duration(JsonNode body, String field, long leastMs) {
+    long lengthMs = Durations.parse(body.path(field).asString("60s"));
+    if (lengthMs < leastMs) {
+      throw new IllegalArgumentException(field + " must be at least " + Durations.format(leastMs));
+    }
+    return lengthMs;
+  }
+
+  private static List<String> known(JsonNode body, String what, Stream<String> existing) {
+    JsonNode given = body.path(what + "s");
+    if (!given.isMissingNode() && !given.isArray()) {
+      throw new RefusedChangeException(what + "s must be a list of names");
+    }
+    List<String> all = existing.distinct().toList();
+    List<String> names = given.valueStream().map(name -> name.asString("")).toList();
+    for (String name : names) {
+      if (!all.contains(name)) {
+        throw new RefusedChangeException(Spelling.unknown(what, name, all));
+      }
+    }
+    return names;
+  }
+}

@@ -1,0 +1,170 @@
+package jigsaw.operator.explain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Degrees;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
+import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.Situation;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Says why one verdict is what it is. Blocks while it fetches from the cluster. */
+public final class Explainer {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final ClusterClient cluster;
+  private final VerdictJson json;
+
+  /**
+   * Which part of a long list is wanted.
+   *
+   * @param allEvents also those in a Violation's ranges that are no piece
+   */
+  public record Page(long offset, int limit, boolean allEvents) {}
+
+  public Explainer(Rulebook rulebook, ClusterClient cluster) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.cluster = cluster;
+    this.json = new VerdictJson(mission);
+  }
+
+  /**
+   * The present verdict of the window that holds the time.
+   *
+   * @throws RefusedException if it has none
+   */
+  public static Verdict verdictAt(ClusterClient cluster, String rule, String place, long timeMs) {
+    List<String> lines = new ArrayList<>();
+    VerdictQuery query =
+        new VerdictQuery(rule, place, Long.toString(timeMs), Long.toString(timeMs + 1), "");
+    if (!cluster.verdicts(query, lines::add)) {
+      throw new UnreachableException("the shard that decides " + place + " cannot be reached");
+    }
+    if (lines.isEmpty()) {
+      String why =
+          rule.equals(Names.LIMITS)
+              ? "limits has no Violation of " + place
+              : "no window of the mission has begun";
+      throw new RefusedException(why + " at " + Times.format(timeMs));
+    }
+    return new VerdictJson(cluster.mission()).read(lines.getFirst()).verdict();
+  }
+
+  public ObjectNode explain(Verdict verdict, Situation situation, Page page) {
+    ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
+    Reasons reasons = new Reasons(rulebook, verdict);
+    ArrayNode blockers = document.putArray("blockers");
+    for (Missing missing : verdict.missing()) {
+      Coverage coverage = situation.agents().get(missing.agent());
+      ObjectNode blocker = FleetPicture.agent(mission, coverage).setAll(json.toJson(missing));
+      blockers.add(blocker.put("why", reasons.blocks(coverage, missing)));
+    }
+    long total =
+        switch (verdict.answer()) {
+          case VIOLATION -> addEvents(verdict, page, document.putArray("events"));
+          case CLEAR -> addAgents(verdict, situation, page, document);
+          case UNKNOWN -> 0;
+        };
+    long next = page.offset() + page.limit();
+    return document
+        .put("total", total)
+        .put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
+  private long addEvents(Verdict verdict, Page page, ArrayNode events) {
+    Rule rule =
+        page.allEvents() || verdict.rule() == Verdict.LIMITS
+            ? null
+            : rulebook.rules().get(verdict.rule());
+    long before = 0;
+    for (EventRange range :
+        rule != null && rule.countsPresence() ? endsOf(verdict.events()) : verdict.events()) {
+      long first = range.first() + Math.max(0, page.offset() - before);
+      long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
+      before += range.last() - range.first() + 1;
+      if (first <= last) {
+        String squad = mission.agents().get(range.agent()).squad();
+        cluster.evidence(
+            range.agent(),
+            first,
+            last,
+            line -> {
+              ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
+              if (rule == null
+                  || !rule.spec().type().equals("budget")
+                  || emitsInside(event, rule, verdict.place())) {
+                events.addObject().put("squad", squad).set("event", event);
+              }
+            });
+      }
+    }
+    return before;
+  }
+
+  /** A stay is told by the event that begins it and the one that proves it lasted. */
+  private static List<EventRange> endsOf(List<EventRange> stays) {
+    return EventRange.joined(
+        stays.stream()
+            .flatMap(
+                stay ->
+                    Stream.of(stay.first(), stay.last())
+                        .map(seq -> new EventRange(stay.agent(), seq, seq)))
+            .toList());
+  }
+
+  private static boolean emitsInside(JsonNode event, Rule rule, int zone) {
+    return event.path("type").asString().equals("emit")
+        && event.has("lat")
+        && rule.places()
+            .shape(zone)
+            .contains(
+                Degrees.toE7(event.path("lat").asDouble()),
+                Degrees.toE7(event.path("lon").asDouble()));
+  }
+
+  /**
+   * The agents that are still excused come first. One that has been sealed since counts as sealed.
+   */
+  private long addAgents(Verdict verdict, Situation situation, Page page, ObjectNode document) {
+    Predicate<Coverage> sealed = agent -> agent.sealedThroughMs() >= verdict.toMs();
+    document.put("sealed", situation.agents().stream().filter(sealed).count());
+    document.put("excused", situation.agents().stream().filter(sealed.negate()).count());
+    Reasons reasons = new Reasons(rulebook, verdict);
+    ArrayNode agents = document.putArray("agents");
+    situation.agents().stream()
+        .sorted(Comparator.comparing(sealed::test))
+        .skip(page.offset())
+        .limit(page.limit())
+        .forEach(
+            agent -> {
+              String why =
+                  sealed.test(agent)
+                      ? "its evidence is sealed through " + Times.format(agent.sealedThroughMs())
+                      : reasons.isExcused(agent);
+              agents.add(
+                  FleetPicture.agent(mission, agent)
+                      .put("excused", !sealed.test(agent))
+                      .put("why", why));
+            });
+    return situation.agents().size();
+  }
+}

@@ -1,0 +1,80 @@
+package jigsaw.operator.explain;
+
+import jigsaw.core.decide.Warning;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.files.GeoJson;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.mission.query.Situation;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The mission's ground and its fleet, as JSON. */
+public final class FleetPicture {
+  private FleetPicture() {}
+
+  /**
+   * What does not change between mission versions: the places as GeoJSON features, and the rules.
+   */
+  public static ObjectNode map(Mission mission) {
+    ObjectNode map =
+        Json.MAPPER
+            .createObjectNode()
+            .put("type", "FeatureCollection")
+            .put("mission", mission.name());
+    map.put("version", mission.version()).put("window_ms", mission.windowMs());
+    map.put("starts_ms", mission.startOf(mission.firstWindow()))
+        .put("ends_ms", mission.endOf(mission.lastWindow()));
+    map.put("position_error_m", mission.positionErrorM());
+    ArrayNode features = map.putArray("features");
+    for (RuleSpec rule : mission.rules()) {
+      for (PlaceSpec place : rule.places()) {
+        ObjectNode feature =
+            features.addObject().put("type", "Feature").set("geometry", GeoJson.of(place.shape()));
+        feature
+            .putObject("properties")
+            .put("rule", rule.name())
+            .put("place", place.name())
+            .put("rule_type", rule.type());
+      }
+    }
+    return map;
+  }
+
+  public static ObjectNode situation(
+      Mission mission, Names names, Situation situation, long nowMs) {
+    ObjectNode document =
+        Json.MAPPER.createObjectNode().put("now_ms", nowMs).put("version", mission.version());
+    document
+        .putArray("agents")
+        .addAll(situation.agents().stream().map(agent -> agent(mission, agent)).toList());
+    ArrayNode warnings = document.putArray("warnings");
+    for (Warning warning : situation.warnings()) {
+      ObjectNode entry = warnings.addObject().put("rule", names.rule(warning.rule()));
+      entry.put("place", names.place(warning.rule(), warning.place()));
+      entry.put("used", warning.used()).put("breaks_at", warning.breaksAt());
+    }
+    return document;
+  }
+
+  /** An agent, how far it is sealed, and its last sealed fix. */
+  static ObjectNode agent(Mission mission, Coverage coverage) {
+    AgentSpec spec = mission.agents().get(coverage.agent());
+    ObjectNode json =
+        Json.MAPPER.createObjectNode().put("agent", spec.name()).put("squad", spec.squad());
+    json.put("max_speed", spec.maxSpeedMps()).put("sealed_ms", coverage.sealedThroughMs());
+    Fix anchor = coverage.anchor();
+    if (anchor != null) {
+      json.put("lat", anchor.latE7() / Geo.DEGREE)
+          .put("lon", anchor.lonE7() / Geo.DEGREE)
+          .put("fix_ms", anchor.timeMs());
+    }
+    return json;
+  }
+}

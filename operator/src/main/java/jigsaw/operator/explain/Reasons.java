@@ -1,0 +1,59 @@
+package jigsaw.operator.explain;
+
+import java.util.Locale;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Times;
+
+/** Says why an agent that is not sealed through a window does or does not block a place. */
+record Reasons(Rulebook rulebook, Verdict verdict) {
+  String blocks(Coverage coverage, Missing missing) {
+    String since = Times.format(missing.sinceMs());
+    return switch (missing.cause()) {
+      case BLIND -> "it was blind within reach from " + since;
+      case NO_FIX -> "it had no fix within reach from " + since;
+      case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
+      case STRAYED -> "its unsealed events break its limits, so it could be anywhere";
+      case WRONG_DIGEST -> "its marker does not match its events, and " + reach(coverage);
+      case TWO_ACCOUNTS -> "it gave two accounts of its log, and " + reach(coverage);
+      case SILENT, REPLAYING -> "it is sealed only through " + since + ", and " + reach(coverage);
+    };
+  }
+
+  String isExcused(Coverage coverage) {
+    AgentSpec agent = rulebook.mission().agents().get(coverage.agent());
+    if (!rulebook.rules().get(verdict.rule()).concerns(agent)) {
+      return "its limits allow it no piece for this rule";
+    }
+    return reach(coverage)
+        + (agent.area() == AgentSpec.NO_AREA ? "" : ", and it keeps to its area");
+  }
+
+  private String reach(Coverage coverage) {
+    Rule rule = rulebook.rules().get(verdict.rule());
+    AgentSpec agent = rulebook.mission().agents().get(coverage.agent());
+    Fix anchor = coverage.anchor();
+    if (rule.spec().scope() == RuleSpec.Scope.FLEET) {
+      return "every agent is relevant under scope: fleet";
+    }
+    if (anchor == null) {
+      return "it has no sealed fix";
+    }
+    double reachM =
+        rulebook.reach().allowanceM(agent, Math.max(0, verdict.toMs() - anchor.timeMs()))
+            + rule.rangeM(agent);
+    double distanceM =
+        rule.places().shape(verdict.place()).distanceM(anchor.latE7(), anchor.lonE7());
+    return String.format(
+        Locale.ROOT,
+        "its last sealed fix is %,.0f m away with a reach of %,.0f m",
+        distanceM,
+        reachM);
+  }
+}

@@ -1,0 +1,202 @@
+package jigsaw.operator.proof;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.Marker;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Outbox;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.files.VerdictJson;
+import jigsaw.files.VerdictText;
+import jigsaw.wire.keys.VerifyingKey;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks a bundle with no cluster: every signature and digest, and then the verdict, by folding the
+ * logs with the engine that the cluster runs.
+ */
+public final class Verifier implements EventSource {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final Verdict claim;
+  private final Outbox outbox = new Outbox();
+  private final Map<Integer, SquadFold> folds = new HashMap<>();
+  private final Map<Integer, VerifyingKey> keys = new HashMap<>();
+  private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
+  private final Set<Integer> agents = new TreeSet<>();
+  private final Decider decider;
+  private long events;
+
+  /** The bundle does not prove its claim. */
+  public static final class RejectedException extends RuntimeException {
+    RejectedException(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * What a bundle proves.
+   *
+   * @param fingerprint of the mission that it rests on, with the keys and limits
+   */
+  public record Proved(
+      Mission mission, Verdict verdict, String fingerprint, int agents, long events) {}
+
+  private Verifier(JsonNode header) {
+    if (header.path("jigsaw_proof").asInt(0) != Prover.VERSION) {
+      throw new MalformedException("it is not a proof of version " + Prover.VERSION);
+    }
+    mission = MissionCodec.decode(header.required("mission").binaryValue());
+    rulebook = new Rulebook(mission);
+    claim = new VerdictJson(mission).read(header.required("verdict")).verdict();
+    if (claim.toMs() != claim.fromMs() + mission.windowMs() || claim.answer() == Answer.UNKNOWN) {
+      throw new MalformedException("its claim is not a Clear or a Violation of one window");
+    }
+    decider =
+        new Decider(rulebook, (rule, place) -> rule == claim.rule() && place == claim.place());
+  }
+
+  public static Proved verify(Iterator<String> lines) {
+    long number = 1;
+    Verifier verifier;
+    try {
+      verifier = new Verifier(Json.MAPPER.readTree(lines.hasNext() ? lines.next() : "{}"));
+      for (number = 2; lines.hasNext(); number++) {
+        LogLines.read(
+            lines.next(), verifier.mission.agents().size(), verifier::accept, verifier::accept);
+      }
+    } catch (MalformedException | JacksonException | IllegalArgumentException e) {
+      throw new RejectedException("line " + number + ": " + e.getMessage());
+    }
+    verifier.requireSealed();
+    Verdict reached = verifier.decide();
+    return new Proved(
+        verifier.mission,
+        reached,
+        fingerprint(verifier.mission),
+        verifier.agents.size(),
+        verifier.events);
+  }
+
+  public static String fingerprint(Mission mission) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(MissionCodec.encode(mission)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+  }
+
+  private void accept(EventBatch batch) {
+    SquadFold fold = foldOf(batch.agent());
+    if (batch.firstSeq() != fold.foldedEvents(batch.agent()).max() + 1) {
+      throw new MalformedException(
+          nameOf(batch.agent()) + " has a gap or a repeat before event " + batch.firstSeq());
+    }
+    fold.fold(batch);
+    events += batch.events().size();
+    if (claim.rule() != Verdict.LIMITS
+        && batch.last().timeMs() >= claim.fromMs() - mission.rules().get(claim.rule()).withinMs()) {
+      recent.computeIfAbsent(batch.agent(), _ -> new ArrayList<>()).add(batch);
+    }
+  }
+
+  private void accept(Marker marker) {
+    AgentSpec agent = mission.agents().get(marker.agent());
+    if (!keys.computeIfAbsent(marker.agent(), _ -> VerifyingKey.fromBase64(agent.key()))
+        .signed(mission.name(), agent.name(), marker)) {
+      throw new MalformedException(agent.name() + " did not sign this marker");
+    }
+    SquadFold fold = foldOf(marker.agent());
+    fold.fold(marker);
+    if (fold.coverage(marker.agent()).markedEndMs() != mission.endOf(marker.window())) {
+      throw new MalformedException("the events of " + agent.name() + " do not match this marker");
+    }
+    decider.accept(0, outbox.take(Integer.MAX_VALUE));
+  }
+
+  private void requireSealed() {
+    for (int agent : List.copyOf(agents)) {
+      if (!foldOf(agent).coverage(agent).received().isEmpty()) {
+        throw new RejectedException("no marker seals the last events of " + nameOf(agent));
+      }
+    }
+    for (EventRange range : claim.events()) {
+      if (foldOf(range.agent()).coverage(range.agent()).sealedSeq() < range.last()) {
+        throw new RejectedException(
+            "no marker seals event " + range.last() + " of " + nameOf(range.agent()));
+      }
+    }
+  }
+
+  private Verdict decide() {
+    List<Verdict> records = new ArrayList<>(decider.decide(claim.toMs()));
+    for (Inquiry inquiry : decider.inquiries()) {
+      inquiry
+          .squads()
+          .forEach(
+              squad -> decider.accept(Objects.requireNonNull(folds.get(squad)).testify(inquiry)));
+    }
+    records.addAll(decider.decide(claim.toMs()));
+    if (claim.rule() != Verdict.LIMITS) {
+      records.addAll(decider.open(claim.rule(), claim.place(), claim.toMs()));
+    }
+    Verdict reached =
+        records.reversed().stream()
+            .filter(record -> record.rule() == claim.rule() && record.place() == claim.place())
+            .filter(record -> record.fromMs() <= claim.fromMs() && claim.toMs() <= record.toMs())
+            .findFirst()
+            .orElseThrow(() -> new RejectedException("its logs give no verdict for that window"));
+    Verdict ofWindow = reached.over(claim.fromMs(), claim.toMs(), reached.events());
+    if (reached.answer() != claim.answer()) {
+      throw new RejectedException(
+          "its logs give another answer: " + new VerdictText(mission).describe(ofWindow));
+    }
+    return ofWindow;
+  }
+
+  private SquadFold foldOf(int agent) {
+    agents.add(agent);
+    return folds.computeIfAbsent(
+        rulebook.roster().squadOf(agent), squad -> new SquadFold(rulebook, squad, this, outbox));
+  }
+
+  private String nameOf(int agent) {
+    return mission.agents().get(agent).name();
+  }
+
+  /** Events are folded in order, so none is read back by number. */
+  @Override
+  public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+    return null;
+  }
+
+  @Override
+  public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+    recent.getOrDefault(agent, List.of()).forEach(batches);
+  }
+}

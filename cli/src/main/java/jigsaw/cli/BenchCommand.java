@@ -46,8 +46,13 @@ final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "F",
       description =
-          "KIND:NODE@WHEN[+LENGTH], such as kill:n1@60s+10s. The kinds are kill, pause, empty and old. May be repeated.")
+          "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. docs/failures.md lists the kinds. May be repeated.")
   private List<String> faults = new ArrayList<>();
+
+  @Option(
+      names = "--overload",
+      description = "The load is beyond the cluster: Violations may be late, but nothing else.")
+  private boolean overload;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node processes (default: 3).")
   private int nodes = 3;
@@ -148,7 +153,8 @@ final class BenchCommand implements Callable<Integer> {
           nodes,
           basePort,
           processes,
-          faults.stream().map(NodeFault::parse).toList(),
+          faults.stream().map(fault -> NodeFault.parse(fault, nodes)).toList(),
+          overload,
           jvmOptions,
           nodeCpus,
           swarmCpus,

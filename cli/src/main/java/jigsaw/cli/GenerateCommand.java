@@ -39,7 +39,8 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--preset",
       paramLabel = "NAME",
-      description = "demo (the default), standard, lossy, region-replay, tenfold or long.")
+      description =
+          "demo (the default), standard, lossy, region-replay, flapping, tenfold or long.")
   private String preset = "demo";
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import jigsaw.client.NodeFolder;
 import jigsaw.server.NodeProcess;
+import jigsaw.swarm.bench.FaultyHost;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -17,7 +18,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeProcess.run(NodeFolder.open(dir));
+    NodeProcess.run(NodeFolder.open(dir), FaultyHost::ifAskedFor);
     return 0;
   }
 }

@@ -143,6 +143,10 @@ public final class NodeFolder extends SettingsFolder {
     return path().resolve("log");
   }
 
+  public Path settingsFile() {
+    return path().resolve(SETTINGS);
+  }
+
   public Path jvmOptions() {
     return path().resolve(JVM_OPTIONS);
   }

@@ -6,9 +6,11 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.UnaryOperator;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeLock;
 import jigsaw.files.InputException;
+import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.Configuration;
 import jigsaw.net.AgentListener;
@@ -37,7 +39,7 @@ public final class NodeProcess {
   private final TlsPeers peers;
   private final Node node;
 
-  private NodeProcess(NodeFolder folder, NettyHost host) {
+  private NodeProcess(NodeFolder folder, NettyHost host, Host forRoles) {
     this.folder = folder;
     this.host = host;
     List<Placement.Node> nodes = folder.placement().nodes();
@@ -53,7 +55,7 @@ public final class NodeProcess {
             peer -> detours.getOrDefault(peer.name(), TlsPeers.directAddress(peer)));
     node =
         new Node(
-            host,
+            forRoles,
             peers,
             identity.trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
@@ -61,13 +63,18 @@ public final class NodeProcess {
             StoreSettings.DEFAULT);
   }
 
-  /** Runs the node until the process ends. */
-  public static void run(NodeFolder folder) throws IOException, InterruptedException {
+  /**
+   * Runs the node until the process ends.
+   *
+   * @param wrap gives the host that the node's roles see
+   */
+  public static void run(NodeFolder folder, UnaryOperator<Host> wrap)
+      throws IOException, InterruptedException {
     try (NodeLock _ = NodeLock.acquire(folder);
         NodeLock _ = NodeLock.acquireData(folder);
         NettyHost host = new NettyHost(folder.data())) {
       LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
-      new NodeProcess(folder, host).serve();
+      new NodeProcess(folder, host, wrap.apply(host)).serve();
     } catch (ForeignDataException e) {
       throw new InputException(folder.data().toString(), 0, String.valueOf(e.getMessage()));
     } catch (BindException e) {

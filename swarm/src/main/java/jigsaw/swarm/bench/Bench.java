@@ -1,12 +1,10 @@
 package jigsaw.swarm.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,29 +12,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.Layout;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Roster;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.files.AckLine;
 import jigsaw.files.InputException;
-import jigsaw.files.TraceSource;
-import jigsaw.judge.EvidenceAudit;
-import jigsaw.judge.Judge;
-import jigsaw.judge.Judgement;
-import jigsaw.judge.Run;
-import jigsaw.judge.oracle.Oracle;
 import jigsaw.swarm.generate.Planted;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
 import jigsaw.swarm.play.PlayReport;
 import jigsaw.swarm.play.Swarm;
 import jigsaw.swarm.play.SwarmOptions;
+import jigsaw.wire.Placement;
 
 /**
  * Plays a workload open-loop into a fresh cluster of node processes, and judges what came of it.
@@ -53,7 +41,6 @@ public final class Bench {
   private final Scenario scenario;
   private final Path acks;
   private final Testbed nodes;
-  private final List<Callable<Boolean>> faults = new ArrayList<>();
 
   private record Played(PlayReport report, Usage usage) {}
 
@@ -80,19 +67,16 @@ public final class Bench {
 
   private Testbed create(ScratchCluster scratch) {
     progress.accept("starting " + options.nodes() + " nodes in " + scratch.folder());
-    Nodes local =
-        new Nodes(
-            scratch.create(scenario.mission(), options.nodes(), options.basePort()),
-            options,
-            progress);
-    for (NodeFault fault : options.faults()) {
-      faults.add(
-          () -> {
-            local.inflict(fault, workload.liveFromMs());
-            return true;
-          });
-    }
-    return local;
+    Mission mission = scenario.mission();
+    Placement even =
+        Layout.local(mission, options.nodes(), options.basePort(), Layout.DEFAULT_STRIPES);
+    Placement placement =
+        options.faults().stream()
+            .filter(fault -> fault.kind() == NodeFault.Kind.REGION)
+            .map(fault -> RegionCut.place(mission, even, fault.nodes()))
+            .findFirst()
+            .orElse(even);
+    return new Nodes(scratch.create(mission, placement), options, progress);
   }
 
   private Testbed join(BenchOptions.Remote remote) {
@@ -121,22 +105,27 @@ public final class Bench {
       if (!options.swarmCpus().isEmpty()) {
         Processes.pin(self, allCpus);
       }
-      List<String> problems = new ArrayList<>(nodes.problems());
+      List<String> problems = new ArrayList<>(nodes.crashed());
+      Testbed.Faults faults = nodes.faults();
+      problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
       double reportedShare =
           operator.counter("bytes_to_mission_tier") / operator.counter("bytes_from_agents");
-      Judgement judgement = judge(operator);
+      Inquest inquest =
+          Inquest.hold(scenario, operator, acks, faults, options.overload(), progress);
+      problems.addAll(inquest.problems());
       operator.close();
       return new BenchResult(
           workload,
           mission,
           scenario.outages(),
-          nodes.moments(),
+          faults.moments(),
           played.report,
           played.usage,
           nodes.finish(),
           reportedShare,
-          judgement,
+          inquest.judgement(),
+          inquest.uptake(),
           problems);
     }
   }
@@ -158,7 +147,16 @@ public final class Bench {
       Future<Usage> usage =
           threads.submit(() -> nodes.measure(workload.liveFromMs(), workload.endsMs()));
       List<Future<Boolean>> chores = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));
-      faults.forEach(fault -> chores.add(threads.submit(fault)));
+      if (nodes instanceof Nodes local) {
+        for (NodeFault fault : options.faults()) {
+          chores.add(
+              threads.submit(
+                  () -> {
+                    local.saboteur().inflict(fault, workload.liveFromMs(), operator);
+                    return true;
+                  }));
+        }
+      }
       Played played = new Played(await(report), await(usage));
       for (Future<Boolean> chore : chores) {
         await(chore);
@@ -182,57 +180,17 @@ public final class Bench {
     return true;
   }
 
-  private Judgement judge(Operator operator) throws IOException, InterruptedException {
-    progress.accept("reading the final verdicts");
-    List<Verdict> finals = operator.finalVerdicts();
-    List<List<Run.Seen>> feeds = operator.feeds();
-    progress.accept("working out the truth");
-    int parts = Math.min(8, Runtime.getRuntime().availableProcessors());
-    Truth truth =
-        Truth.read(
-            scenario.mission(),
-            IntStream.range(0, parts)
-                .<Supplier<TraceSource>>mapToObj(
-                    part -> () -> scenario.trace(agent -> agent % parts == part))
-                .toList());
-    Oracle oracle = new Oracle(truth.trace());
-    progress.accept("reading back %,d stored events".formatted(truth.trace().eventCount()));
-    EvidenceAudit audit = new EvidenceAudit(truth.trace(), truth.links().earliest());
-    Roster roster = new Roster(scenario.mission());
-    try (Stream<String> lines = Files.lines(acks)) {
-      lines
-          .parallel()
-          .map(AckLine::parse)
-          .forEach(
-              ack ->
-                  audit.acknowledged(
-                      roster.agentNamed(ack.agent()), ack.first(), ack.last(), ack.atMs()));
-    }
-    operator.audit(audit);
-    progress.accept("judging");
-    Run run =
-        new Run(
-            truth.links().earliest(),
-            truth.links().latest(),
-            workload.liveFromMs(),
-            Run.PROMISED_WAIT_MS,
-            feeds,
-            operator.polls(),
-            finals,
-            nodes.lapses());
-    return Judge.judge(oracle, run, audit);
-  }
-
   private <T> T await(Future<T> task) throws IOException, InterruptedException {
+    long overrunMs = OVERRUN_MS + (options.overload() ? 5 * workload.durationMs() : 0);
     try {
       return task.get(
-          workload.endsMs() + OVERRUN_MS - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+          workload.endsMs() + overrunMs - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
       throw new UnreachableException(
           "The run is not over "
-              + OVERRUN_MS / 1000
+              + overrunMs / 1000
               + " s after its end. "
-              + String.join("; ", nodes.problems()),
+              + String.join("; ", nodes.crashed()),
           e);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof RuntimeException cause) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param workload its start is replaced by one that lies {@code leadMs} or a little more ahead
  * @param basePort 0 picks free ports
  * @param processes for the agents; 0 is the player's default
+ * @param overload the load is meant to be beyond the cluster, so promise 4 does not apply
  * @param nodeCpus a list of cores for each node, as taskset takes it, or none
  * @param swarmCpus the cores for the agents and the reader, or empty
  */
@@ -22,6 +23,7 @@ public record BenchOptions(
     int basePort,
     int processes,
     List<NodeFault> faults,
+    boolean overload,
     List<String> jvmOptions,
     List<String> nodeCpus,
     String swarmCpus,
@@ -37,9 +39,17 @@ public record BenchOptions(
 
   public BenchOptions {
     for (NodeFault fault : faults) {
-      if (fault.node() >= nodes || fault.afterMs() + fault.lastsMs() > workload.durationMs()) {
+      if (fault.nodes().stream().anyMatch(node -> node >= nodes)
+          || fault.afterMs() + fault.lastsMs() > workload.durationMs()) {
         throw new InputException(
             "--fault", 0, fault.label() + " must name one of the nodes and end within the run");
+      }
+      if (fault.kind() == NodeFault.Kind.REGION
+          && (nodes < 6 || !fault.nodes().equals(List.of(nodes - 3, nodes - 2, nodes - 1)))) {
+        throw new InputException("--fault", 0, "region takes the last three of six or more nodes");
+      }
+      if (fault.kind() == NodeFault.Kind.DEAD && nodes - fault.nodes().size() < 3) {
+        throw new InputException("--fault", 0, "dead needs a spare; give more --nodes");
       }
     }
     if (remote != null && !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty())) {

@@ -36,6 +36,24 @@ public final class BenchReport {
     Usage usage = result.usage();
     double events = (double) result.play().events();
     double liveEventsPerS = workload.agents() * workload.eventsPerS();
+    Uptake uptake = result.uptake();
+    add("taken_percent", "events acknowledged by the end, %", 100 * uptake.takenShare(), "");
+    add(
+        "least_taken_percent",
+        "the same for the worst squad, %",
+        100 * uptake.leastTakenShare(),
+        "");
+    add(
+        "starved_ms",
+        "longest wait of a squad for any acknowledgement, ms",
+        (double) uptake.longestStarvedMs(),
+        "");
+    double[] buried = uptake.backlogTakenAtBuriedViolations(timing);
+    add(
+        "buried_percent",
+        "backlog in when its median breach of " + buried.length + " was shown, %",
+        buried.length == 0 ? Double.NaN : 100 * buried[(buried.length - 1) / 2],
+        "");
     add("generator_cores", "CPU of the agents, proxy and reader, cores", usage.swarmCores(), "");
     add(
         "generator_late_p99_ms",

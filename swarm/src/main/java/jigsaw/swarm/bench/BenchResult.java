@@ -23,6 +23,7 @@ public record BenchResult(
     long diskBytes,
     double reportedShare,
     Judgement judgement,
+    Uptake uptake,
     List<String> problems) {
 
   public boolean passed() {

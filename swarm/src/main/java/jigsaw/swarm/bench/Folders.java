@@ -22,6 +22,29 @@ public final class Folders {
     }
   }
 
+  /** Flips a few bytes in each file of the subfolders whose names start so. */
+  static void corrupt(Path folder, String prefix) throws IOException {
+    int harmed = 0;
+    for (Path path : walk(folder)) {
+      if (Files.isRegularFile(path) && folder.relativize(path).toString().startsWith(prefix)) {
+        byte[] bytes = Files.readAllBytes(path);
+        int used = bytes.length;
+        // What follows is preallocated.
+        while (used > 0 && bytes[used - 1] == 0) {
+          used--;
+        }
+        for (int quarter = 1; quarter < 4 && used >= 4; quarter++) {
+          bytes[used / 4 * quarter] ^= 0x55;
+          harmed++;
+        }
+        Files.write(path, bytes);
+      }
+    }
+    if (harmed == 0) {
+      throw new IOException(folder + " has nothing to corrupt under " + prefix + "*");
+    }
+  }
+
   public static long bytes(Path folder) {
     return walk(folder).stream()
         .filter(Files::isRegularFile)

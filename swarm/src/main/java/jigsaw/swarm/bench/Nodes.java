@@ -2,29 +2,27 @@ package jigsaw.swarm.bench;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
-import jigsaw.client.NodeFolder;
-import jigsaw.judge.Run;
 
-/** The benchmark's node processes: it starts and pins them, and inflicts faults on them. */
+/** The benchmark's own node processes, on this machine. */
 final class Nodes implements Testbed {
   private final LocalCluster cluster;
   private final BenchOptions options;
-  private final Consumer<String> progress;
-  private final List<Moment> moments = new CopyOnWriteArrayList<>();
+  private final Saboteur saboteur;
+  private final Set<Integer> destroyed = ConcurrentHashMap.newKeySet();
 
   Nodes(LocalCluster cluster, BenchOptions options, Consumer<String> progress) {
     this.cluster = cluster;
     this.options = options;
-    this.progress = progress;
+    saboteur = new Saboteur(this, progress);
   }
 
   @Override
@@ -33,17 +31,8 @@ final class Nodes implements Testbed {
   }
 
   @Override
-  public Usage measure(long fromMs, long toMs) throws InterruptedException {
-    return Usage.measure(cluster, fromMs, toMs);
-  }
-
-  @Override
-  public List<Run.Lapse> lapses() {
-    return List.of();
-  }
-
-  @Override
   public void up() throws IOException, InterruptedException {
+    saboteur.prepare(options.faults());
     for (int node = 0; node < options.nodes(); node++) {
       List<String> lines = new ArrayList<>(options.jvmOptions());
       if (!options.nodeCpus().isEmpty()) {
@@ -58,48 +47,20 @@ final class Nodes implements Testbed {
     }
   }
 
-  /** Waits for the fault's time, inflicts it, and returns once it is undone. */
-  void inflict(NodeFault fault, long liveFromMs) throws IOException, InterruptedException {
-    int node = fault.node();
-    NodeFolder folder = cluster.folder().node(node);
-    Path oldCopy = folder.data().resolveSibling("old-data");
-    Clock.sleepUntil(liveFromMs + fault.afterMs());
-    note(fault.label());
-    if (fault.kind() == NodeFault.Kind.PAUSE) {
-      Processes.signal(pid(node), "STOP");
-    } else {
-      cluster.kill(node);
-    }
-    if (fault.kind() == NodeFault.Kind.EMPTY) {
-      Folders.delete(folder.data());
-    } else if (fault.kind() == NodeFault.Kind.OLD) {
-      Folders.copy(folder.data(), oldCopy);
-      start(node);
-    }
-    Clock.sleepUntil(liveFromMs + fault.afterMs() + fault.lastsMs());
-    note(folder.name() + " returns");
-    if (fault.kind() == NodeFault.Kind.OLD) {
-      cluster.kill(node);
-      Folders.delete(folder.data());
-      Files.move(oldCopy, folder.data());
-    }
-    if (fault.kind() == NodeFault.Kind.PAUSE) {
-      Processes.signal(pid(node), "CONT");
-    } else {
-      start(node);
-    }
+  @Override
+  public Usage measure(long fromMs, long toMs) throws InterruptedException {
+    return Usage.measure(cluster, fromMs, toMs);
   }
 
   @Override
-  public List<Moment> moments() {
-    return List.copyOf(moments);
+  public Faults faults() {
+    return saboteur.record();
   }
 
-  /** The nodes that are down although no fault holds them down. */
   @Override
-  public List<String> problems() {
+  public List<String> crashed() {
     return IntStream.range(0, options.nodes())
-        .filter(node -> cluster.pid(node).isEmpty())
+        .filter(node -> !destroyed.contains(node) && cluster.pid(node).isEmpty())
         .mapToObj(node -> cluster.folder().node(node).name() + " stopped by itself")
         .toList();
   }
@@ -107,14 +68,35 @@ final class Nodes implements Testbed {
   @Override
   public long finish() {
     cluster.down();
+    saboteur.close();
     return IntStream.range(0, options.nodes())
+        .filter(node -> !destroyed.contains(node))
         .mapToLong(node -> Folders.bytes(cluster.folder().node(node).data()))
         .sum();
   }
 
-  private void start(int node) throws IOException, InterruptedException {
+  Saboteur saboteur() {
+    return saboteur;
+  }
+
+  void kill(int node) {
+    cluster.kill(node);
+  }
+
+  void destroy(int node) {
+    destroyed.add(node);
+    cluster.kill(node);
+    Folders.delete(cluster.folder().node(node).data());
+  }
+
+  /** Starts the node if it is down. */
+  void start(int node) throws IOException, InterruptedException {
     cluster.start(node);
     pin(node);
+  }
+
+  void signal(int node, String signal) throws IOException, InterruptedException {
+    Processes.signal(pid(node), signal);
   }
 
   private void pin(int node) throws IOException, InterruptedException {
@@ -127,10 +109,5 @@ final class Nodes implements Testbed {
     return cluster
         .pid(node)
         .orElseThrow(() -> new IOException("n" + (node + 1) + " is not running"));
-  }
-
-  private void note(String what) {
-    moments.add(new Moment(what, System.currentTimeMillis()));
-    progress.accept(what);
   }
 }

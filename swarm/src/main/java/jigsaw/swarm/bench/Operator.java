@@ -5,8 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.UnreachableException;
@@ -19,6 +23,7 @@ import jigsaw.files.VerdictJson;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Run;
 import jigsaw.wire.Cursor;
+import tools.jackson.databind.JsonNode;
 
 /** Reads a cluster as an operator's client does, and keeps what it saw, and when, for the judge. */
 public final class Operator implements AutoCloseable {
@@ -31,6 +36,7 @@ public final class Operator implements AutoCloseable {
   private final List<Run.Seen> liveFeed = Collections.synchronizedList(new ArrayList<>());
   private final List<Run.Poll> polls = Collections.synchronizedList(new ArrayList<>());
   private final FeedSubscription subscription;
+  private final Map<FeedSubscription, List<Run.Seen>> stalledFeeds = new ConcurrentHashMap<>();
 
   /** Starts to follow the feed. */
   public Operator(Mission mission, ClusterClient client) {
@@ -78,12 +84,48 @@ public final class Operator implements AutoCloseable {
     List<Run.Seen> lateFeed = Collections.synchronizedList(new ArrayList<>());
     try (FeedSubscription late = follow(lateFeed)) {
       long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
-      while (!(late.cursor().covers(end) && subscription.cursor().covers(end))
+      List<FeedSubscription> readers = new ArrayList<>(List.of(late, subscription));
+      readers.addAll(stalledFeeds.keySet());
+      while (!readers.stream().allMatch(reader -> reader.cursor().covers(end))
           && System.currentTimeMillis() < giveUpMs) {
         Thread.sleep(RETRY_MS);
       }
     }
-    return List.of(List.copyOf(liveFeed), List.copyOf(lateFeed));
+    return Stream.concat(Stream.of(liveFeed, lateFeed), stalledFeeds.values().stream())
+        .map(List::copyOf)
+        .toList();
+  }
+
+  /** Starts readers that take nothing until the result is run. Their feeds are judged too. */
+  Runnable stallReaders(int count) {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    for (int i = 0; i < count; i++) {
+      List<Run.Seen> feed = Collections.synchronizedList(new ArrayList<>());
+      FeedSubscription reader =
+          client.watch(
+              client.start(),
+              record -> {
+                resumed.join();
+                feed.add(new Run.Seen(Clock.nowMs(), record.verdict()));
+              });
+      stalledFeeds.put(reader, feed);
+    }
+    return () -> resumed.complete(true);
+  }
+
+  /** Waits for redundancy to come back by itself, and returns a line if it does not. */
+  List<String> awaitFullCopies() throws InterruptedException {
+    long giveUpMs = System.currentTimeMillis() + 2 * PATIENCE_MS;
+    while (true) {
+      JsonNode shortages = client.refreshed().status().path("short_of_copies");
+      if (shortages.isEmpty()) {
+        return List.of();
+      }
+      if (System.currentTimeMillis() > giveUpMs) {
+        return List.of(shortages.size() + " stay short of copies, such as " + shortages.get(0));
+      }
+      Thread.sleep(4 * RETRY_MS);
+    }
   }
 
   /** A counter of the nodes' status, summed over them. A node counts from its last start. */
@@ -98,17 +140,21 @@ public final class Operator implements AutoCloseable {
 
   /** Downloads every stored event into the audit. */
   public void audit(EvidenceAudit audit) {
-    IntStream.range(0, mission.agents().size()).parallel().forEach(agent -> audit(agent, audit));
+    ClusterClient latest = client.refreshed();
+    IntStream.range(0, mission.agents().size())
+        .parallel()
+        .forEach(agent -> audit(latest, agent, audit));
   }
 
   @Override
   public void close() {
     subscription.close();
+    stalledFeeds.keySet().forEach(FeedSubscription::close);
   }
 
-  private void audit(int agent, EvidenceAudit audit) {
+  private void audit(ClusterClient latest, int agent, EvidenceAudit audit) {
     StringBuilder lines = new StringBuilder();
-    client.evidence(agent, line -> lines.append(line).append('\n'));
+    latest.evidence(agent, line -> lines.append(line).append('\n'));
     var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
     try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
       while (reader.next() instanceof TraceLine.Recorded stored) {

@@ -86,12 +86,15 @@ final class RemoteNodes implements Testbed {
   }
 
   @Override
-  public List<Moment> moments() {
+  public Faults faults() {
+    return new Faults(moments(), lapses(), List.of(), List.of());
+  }
+
+  private List<Moment> moments() {
     return notes().map(note -> new Moment(note.group(3), Long.parseLong(note.group(1)))).toList();
   }
 
-  @Override
-  public List<Run.Lapse> lapses() {
+  private List<Run.Lapse> lapses() {
     return notes()
         .filter(note -> note.group(2) != null)
         .map(
@@ -103,7 +106,7 @@ final class RemoteNodes implements Testbed {
   }
 
   @Override
-  public List<String> problems() {
+  public List<String> crashed() {
     return List.of();
   }
 

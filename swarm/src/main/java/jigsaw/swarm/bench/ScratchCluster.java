@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.InputException;
+import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,11 @@ public final class ScratchCluster implements AutoCloseable {
   /** Writes the cluster's folder, and starts nothing. */
   public synchronized LocalCluster create(Mission mission, int nodes, int basePort) {
     return LocalCluster.create(folder.resolve("cluster"), mission, nodes, basePort);
+  }
+
+  /** The same, with a placement of the caller's. */
+  synchronized LocalCluster create(Mission mission, Placement placement) {
+    return new LocalCluster(ClusterFolder.create(folder.resolve("cluster"), mission, placement));
   }
 
   @Override

@@ -7,6 +7,18 @@ import jigsaw.judge.Run;
 
 /** The cluster that a benchmark plays into, and what befalls it meanwhile. */
 interface Testbed {
+  /**
+   * What was done to the cluster.
+   *
+   * @param lapses the spans in which that suspends promise 4
+   * @param problems what was seen to go wrong meanwhile
+   */
+  record Faults(
+      List<Moment> moments,
+      List<Run.Lapse> lapses,
+      List<RegionCut> regionCuts,
+      List<String> problems) {}
+
   ClusterFolder folder();
 
   /** Returns once every node serves. */
@@ -15,14 +27,11 @@ interface Testbed {
   /** Blocks until the span is over. */
   Usage measure(long fromMs, long toMs) throws InterruptedException;
 
-  /** What was done to the cluster. Asked after the run. */
-  List<Moment> moments();
+  /** Asked after the run. */
+  Faults faults();
 
-  /** The spans in which those faults suspend promise 4. */
-  List<Run.Lapse> lapses();
-
-  /** What went wrong that the judge cannot see. */
-  List<String> problems();
+  /** A line for each node that is down although no fault holds it down. */
+  List<String> crashed();
 
   /** Stops what {@link #up} started, and returns the size of all nodes' data, or -1 if unknown. */
   long finish();

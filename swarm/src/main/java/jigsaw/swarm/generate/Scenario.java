@@ -26,6 +26,7 @@ public final class Scenario {
   public static final String PLANTED_FILE_NAME = "planted.jsonl";
   private static final int LOSSY_DELAY_MS = 40;
   private static final double LOSSY_LOSS = 0.01;
+  private static final long FLAP_EVERY_MS = 800;
 
   private final Workload workload;
   private final List<Member> members;
@@ -139,9 +140,24 @@ public final class Scenario {
     for (Outage outage : outages) {
       links.add(TraceLine.LinkChange.of(outage.fromMs(), TraceLine.Effect.JAM, outage.agents()));
       links.add(up(outage.toMs(), outage.agents()));
+      for (int flap = 0; outage.replay() && flap < flaps(); flap++) {
+        long atMs = outage.toMs() + (flap + 1) * FLAP_EVERY_MS;
+        links.add(TraceLine.LinkChange.of(atMs, TraceLine.Effect.JAM, outage.agents()));
+        if (flap % 2 == 0) {
+          links.add(TraceLine.LinkChange.of(atMs + 1, TraceLine.Effect.RESET, outage.agents()));
+        }
+        links.add(up(atMs + FLAP_EVERY_MS / 2, outage.agents()));
+      }
     }
     links.sort(Comparator.comparingLong(TraceLine::timeMs));
     return links;
+  }
+
+  /** How often the replaying squad's links fail again, as far as the mission lasts. */
+  private long flaps() {
+    return workload.preset() == Preset.FLAPPING
+        ? Math.min(8, workload.durationMs() / 5 / FLAP_EVERY_MS)
+        : 0;
   }
 
   private TraceLine.LinkChange up(long timeMs, List<Integer> agents) {

@@ -3,6 +3,7 @@ package jigsaw.swarm.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.judge.Timing;
@@ -24,9 +25,10 @@ class FiguresTest {
 
   @Test
   void readsFaults() {
-    assertThat(NodeFault.parse("old:n3@1m+5s"))
-        .isEqualTo(new NodeFault(NodeFault.Kind.OLD, 2, 60_000, 5000));
-    assertThatThrownBy(() -> NodeFault.parse("kill:n0@5s")).hasMessageContaining("kill:n1@60s+10s");
+    assertThat(NodeFault.parse("old:n3,n1@1m+5s", 3))
+        .isEqualTo(new NodeFault(NodeFault.Kind.OLD, List.of(2, 0), 60_000, 5000));
+    assertThatThrownBy(() -> NodeFault.parse("kill:n0@5s", 3))
+        .hasMessageContaining("kill:n1@60s+10s");
   }
 
   @Test

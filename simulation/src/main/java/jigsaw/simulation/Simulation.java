@@ -153,7 +153,7 @@ public final class Simulation {
     long servingMs = world.wallMs();
     long missionMs = stage.mission().endsMs() - World.START_MS;
     storm.begin();
-    world.runFor(random.nextLong(missionMs / 3, missionMs));
+    world.runFor(Math.max(storm.leastMs(), random.nextLong(missionMs / 3, missionMs)));
     storm.end();
     faults.mend();
     stage.referee().note("storm ends", "");

@@ -1,4 +1,5 @@
 package jigsaw.simulation;
+import java.util.Collections;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ final class Storm {
   /** The one faulty machine of a mild run, and in any run the only one whose clock steps. */
   private final int unlucky;
 
-  private boolean over;
+  private long leastMs; private boolean over;
 
   Storm(Stage stage, Cluster cluster, List<Robot> robots, Faults faults) {
     this.stage = stage;
@@ -45,6 +46,11 @@ final class Storm {
     }
     if (stage.setup().severity() == Setup.Severity.ANYTHING) {
       choose(clusterFaults(), 2);
+      if (random.nextInt(8) == 0) {
+        later(random.nextInt(1000), random.nextBoolean() ? this::outvote : this::wearAway);
+        leastMs = 6500; kinds.clear();
+        choose(robotFaults(), 3);
+      }
     }
   }
 
@@ -56,7 +62,10 @@ final class Storm {
     return disks.overlappedReplacement();
   }
 
-  void end() {
+  /** A staged sequence of faults needs this long to play out. */
+long leastMs() { return leastMs; }
+
+void end() {
     over = true;
   }
 
@@ -154,17 +163,32 @@ final class Storm {
     long lagMs = random.nextLong(200, 1500);
     disks.backUp(three[1]);
     faults.isolate(three[0], true, true, lagMs);
-    stage
-        .world()
-        .after(
-            lagMs + 1,
-            () -> {
-              if (!over && disks.allows(three[1])) {
+    later(lagMs + 1, () -> { if (disks.allows(three[1])) {
                 stage.referee().note("forgetful majority", Arrays.toString(three));
                 faults.isolate(three[2], true, true, 1000 + ms());
                 disks.rollBack(three[1]);
               }
             });
+  }
+
+  /** The two replicas that hold some evidence fall silent in turn, before either has passed it on. */
+  private void wearAway() {
+    List<Integer> three = new ArrayList<>(cluster.placement().squadReplicas().getFirst());
+    Collections.shuffle(three, random);
+    long replacedMs = Math.min(2000, stage.setup().control().replaceAfterMs()) + 600;
+    faults.dropTopic(three.get(0), false, "squad-", 400 + replacedMs);
+    later(400, () -> {
+          faults.isolate(three.get(1), true, true, 3 * replacedMs);
+          faults.dropTopic(three.get(2), true, "squad-", replacedMs);
+        });
+    later(400 + replacedMs, () -> {
+          stage.referee().note("two holders fall silent", three);
+          faults.isolate(three.get(2), true, true, 2 * replacedMs);
+        });
+  }
+
+  private void later(long delayMs, Runnable fault) {
+    stage.world().after(delayMs, () -> { if (!over) { fault.run(); } });
   }
 
   private long ms() {

@@ -1,4 +1,5 @@
 package jigsaw.server;
+import jigsaw.host.Loop;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ import jigsaw.store.StoreSettings;
 public final class Node {
   private final Control control;
   private final SquadTier squads;
-  private final MissionTier missionTier;
+  private final MissionTier missionTier; private final Fillings fillings;
 
   /**
    * Starts from the last configuration on this node's disk, or else from the first. Neither tier
@@ -52,7 +53,7 @@ public final class Node {
             known.placement(),
             clusterId,
             settings.group());
-    control.subscribe(host.newWorker("placement"), this::follow);
+    Loop follower = host.newWorker("placement"); fillings = new Fillings(follower, control, squads, peers.self()); control.subscribe(follower, this::follow);
     control.start();
   }
 
@@ -79,6 +80,6 @@ public final class Node {
 
   private void follow(Configuration latest) {
     squads.apply(latest.placement());
-    missionTier.apply(latest.placement());
+    missionTier.apply(latest.placement()); fillings.follow(latest);
   }
 }

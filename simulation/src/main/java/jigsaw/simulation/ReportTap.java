@@ -1,4 +1,5 @@
 package jigsaw.simulation;
+import jigsaw.wire.report.FromShard;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Event;
@@ -20,6 +21,7 @@ final class ReportTap {
   }
 
   void see(int from, String topic, byte[] message) {
+if (topic.startsWith("shard-out/") && FromShard.read(message) instanceof FromShard.Forgotten lost) { stage.referee().broken(Invariant.ACKNOWLEDGED_REPORT_IS_KEPT, "node %d says %s", from, lost); }
     if (topic.startsWith("shard-in/") && ToShard.read(message) instanceof ToShard.Numbered sent) {
       Report report = Report.read(stage.setup().rulebook(), new ByteReader(sent.report()));
       report.coverage().forEach(coverage -> check(from, coverage));

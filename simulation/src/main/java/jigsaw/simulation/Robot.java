@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** A machine that acts by its own clock, and records that through the agent library when it can. */
 final class Robot implements GroupListener {
   private static final long ALIVE_EVERY_MS = 250;
+private static final String PADDING = "{\"note\":\"" + "x".repeat(3000) + "\"}";
+private static final AgentSettings SMALL_SPOOL = new AgentSettings(2 * AgentSettings.MIN_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
 
   private final Stage stage;
   private final int index;
@@ -36,9 +38,12 @@ final class Robot implements GroupListener {
   private @Nullable Agent agent;
   private boolean clockWentBack;
 
+/** Its events are large and its spool is small, so it runs out of credit and of room. */
+private final boolean bulky;
+
   Robot(Stage stage, int index) {
     this.stage = stage;
-    this.index = index;
+    this.index = index; bulky = stage.random().nextInt(16) == 0;
     toDo = new ArrayDeque<>(stage.setup().actions().log(index).events());
     machine = stage.world().addMachine();
     machine.boot(this::boot);
@@ -106,7 +111,11 @@ final class Robot implements GroupListener {
         0, Math.max(action.timeMs(), done.isEmpty() ? 0 : done.getLast().timeMs()));
   }
 
-  private void boot(SimHost host) {
+  private static Event padded(Event e) {
+ return new Event(e.seq(), e.timeMs(), e.type(), e.latE7(), e.lonE7(), e.value(), e.label(), e.site(), PADDING);
+}
+
+private void boot(SimHost host) {
     agent = null;
     Setup setup = stage.setup();
     Loop loop = host.newLoop("robot");
@@ -117,7 +126,7 @@ final class Robot implements GroupListener {
             loop,
             "spool",
             new AgentGroup.Setup(
-                setup.rulebook(), setup.placement(), AgentSettings.DEFAULT, loop::wallMs),
+                setup.rulebook(), setup.placement(), bulky ? SMALL_SPOOL : AgentSettings.DEFAULT, loop::wallMs),
             List.of(new Member(index, Setup.key(index), dialer)),
             this);
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
@@ -134,7 +143,7 @@ final class Robot implements GroupListener {
 
   private void act(Loop loop, Agent recorder) {
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() <= loop.wallMs()) {
-      Event action = toDo.removeFirst();
+      Event action = bulky ? padded(toDo.removeFirst()) : toDo.removeFirst();
       done.add(Objects.requireNonNullElse(recorder.record(action), unrecorded(action)));
     }
     recorder.alive();

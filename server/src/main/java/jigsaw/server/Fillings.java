@@ -4,15 +4,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.host.Loop;
-import jigsaw.mission.control.Configuration;
-import org.jspecify.annotations.Nullable;
-
 import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.squad.SquadStatus;
 import jigsaw.squad.SquadTier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the control group when the squads that this node has gained are filled. Until then their

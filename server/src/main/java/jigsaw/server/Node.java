@@ -1,10 +1,10 @@
 package jigsaw.server;
-import jigsaw.host.Loop;
 
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
+import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.MissionTier;
 import jigsaw.mission.control.Configuration;
@@ -21,7 +21,8 @@ import jigsaw.store.StoreSettings;
 public final class Node {
   private final Control control;
   private final SquadTier squads;
-  private final MissionTier missionTier; private final Fillings fillings;
+  private final MissionTier missionTier;
+  private final Fillings fillings;
 
   /**
    * Starts from the last configuration on this node's disk, or else from the first. Neither tier
@@ -53,7 +54,9 @@ public final class Node {
             known.placement(),
             clusterId,
             settings.group());
-    Loop follower = host.newWorker("placement"); fillings = new Fillings(follower, control, squads, peers.self()); control.subscribe(follower, this::follow);
+    Loop follower = host.newWorker("placement");
+    fillings = new Fillings(follower, control, squads, peers.self());
+    control.subscribe(follower, this::follow);
     control.start();
   }
 
@@ -80,6 +83,7 @@ public final class Node {
 
   private void follow(Configuration latest) {
     squads.apply(latest.placement());
-    missionTier.apply(latest.placement()); fillings.follow(latest);
+    missionTier.apply(latest.placement());
+    fillings.follow(latest);
   }
 }

@@ -2,7 +2,13 @@ package jigsaw.simulation;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.World;
 import jigsaw.judge.oracle.Arrivals;
@@ -17,6 +23,18 @@ final class Copies {
 
     static Item marker(int agent, long window) {
       return new Item(agent, true, window);
+    }
+
+    static List<Item> all(int agent, RangeSet events, RangeSet windows) {
+      return Stream.concat(
+              numbers(events).mapToObj(seq -> event(agent, seq)),
+              numbers(windows).mapToObj(window -> marker(agent, window)))
+          .toList();
+    }
+
+    private static LongStream numbers(RangeSet set) {
+      return LongStream.iterate(
+          set.nextPresent(0), number -> number <= set.max(), number -> set.nextPresent(number + 1));
     }
   }
 
@@ -51,6 +69,14 @@ final class Copies {
       first = Math.min(first, atMicros);
     }
     return second;
+  }
+
+  String describe(Item item) {
+    long[] times = syncedMicros.getOrDefault(item, never());
+    return IntStream.range(0, nodeCount)
+        .filter(node -> times[node] != Arrivals.NEVER)
+        .mapToObj(node -> "node " + node + " at " + times[node] / 1000 + " ms")
+        .collect(Collectors.joining(", ", "synced on [", "]"));
   }
 
   /** The times at which evidence became durable, but none before {@code fromMs}, plus a shift. */

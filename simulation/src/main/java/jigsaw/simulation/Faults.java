@@ -127,10 +127,11 @@ final class Faults {
   /** Each topic has a queue of its own, so a real node can lose one kind of message alone. */
   void dropTopic(int node, long forMs) {
     String topic = TOPICS.get(random.nextInt(TOPICS.size()));
-    dropTopic(node, random.nextBoolean(), topic, forMs); }
+    dropTopic(node, random.nextBoolean(), topic, forMs);
+  }
 
-void dropTopic(int node, boolean outgoing, String topic, long forMs) {
-Filter filter = outgoing ? new Filter(node, -1, topic) : new Filter(-1, node, topic);
+  void dropTopic(int node, boolean outgoing, String topic, long forMs) {
+    Filter filter = outgoing ? new Filter(node, -1, topic) : new Filter(-1, node, topic);
     filters.add(filter);
     lasting("lost topic", filter, forMs, () -> filters.remove(filter));
   }

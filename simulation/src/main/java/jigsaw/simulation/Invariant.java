@@ -35,8 +35,8 @@ public enum Invariant {
   /** A reported total is at most what the squad has durably emitted: nothing counts twice. */
   EVENT_COUNTS_ONCE,
   /** A shard never forgets a report that it has acknowledged. */
-ACKNOWLEDGED_REPORT_IS_KEPT,
-/** Other content for a stored number is never acknowledged, and raises {@code limits}. */
+  ACKNOWLEDGED_REPORT_IS_KEPT,
+  /** Other content for a stored number is never acknowledged, and raises {@code limits}. */
   SECOND_ACCOUNT_IS_REFUSED,
   /** A query shows each verdict or says that it is unavailable, and rolls up no false Clear. */
   UNAVAILABLE_IS_NOT_ABSENT,

@@ -10,6 +10,10 @@ import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.store.DiskStore;
+import jigsaw.store.EvidenceStore;
 import jigsaw.store.JournalFrame;
 
 /** Reads the evidence that one node writes to its journals, and notes when each sync returns. */
@@ -17,6 +21,7 @@ final class JournalTap {
   private final Stage stage;
   private final int node;
   private final List<Journal> journals = new ArrayList<>();
+  private boolean compactedSinceLastWrite;
 
   JournalTap(Stage stage, int node) {
     this.stage = stage;
@@ -29,8 +34,32 @@ final class JournalTap {
   Host around(Host host) {
     journals.forEach(Journal::noteSynced);
     journals.clear();
+    if (compactedSinceLastWrite) {
+      compactedSinceLastWrite = false;
+      noteRecoverable();
+    }
     stage.copies().restarted(node, stage.world().nowMicros());
     return new TappedHost(host, this);
+  }
+
+  /**
+   * Compaction can store a commit's evidence before its journal does, so this reads a copy of the
+   * disk.
+   */
+  private void noteRecoverable() {
+    Machine scratch = new World(0).addMachine();
+    scratch.disk().restore(stage.world().machine(node).disk().image());
+    scratch.restart();
+    for (int stripe = 0; stripe < stage.setup().placement().stripes(); stripe++) {
+      EvidenceStore store =
+          DiskStore.open(scratch.host(), scratch.host().newLoop("audit"), "stripe-" + stripe);
+      for (int agent = 0; agent < stage.setup().agentCount(); agent++) {
+        for (Copies.Item item :
+            Copies.Item.all(agent, store.heldEvents(agent), store.heldWindows(agent))) {
+          stage.copies().synced(item, node, stage.world().nowMicros());
+        }
+      }
+    }
   }
 
   private record TappedHost(Host host, JournalTap tap) implements Host {
@@ -69,6 +98,7 @@ final class JournalTap {
 
     @Override
     public void rename(String from, String to) {
+      tap.compactedSinceLastWrite |= to.startsWith("index-");
       disk.rename(from, to);
     }
 
@@ -104,6 +134,7 @@ final class JournalTap {
         byte[] frame = new byte[bytes.remaining()];
         bytes.get(bytes.position(), frame);
         JournalFrame.replay(frame, salt, this);
+        compactedSinceLastWrite = false;
       }
       file.write(offset, bytes);
     }

@@ -1,5 +1,4 @@
 package jigsaw.simulation;
-import jigsaw.wire.report.FromShard;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Event;
@@ -10,6 +9,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.budget.SquadTotal;
+import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
 
 /** Holds every report from a replica to a shard against what is on the disks at that moment. */
@@ -21,7 +21,10 @@ final class ReportTap {
   }
 
   void see(int from, String topic, byte[] message) {
-if (topic.startsWith("shard-out/") && FromShard.read(message) instanceof FromShard.Forgotten lost) { stage.referee().broken(Invariant.ACKNOWLEDGED_REPORT_IS_KEPT, "node %d says %s", from, lost); }
+    if (topic.startsWith("shard-out/")
+        && FromShard.read(message) instanceof FromShard.Forgotten lost) {
+      stage.referee().broken(Invariant.ACKNOWLEDGED_REPORT_IS_KEPT, "node %d says %s", from, lost);
+    }
     if (topic.startsWith("shard-in/") && ToShard.read(message) instanceof ToShard.Numbered sent) {
       Report report = Report.read(stage.setup().rulebook(), new ByteReader(sent.report()));
       report.coverage().forEach(coverage -> check(from, coverage));

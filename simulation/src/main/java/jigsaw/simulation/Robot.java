@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** A machine that acts by its own clock, and records that through the agent library when it can. */
 final class Robot implements GroupListener {
   private static final long ALIVE_EVERY_MS = 250;
-private static final String PADDING = "{\"note\":\"" + "x".repeat(3000) + "\"}";
-private static final AgentSettings SMALL_SPOOL = new AgentSettings(2 * AgentSettings.MIN_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
+  private static final String PADDING = "{\"note\":\"" + "x".repeat(3000) + "\"}";
+  private static final AgentSettings SMALL_SPOOL =
+      new AgentSettings(2 * AgentSettings.MIN_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
 
   private final Stage stage;
   private final int index;
@@ -38,12 +39,13 @@ private static final AgentSettings SMALL_SPOOL = new AgentSettings(2 * AgentSett
   private @Nullable Agent agent;
   private boolean clockWentBack;
 
-/** Its events are large and its spool is small, so it runs out of credit and of room. */
-private final boolean bulky;
+  /** Its events are large and its spool is small, so it runs out of credit and of room. */
+  private final boolean bulky;
 
   Robot(Stage stage, int index) {
     this.stage = stage;
-    this.index = index; bulky = stage.random().nextInt(16) == 0;
+    this.index = index;
+    bulky = stage.random().nextInt(16) == 0;
     toDo = new ArrayDeque<>(stage.setup().actions().log(index).events());
     machine = stage.world().addMachine();
     machine.boot(this::boot);
@@ -112,10 +114,19 @@ private final boolean bulky;
   }
 
   private static Event padded(Event e) {
- return new Event(e.seq(), e.timeMs(), e.type(), e.latE7(), e.lonE7(), e.value(), e.label(), e.site(), PADDING);
-}
+    return new Event(
+        e.seq(),
+        e.timeMs(),
+        e.type(),
+        e.latE7(),
+        e.lonE7(),
+        e.value(),
+        e.label(),
+        e.site(),
+        PADDING);
+  }
 
-private void boot(SimHost host) {
+  private void boot(SimHost host) {
     agent = null;
     Setup setup = stage.setup();
     Loop loop = host.newLoop("robot");
@@ -126,7 +137,10 @@ private void boot(SimHost host) {
             loop,
             "spool",
             new AgentGroup.Setup(
-                setup.rulebook(), setup.placement(), bulky ? SMALL_SPOOL : AgentSettings.DEFAULT, loop::wallMs),
+                setup.rulebook(),
+                setup.placement(),
+                bulky ? SMALL_SPOOL : AgentSettings.DEFAULT,
+                loop::wallMs),
             List.of(new Member(index, Setup.key(index), dialer)),
             this);
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {

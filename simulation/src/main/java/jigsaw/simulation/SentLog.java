@@ -99,17 +99,10 @@ final class SentLog {
   private void received(byte[] frame) {
     if (ToAgent.decode(frame) instanceof ToAgent.Ack ack) {
       acknowledged.addAll(ack.events());
-      checkDurable(ack.events(), false);
-      checkDurable(ack.windows(), true);
-    }
-  }
-
-  private void checkDurable(RangeSet numbers, boolean marker) {
-    for (int range = 0; range < numbers.rangeCount(); range++) {
-      for (long number = numbers.first(range); number <= numbers.last(range); number++) {
-        Copies.Item item = new Copies.Item(agent, marker, number);
+      for (Copies.Item item : Copies.Item.all(agent, ack.events(), ack.windows())) {
         if (copies.durableMicros(item) > world.nowMicros()) {
-          referee.broken(Invariant.ACKNOWLEDGED_IS_DURABLE, "%s is not on two disks", item);
+          referee.broken(
+              Invariant.ACKNOWLEDGED_IS_DURABLE, "%s is %s", item, copies.describe(item));
         }
       }
     }

@@ -1,8 +1,8 @@
 package jigsaw.simulation;
-import java.util.Collections;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -28,7 +28,8 @@ final class Storm {
   /** The one faulty machine of a mild run, and in any run the only one whose clock steps. */
   private final int unlucky;
 
-  private long leastMs; private boolean over;
+  private long leastMs;
+  private boolean over;
 
   Storm(Stage stage, Cluster cluster, List<Robot> robots, Faults faults) {
     this.stage = stage;
@@ -48,7 +49,8 @@ final class Storm {
       choose(clusterFaults(), 2);
       if (random.nextInt(8) == 0) {
         later(random.nextInt(1000), random.nextBoolean() ? this::outvote : this::wearAway);
-        leastMs = 6500; kinds.clear();
+        leastMs = 6500;
+        kinds.clear();
         choose(robotFaults(), 3);
       }
     }
@@ -63,9 +65,11 @@ final class Storm {
   }
 
   /** A staged sequence of faults needs this long to play out. */
-long leastMs() { return leastMs; }
+  long leastMs() {
+    return leastMs;
+  }
 
-void end() {
+  void end() {
     over = true;
   }
 
@@ -163,32 +167,49 @@ void end() {
     long lagMs = random.nextLong(200, 1500);
     disks.backUp(three[1]);
     faults.isolate(three[0], true, true, lagMs);
-    later(lagMs + 1, () -> { if (disks.allows(three[1])) {
-                stage.referee().note("forgetful majority", Arrays.toString(three));
-                faults.isolate(three[2], true, true, 1000 + ms());
-                disks.rollBack(three[1]);
-              }
-            });
+    later(
+        lagMs + 1,
+        () -> {
+          if (disks.allows(three[1])) {
+            stage.referee().note("forgetful majority", Arrays.toString(three));
+            faults.isolate(three[2], true, true, 1000 + ms());
+            disks.rollBack(three[1]);
+          }
+        });
   }
 
-  /** The two replicas that hold some evidence fall silent in turn, before either has passed it on. */
+  /**
+   * The two replicas that hold some evidence fall silent in turn, before either has passed it on.
+   */
   private void wearAway() {
     List<Integer> three = new ArrayList<>(cluster.placement().squadReplicas().getFirst());
     Collections.shuffle(three, random);
     long replacedMs = Math.min(2000, stage.setup().control().replaceAfterMs()) + 600;
     faults.dropTopic(three.get(0), false, "squad-", 400 + replacedMs);
-    later(400, () -> {
+    later(
+        400,
+        () -> {
           faults.isolate(three.get(1), true, true, 3 * replacedMs);
           faults.dropTopic(three.get(2), true, "squad-", replacedMs);
         });
-    later(400 + replacedMs, () -> {
+    later(
+        400 + replacedMs,
+        () -> {
           stage.referee().note("two holders fall silent", three);
           faults.isolate(three.get(2), true, true, 2 * replacedMs);
         });
   }
 
   private void later(long delayMs, Runnable fault) {
-    stage.world().after(delayMs, () -> { if (!over) { fault.run(); } });
+    stage
+        .world()
+        .after(
+            delayMs,
+            () -> {
+              if (!over) {
+                fault.run();
+              }
+            });
   }
 
   private long ms() {

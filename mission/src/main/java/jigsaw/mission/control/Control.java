@@ -133,8 +133,7 @@ public final class Control implements Administration {
   private void replaceOneDeadNode() {
     Placement placement = current.placement();
     for (int dead : liveness.dead(placement.nodes().size())) {
-      Optional<Placement> next =
-          PlacementPlanner.replace(current, dead, liveness.live());
+      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
       if (next.isPresent()) {
         String name = placement.nodes().get(dead).name();
         LOG.warn("Node {} stays silent; replacing it", name);

@@ -43,7 +43,11 @@ final class NodeLoads {
    * a second node down stays: those two may hold the only copies of something.
    */
   List<List<Integer>> replace(
-      List<List<Integer>> sets, IntUnaryOperator weightOf, IntPredicate movable, int dead, Set<Integer> live) {
+      List<List<Integer>> sets,
+      IntUnaryOperator weightOf,
+      IntPredicate movable,
+      int dead,
+      Set<Integer> live) {
     for (int i = 0; i < sets.size(); i++) {
       count(sets.get(i), weightOf.applyAsInt(i));
     }
@@ -52,7 +56,10 @@ final class NodeLoads {
       List<Integer> set = new ArrayList<>(sets.get(i));
       List<Integer> kept = set.stream().filter(node -> node != dead).toList();
       Optional<Integer> spare = best(kept, node -> node != dead && live.contains(node));
-      if (kept.size() < set.size() && live.containsAll(kept) && movable.test(i) && spare.isPresent()) {
+      if (kept.size() < set.size()
+          && live.containsAll(kept)
+          && movable.test(i)
+          && spare.isPresent()) {
         set.set(set.indexOf(dead), spare.get());
         loads[spare.get()] += weightOf.applyAsInt(i);
       }

@@ -49,13 +49,20 @@ public final class PlacementPlanner {
 
   /**
    * The next placement, in which live nodes take over all that a dead one held. Every other replica
-   * keeps its position. A squad whose last newcomer is not yet filled waits. Empty if nothing can move.
+   * keeps its position. A squad whose last newcomer is not yet filled waits. Empty if nothing can
+   * move.
    */
-  public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) { Placement placement = current.placement(); Roster roster = new Roster(current.mission());
+  public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) {
+    Placement placement = current.placement();
+    Roster roster = new Roster(current.mission());
     NodeLoads agentLoads = new NodeLoads(placement.nodes());
     List<List<Integer>> squads =
         agentLoads.replace(
-            placement.squadReplicas(), squad -> roster.members(squad).size(), squad -> current.canDoWithout(squad, dead), dead, live);
+            placement.squadReplicas(),
+            squad -> roster.members(squad).size(),
+            squad -> current.canDoWithout(squad, dead),
+            dead,
+            live);
 
     List<List<Integer>> groups = new ArrayList<>(placement.shardMembers());
     groups.add(placement.controlMembers());

@@ -1,10 +1,10 @@
 package jigsaw.mission.control;
-import java.util.HashSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,22 +17,28 @@ class PlacementPlannerTest {
 
   @Test
   void aSquadLosesNoSecondReplicaUntilItsNewcomerIsFilled() {
-    Configuration first = new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
+    Configuration first =
+        new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
     List<Integer> old = first.placement().squadReplicas().getFirst();
     Set<Integer> live = new HashSet<>(Set.of(0, 1, 2, 3, 4));
     live.remove(old.get(0));
-    Configuration second = first.withPlacement(PlacementPlanner.replace(first, old.get(0), live).orElseThrow());
+    Configuration second =
+        first.withPlacement(PlacementPlanner.replace(first, old.get(0), live).orElseThrow());
     live.remove(old.get(1));
 
     assertThat(firstSquadWithout(second, old.get(1), live)).contains(old.get(1));
-    assertThat(firstSquadWithout(second.withFilled(List.of(0)), old.get(1), live)).doesNotContain(old.get(1));
+    assertThat(firstSquadWithout(second.withFilled(List.of(0)), old.get(1), live))
+        .doesNotContain(old.get(1));
   }
 
   private static List<Integer> firstSquadWithout(Configuration now, int dead, Set<Integer> live) {
-    return PlacementPlanner.replace(now, dead, live).orElse(now.placement()).squadReplicas().getFirst();
+    return PlacementPlanner.replace(now, dead, live)
+        .orElse(now.placement())
+        .squadReplicas()
+        .getFirst();
   }
 
-@Test
+  @Test
   void copiesLieOnDifferentMachinesAndLoadsAreEven() {
     for (int count = 3; count <= 30; count++) {
       Placement placement = PlacementPlanner.plan(mission, Fleets.nodes(count, 1), 2);
@@ -49,7 +55,8 @@ class PlacementPlannerTest {
   void copiesLieInDifferentSitesAlsoAfterAReplacement() {
     Placement placement = PlacementPlanner.plan(mission, Fleets.nodes(7, 3), 2);
     Placement next =
-        PlacementPlanner.replace(new Configuration(mission, placement), 1, Set.of(0, 2, 3, 4, 5, 6)).orElseThrow();
+        PlacementPlanner.replace(new Configuration(mission, placement), 1, Set.of(0, 2, 3, 4, 5, 6))
+            .orElseThrow();
     assertThat(Fleets.setsOf(next)).noneMatch(set -> set.contains(1));
     assertThat(List.of(placement, next))
         .flatMap(Fleets::setsOf)
@@ -65,10 +72,13 @@ class PlacementPlannerTest {
   @Test
   void nothingMovesWithoutASpareOrAwayFromTwoDeadNodes() {
     Placement three = PlacementPlanner.plan(mission, Fleets.nodes(3, 1), 2);
-    assertThat(PlacementPlanner.replace(new Configuration(mission, three), 0, Set.of(1, 2))).isEmpty();
+    assertThat(PlacementPlanner.replace(new Configuration(mission, three), 0, Set.of(1, 2)))
+        .isEmpty();
 
     Placement five = PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2);
-    Placement next = PlacementPlanner.replace(new Configuration(mission, five), 0, Set.of(2, 3, 4)).orElseThrow();
+    Placement next =
+        PlacementPlanner.replace(new Configuration(mission, five), 0, Set.of(2, 3, 4))
+            .orElseThrow();
     assertThat(Fleets.setsOf(next).stream().filter(set -> set.contains(0)))
         .isNotEmpty()
         .allMatch(set -> set.contains(1));

@@ -20,10 +20,12 @@ final class Hearing {
   private static final long UNHINDERED_WAIT_MS = 600;
 
   private final Stage stage;
+  private final ReportedSeals seals;
   private final long slackMs;
 
   /** With wrong clocks all is taken to happen a little later, which loosens only windows' edges. */
-  Hearing(Stage stage, boolean clocksWereWrong) {
+  Hearing(Stage stage, ReportedSeals seals, boolean clocksWereWrong) {
+    this.seals = seals;
     this.stage = stage;
     slackMs = clocksWereWrong ? CLOCK_SLACK_MS : 0;
   }
@@ -46,10 +48,12 @@ final class Hearing {
                 .toList(),
             polls.stream().map(this::later).toList(),
             finals);
-    Judgement judgement = Judge.judgeVerdicts(new Oracle(truth()), run);
+    Oracle oracle = new Oracle(truth());
+    Judgement judgement = Judge.judgeVerdicts(oracle, run);
     judgement.findings().faults().stream()
         .sorted()
         .forEach(fault -> stage.referee().broken(invariantOf(fault), "%s", judgement.findings()));
+    seals.check(oracle, readers.getFirst().seen());
     for (Verdict verdict : finals) {
       String outcome =
           verdict.contradicted()

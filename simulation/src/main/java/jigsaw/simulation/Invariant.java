@@ -32,6 +32,8 @@ public enum Invariant {
   ACTION_IS_LOGGED_OR_BLIND,
   /** A replica reports as received or sealed only what is synced on two machines. */
   COVERAGE_IS_DURABLE,
+  /** A squad is complete for a verdict only by one replica's reports, never by a mix. */
+  ONE_REPLICA_COMPLETES,
   /** A reported total is at most what the squad has durably emitted: nothing counts twice. */
   EVENT_COUNTS_ONCE,
   /** A shard never forgets a report that it has acknowledged. */

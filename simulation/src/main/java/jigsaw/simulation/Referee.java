@@ -25,7 +25,7 @@ final class Referee {
 
   /** It does not throw, because the caller may be inside a task of the system. */
   @SuppressWarnings("AnnotateFormatMethod")
-  void broken(Invariant invariant, String format, Object... arguments) {
+  void broken(Invariant invariant, String format, @Nullable Object... arguments) {
     broken(invariant, format.formatted(arguments), (Throwable) null);
   }
 

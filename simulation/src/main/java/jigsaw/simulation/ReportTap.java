@@ -15,8 +15,10 @@ import jigsaw.wire.report.ToShard;
 /** Holds every report from a replica to a shard against what is on the disks at that moment. */
 final class ReportTap {
   private final Stage stage;
+  private final ReportedSeals seals;
 
-  ReportTap(Stage stage) {
+  ReportTap(Stage stage, ReportedSeals seals) {
+    this.seals = seals;
     this.stage = stage;
   }
 
@@ -37,6 +39,7 @@ final class ReportTap {
   }
 
   private void check(int from, Coverage coverage) {
+    seals.reported(from, coverage);
     int agent = coverage.agent();
     RangeSet claimed = RangeSet.of(1, coverage.sealedSeq());
     claimed.addAll(coverage.received());

@@ -43,6 +43,7 @@ public final class Simulation {
   private final Faults faults;
   private final List<FeedReader> readers;
   private final Poller poller;
+  private final ReportedSeals seals;
   private @Nullable Cursor end;
 
   private Simulation(long seed) {
@@ -60,7 +61,8 @@ public final class Simulation {
             new FeedReader(stage, cluster, shown, false),
             new FeedReader(stage, cluster, shown, true));
     poller = new Poller(stage, cluster, shown);
-    ReportTap reports = new ReportTap(stage);
+    seals = new ReportedSeals(stage);
+    ReportTap reports = new ReportTap(stage, seals);
     world
         .network()
         .dropIf(
@@ -101,7 +103,7 @@ public final class Simulation {
     awaitReaders();
     robots.forEach(Robot::checkActions);
     poller.checkRollups();
-    new Hearing(stage, faults.nodeClocksWereWrong())
+    new Hearing(stage, seals, faults.nodeClocksWereWrong())
         .judge(promptFromMs, readers, poller.polls(), finals);
     stage.referee().throwIfBroken();
     if (cluster.placement().version() > 1) {

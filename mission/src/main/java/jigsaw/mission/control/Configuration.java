@@ -1,13 +1,11 @@
 package jigsaw.mission.control;
-import java.util.Collection;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.Map;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -19,14 +17,16 @@ import jigsaw.wire.Placement;
  * What the control group has decided.
  *
  * @param revision rises by one with every change
- * @param unfilled by squad, a new replica that may still lack evidence which the old ones acknowledged
+ * @param unfilled by squad, a new replica that may still lack evidence which the old ones
+ *     acknowledged
  * @param settings operators' settings by name, such as the alert routes; they may hold secrets
  * @param audit every change since the cluster was made, oldest first
  */
 public record Configuration(
     long revision,
     Mission mission,
-    Placement placement, Map<Integer, Integer> unfilled,
+    Placement placement,
+    Map<Integer, Integer> unfilled,
     Map<String, String> settings,
     List<AuditEntry> audit) {
   private static final int FORMAT = 1;
@@ -42,12 +42,17 @@ public record Configuration(
 
   public Configuration withPlacement(Placement next) {
     Map<Integer, Integer> newcomers = new TreeMap<>(unfilled);
-    for (int squad = 0; squad < Math.min(placement.squadReplicas().size(), next.squadReplicas().size()); squad++) {
+    for (int squad = 0;
+        squad < Math.min(placement.squadReplicas().size(), next.squadReplicas().size());
+        squad++) {
       for (int node : next.squadReplicas().get(squad)) {
-        if (!placement.squadReplicas().get(squad).contains(node)) { newcomers.put(squad, node); }
+        if (!placement.squadReplicas().get(squad).contains(node)) {
+          newcomers.put(squad, node);
+        }
       }
     }
-    return new Configuration(revision, mission, next, newcomers, settings, audit); }
+    return new Configuration(revision, mission, next, newcomers, settings, audit);
+  }
 
   /** The new replicas of these squads have caught up with their peers. */
   public Configuration withFilled(Collection<Integer> squads) {
@@ -56,7 +61,9 @@ public record Configuration(
     return new Configuration(revision, mission, placement, left, settings, audit);
   }
 
-  /** Whether the squad's other replicas hold all that was acknowledged, if their disks are sound. */
+  /**
+   * Whether the squad's other replicas hold all that was acknowledged, if their disks are sound.
+   */
   public boolean canDoWithout(int squad, int node) {
     return unfilled.getOrDefault(squad, node) == node;
   }
@@ -71,7 +78,8 @@ public record Configuration(
   Configuration audited(long nowMs, Order order, List<String> changes) {
     List<AuditEntry> entries = new ArrayList<>(audit);
     entries.add(new AuditEntry(revision + 1, nowMs, order, changes));
-    return new Configuration(revision + 1, mission, placement, unfilled, settings, List.copyOf(entries));
+    return new Configuration(
+        revision + 1, mission, placement, unfilled, settings, List.copyOf(entries));
   }
 
   Optional<AuditEntry> entryOf(Order order) {
@@ -82,7 +90,9 @@ public record Configuration(
   void writeChanges(ByteWriter out) {
     out.u8(FORMAT).varint(revision).varint(mission.version());
     out.blob(mission.version() > 1 ? MissionCodec.encode(mission) : new byte[0]);
-    placement.write(out); out.list(unfilled.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
+    placement.write(out);
+    out.list(
+        unfilled.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
     out.list(settings.entrySet(), (entry, to) -> to.text(entry.getKey()).text(entry.getValue()));
     out.list(audit, AuditEntry::write);
   }
@@ -99,13 +109,19 @@ public record Configuration(
     return new Configuration(
         readRevision,
         sameMission ? mission : MissionCodec.decode(encoded),
-        Placement.read(in), readUnfilled(in), readSettings(in), in.list(AuditEntry::read)); }
+        Placement.read(in),
+        readUnfilled(in),
+        readSettings(in),
+        in.list(AuditEntry::read));
+  }
 
-private static Map<Integer, Integer> readUnfilled(ByteReader in) {
-  Map<Integer, Integer> read = new TreeMap<>();
-  for (int left = in.count(); left > 0; left--) { read.put(in.index(), in.index()); }
-  return read;
-}
+  private static Map<Integer, Integer> readUnfilled(ByteReader in) {
+    Map<Integer, Integer> read = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      read.put(in.index(), in.index());
+    }
+    return read;
+  }
 
   byte[] changes() {
     ByteWriter out = new ByteWriter();

@@ -128,6 +128,7 @@ final class ReportStream {
     unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, message));
     unacknowledgedBytes += message.length;
     stripe.count(Counters.Name.REPORTS, 1);
+    stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, commitAtOnce ? message.length : 0);
     transmit(leader, message);
   }
 

@@ -199,6 +199,7 @@ final class Stripe implements PeerChannels.Listener {
   /** Returns whether this replica has begun to speak for a squad. */
   private boolean chooseSpeakers() {
     boolean steady = context.steadiness().isSteady();
+    context.count(Counters.Name.UNSTEADY_MS, steady ? 0 : TICK_MICROS / 1000);
     boolean tookOver = false;
     for (SquadReplica squad : replicas.squads()) {
       if (!squad.reconciled) {

@@ -211,6 +211,16 @@ public final class Decider {
     return new Report(facts, report.doubts(), breaches, report.coverage());
   }
 
+  /** Whether these facts, all of one owned place, may break it or make it hot right now. */
+  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+    Fact first = unmerged.getFirst();
+    Findings findings = dockets.get(docketOf[first.rule()][first.place()]).findings();
+    boolean broken =
+        findings.isBroken(mission.windowOf(nowMs))
+            && findings.isBroken(mission.windowOf(nowMs + HINT_LEAD_MS));
+    return !broken && findings.state().isPressedBy(unmerged, nowMs);
+  }
+
   /** The inquiries that testimony has not yet settled. */
   public List<Inquiry> inquiries() {
     List<Inquiry> inquiries = new ArrayList<>();

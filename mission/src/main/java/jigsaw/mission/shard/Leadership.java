@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import jigsaw.consensus.Group;
-import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Loop;
@@ -41,10 +40,11 @@ final class Leadership {
   private final long term;
   private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
   private final Deque<Witnessed> testimonies = new ArrayDeque<>();
-  private final List<Report> urgent = new ArrayList<>();
+  private final Triage triage;
   private long testimonyBytes;
   private int entriesInFlight;
   private long proposedTimeMs;
+  private boolean pressed;
   private boolean overdue;
   private boolean considering;
   private boolean ended;
@@ -70,6 +70,7 @@ final class Leadership {
     this.shard = self.shard();
     this.term = self.term();
     this.input = new InputReader(rules);
+    this.triage = new Triage(state);
     this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
     this.briefings =
         new Briefings(self, rules.mission().version(), state, stripes, loop.monotonicNanos());
@@ -114,8 +115,8 @@ final class Leadership {
 
   private void enqueue(Intake.Waiting waiting) {
     reports.add(waiting);
-    if (waiting.urgent()) {
-      urgent.add(waiting.report().report());
+    if (triage.admit(waiting.report().report(), waiting.urgent(), clock::nowMs)) {
+      pressed = true;
       considerSoon();
     }
     if (linger == null) {
@@ -144,26 +145,16 @@ final class Leadership {
   private void consider() {
     while (!ended && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       long nowMs = clock.nowMs();
-      boolean news = urgent.stream().anyMatch(this::isNews);
-      urgent.clear();
+
       long dueMs = state.decider().nextDueMs();
       boolean timeIsDue =
           nowMs >= dueMs
               && (entriesInFlight == 0 ? nowMs > state.timeMs() : proposedTimeMs < dueMs);
-      if (!news && !overdue && !timeIsDue && testimonies.isEmpty()) {
+      if (!pressed && !overdue && !timeIsDue && testimonies.isEmpty()) {
         return;
       }
       propose(nowMs);
     }
-  }
-
-  /** Three replicas report each fact, and only the first needs an entry of its own. */
-  private boolean isNews(Report report) {
-    if (report.facts().isEmpty() && report.breaches().isEmpty()) {
-      return !report.isEmpty();
-    }
-    Report rest = state.decider().withoutKnown(report);
-    return !rest.facts().isEmpty() || !rest.breaches().isEmpty();
   }
 
   private void propose(long nowMs) {
@@ -184,6 +175,7 @@ final class Leadership {
       bytes += next.bytes();
     }
     overdue = !reports.isEmpty();
+    pressed = false;
     if (linger != null) {
       linger.cancel();
       linger = null;
@@ -203,6 +195,7 @@ final class Leadership {
       return;
     }
     entriesInFlight--;
+    taken.forEach(waiting -> triage.committed(waiting.report().report()));
     briefings.update(loop.monotonicNanos());
     intake.onCommitted(taken);
     consider();

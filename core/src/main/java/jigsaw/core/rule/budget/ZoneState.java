@@ -52,10 +52,13 @@ final class ZoneState implements PlaceState {
 
   @Override
   public boolean knows(Fact fact) {
-    SquadTotal total = (SquadTotal) fact;
+    return gainFrom((SquadTotal) fact) <= 0;
+  }
+
+  private long gainFrom(SquadTotal total) {
     MinuteTotals minute = minutes.get(minuteOf(total.second()));
-    return minute != null
-        && minute.totalOf(total.squad(), (int) (total.second() % MINUTE)) >= total.total();
+    return total.total()
+        - (minute == null ? 0 : minute.totalOf(total.squad(), (int) (total.second() % MINUTE)));
   }
 
   @Override
@@ -89,11 +92,25 @@ final class ZoneState implements PlaceState {
 
   @Override
   public boolean nearLimit(long nowMs) {
+    return nearLimit(nowMs, 0);
+  }
+
+  @Override
+  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+    long gain = 0;
+    for (Fact fact : unmerged) {
+      gain = Amounts.plus(gain, Math.max(0, gainFrom((SquadTotal) fact)));
+    }
+    // The gain is both in the lookback and in the latest rate.
+    return nearLimit(nowMs, Amounts.times(gain, 2));
+  }
+
+  private boolean nearLimit(long nowMs, long more) {
     // What is not urgent is unseen for under half a second. Allow for that at the latest rate, and
     // for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
     long soon = Amounts.plus(sum(next - lookbackSeconds, next), sum(next - BURST_SECONDS, next));
-    return soon >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
+    return Amounts.plus(soon, more) >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
   }
 
   @Override

@@ -1,12 +1,14 @@
 package jigsaw.core.rule.collection;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
@@ -84,6 +86,21 @@ final class SiteState implements PlaceState {
             .filter(held -> firstInstantWithAll(List.of(held), nowMs, nowMs + 1) != NO_INSTANT)
             .count();
     return new Usage(seen, kinds.size(), seen > 0 && seen == kinds.size() - 1);
+}
+
+@Override
+  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+    BitSet fresh = new BitSet();
+    for (Fact fact : unmerged) {
+      Sightings sightings = (Sightings) fact;
+      Long earlier = kinds.get(sightings.kind()).floorKey(sightings.first().timeMs());
+      if (earlier == null || rule.lastAffectedMs(earlier) < sightings.last().timeMs()) {
+        fresh.set(sightings.kind());
+      }
+    }
+    return !fresh.isEmpty()
+        && IntStream.range(0, kinds.size())
+            .allMatch(kind -> fresh.get(kind) || !kinds.get(kind).isEmpty());
   }
 
   @Override

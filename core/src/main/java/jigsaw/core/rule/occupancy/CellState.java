@@ -2,6 +2,7 @@ package jigsaw.core.rule.occupancy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -107,6 +108,26 @@ final class CellState implements PlaceState {
   public Usage usage(long nowMs) {
     long inside = agents.values().stream().filter(stays -> stays.getLast().open()).count();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
+}
+
+@Override
+  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+    Set<Integer> visitors = new HashSet<>();
+    long fromMs = nowMs;
+    for (Fact fact : unmerged) {
+      Presence presence = (Presence) fact;
+      visitors.add(presence.agent());
+      for (Stay stay : presence.stays()) {
+        fromMs = Math.min(fromMs, stay.fromMs());
+      }
+    }
+    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
+      Stay last = entry.getValue().getLast();
+      if (last.open() || last.toMs() > fromMs) {
+        visitors.add(entry.getKey());
+      }
+    }
+    return visitors.size() > atMost;
   }
 
   @Override

@@ -102,6 +102,10 @@ final class Intake {
     private final Session session;
     private final byte[] frame;
     private boolean urgent;
+
+    /** Whether it is worth three syncs of its own. */
+    private boolean pressing;
+
     private int unfinished = 1;
 
     Delivery(Session session, byte[] frame) {
@@ -120,6 +124,8 @@ final class Intake {
         FromAgent message = FromAgent.decode(session.agent.index, frame);
         if (message instanceof FromAgent.Events events) {
           urgent = events.urgent();
+          pressing =
+              urgent && (session.isHinted() || session.agent.squad.fold.isNews(events.batch()));
           entries = events.batch().events().size();
           takeEvents(events.batch());
         } else if (message instanceof FromAgent.Markers markers) {
@@ -137,6 +143,7 @@ final class Intake {
     private void takeEvents(EventBatch batch) {
       stripe.count(Counters.Name.BATCHES_FROM_AGENTS, 1);
       stripe.count(Counters.Name.URGENT_BATCHES_FROM_AGENTS, urgent ? 1 : 0);
+      stripe.count(Counters.Name.PRESSING_BATCHES_FROM_AGENTS, pressing ? 1 : 0);
       stripe.count(Counters.Name.EVENTS_FROM_AGENTS, batch.events().size());
       RangeSet durable = session.agent.durable.events();
       if (durable.rangeCount() >= MOST_RANGES
@@ -216,7 +223,7 @@ final class Intake {
 
     private void submit(Parcel parcel) {
       unfinished++;
-      offers.submit(session.agent, parcel, priority, urgent, this);
+      offers.submit(session.agent, parcel, priority, pressing, this);
     }
 
     @Override

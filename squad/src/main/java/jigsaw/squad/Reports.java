@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,18 +22,25 @@ final class Reports implements FoldSink {
   /** Input that is older than this when it is folded is no live traffic. */
   private static final long LIVE_AGE_MS = 3000;
 
+  /** With no newer word of what is hot, a continuation could be a violation's last piece. */
+  private static final long HINT_LIFE_MS = 220;
+
   private final StripeContext stripe;
   private final Map<Integer, SquadReports> sinks = new TreeMap<>();
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
+  private final long[] hintedMs;
   private final Coalesced sendUrgent;
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
+  private boolean hinted;
   private boolean urgent;
   private boolean past = true;
 
   Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
+    this.hintedMs = new long[placement.shardCount()];
+    Arrays.fill(hintedMs, stripe.nowMs() - HINT_LIFE_MS);
     this.placement = placement;
     this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
     for (int shard = 0; shard < placement.shardCount(); shard++) {
@@ -101,8 +109,20 @@ final class Reports implements FoldSink {
     past = true;
   }
 
-  boolean isFoldingThePast() {
-    return past;
+  /** Whether a continuation that is being folded is known to complete no violation. */
+  boolean canWait(Fact fact) {
+    return hinted && !past && !hot.contains(fact.rule(), fact.place());
+  }
+
+  /** Sends all that is held back as soon as some shard's hints are out of date. */
+  void tick() {
+    boolean wasHinted = hinted;
+    hinted = stripe.nowMs() - Arrays.stream(hintedMs).min().orElseThrow() < HINT_LIFE_MS;
+    if (wasHinted && !hinted) {
+      sinks.values().forEach(SquadReports::release);
+      streams.forEach(ReportStream::sendBatch);
+    }
+    streams.forEach(ReportStream::tick);
   }
 
   boolean isUrgent(Fact fact) {
@@ -115,6 +135,7 @@ final class Reports implements FoldSink {
 
   /** Returns the places that have become hot, whose waiting facts now leave at once. */
   HotPlaces setHotPlaces(int shard, HotPlaces places) {
+    hintedMs[shard] = stripe.nowMs();
     HotPlaces before = hotByShard.set(shard, places);
     if (before.equals(places)) {
       return HotPlaces.NONE;

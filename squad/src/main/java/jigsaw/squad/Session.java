@@ -90,6 +90,10 @@ final class Session {
     send(new ToAgent.Reject(cause, rejected.events(), rejected.windows(), stripe.loop().wallMs()));
   }
 
+  boolean isHinted() {
+    return hotRules != 0;
+  }
+
   /** Tells an agent that uses this link which rules are near their limit where it is. */
   void hint(HotPlaces hot) {
     if (receivedBytes[Lane.LIVE.ordinal()] > 0 && !agent.squad.dropped) {

@@ -49,10 +49,10 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void continuation(Fact fact) {
-    if (reports.isFoldingThePast() || reports.hotPlaces().contains(fact.rule(), fact.place())) {
-      fact(fact);
-    } else {
+    if (reports.canWait(fact)) {
       held.fact(fact);
+    } else {
+      fact(fact);
     }
   }
 

@@ -179,7 +179,7 @@ final class Stripe implements PeerChannels.Listener {
     reconciler.tick();
     replicas.catchUp();
     checkpointer.tick();
-    reports.streams().forEach(ReportStream::tick);
+    reports.tick();
     if (!reloading && reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
       refoldDroppedReports();
     }

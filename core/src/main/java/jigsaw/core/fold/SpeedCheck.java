@@ -6,6 +6,7 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.geo.Vicinity;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -58,36 +59,53 @@ final class SpeedCheck {
    */
   long check(Event fix, boolean keep) {
     long tooFar = NONE_TOO_FAR;
-    int weakest = -1;
-    double weakestExcessM = Double.MAX_VALUE;
+    Vicinity vicinity = new Vicinity(fix.latE7(), fix.lonE7());
     int kept = 0;
     for (int at = 0; at < end; at += FIELDS) {
-      double excessM =
-          Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7())
-              - speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
-      if (excessM > errorM) {
-        tooFar = fixes[at + SEQ];
-      }
-      if (keep && excessM > 0) {
-        if (excessM < weakestExcessM) {
-          weakest = kept;
-          weakestExcessM = excessM;
+      double legalM = speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
+      if (!vicinity.isSurelyBetween(legalM, legalM + errorM, latE7(at), lonE7(at))) {
+        double excessM = excessM(at, fix);
+        if (excessM > errorM) {
+          tooFar = fixes[at + SEQ];
         }
+        if (excessM <= 0) {
+          continue;
+        }
+      }
+      if (keep && kept < at) {
         fixes[kept + TIME] = fixes[at + TIME];
         fixes[kept + POSITION] = fixes[at + POSITION];
         fixes[kept + SEQ] = fixes[at + SEQ];
-        kept += FIELDS;
       }
+      kept += FIELDS;
     }
     if (keep) {
       end = kept;
       if (end == MOST_FIXES * FIELDS) {
-        end -= FIELDS;
-        System.arraycopy(fixes, weakest + FIELDS, fixes, weakest, end - weakest);
+        dropWeakest(fix);
       }
       add(fix);
     }
     return tooFar;
+  }
+
+  private double excessM(int at, Event fix) {
+    return Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7())
+        - speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
+  }
+
+  private void dropWeakest(Event fix) {
+    int weakest = 0;
+    double weakestM = Double.MAX_VALUE;
+    for (int at = 0; at < end; at += FIELDS) {
+      double excessM = excessM(at, fix);
+      if (excessM < weakestM) {
+        weakest = at;
+        weakestM = excessM;
+      }
+    }
+    end -= FIELDS;
+    System.arraycopy(fixes, weakest + FIELDS, fixes, weakest, end - weakest);
   }
 
   private void add(Event fix) {

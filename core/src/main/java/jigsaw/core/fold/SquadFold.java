@@ -70,6 +70,12 @@ public final class SquadFold {
     noteChange(rulebook.roster().slotOf(marker.agent()));
   }
 
+  /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */
+  public boolean isNews(EventBatch batch) {
+    Event before = of(batch.agent()).log().edge(batch.firstSeq() - 1);
+    return folders.stream().anyMatch(folder -> folder.isNews(batch, before));
+  }
+
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
   public void twoAccounts(int agent, long seq) {
     of(agent).twoAccounts(seq);

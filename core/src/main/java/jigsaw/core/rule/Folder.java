@@ -18,6 +18,13 @@ public interface Folder {
   /** Folds new events; their neighbours in the log are given if they were folded earlier. */
   void fold(EventBatch batch, @Nullable Event before, @Nullable Event after);
 
+  /**
+   * Whether events that an agent holds urgent are news to its squad, apart from any hint.
+   *
+   * @param before the event before them, if that is the last one folded
+   */
+  boolean isNews(EventBatch batch, @Nullable Event before);
+
   /** A marker proves that the agent had no event after this one and before the given time. */
   default void stayed(int agent, Event last, long untilMs) {}
 

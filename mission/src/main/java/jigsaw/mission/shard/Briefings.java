@@ -11,8 +11,8 @@ import jigsaw.wire.report.FromShard;
 final class Briefings {
   private static final long REFRESH_NANOS = 1_000_000_000;
 
-  /** Squads hold back continuations until a place is hot, so a lost hint must not cost long. */
-  private static final long HINT_REFRESH_NANOS = 100_000_000;
+  /** Squads hold back continuations only while they hear, at each wake, what is hot. */
+  private static final long HINT_REFRESH_NANOS = 90_000_000;
 
   private static final long FIRST_RETRY_NANOS = 100_000_000;
 
@@ -49,8 +49,7 @@ final class Briefings {
     }
     ask(nowNanos);
     HotPlaces nowHot = state.decider().hotPlaces();
-    boolean repeat = !nowHot.isEmpty() && nowNanos - hintedNanos >= HINT_REFRESH_NANOS;
-    if (refresh || repeat || !nowHot.equals(hot)) {
+    if (refresh || nowNanos - hintedNanos >= HINT_REFRESH_NANOS || !nowHot.equals(hot)) {
       hintedNanos = nowNanos;
       hot = nowHot;
       ByteWriter out = new ByteWriter();

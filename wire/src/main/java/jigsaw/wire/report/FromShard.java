@@ -50,7 +50,8 @@ public sealed interface FromShard {
   record Ask(int shard, int missionVersion, byte[] inquiry) implements FromShard {}
 
   /**
-   * This shard's hot places, in place of its earlier ones. Sent on each change and every second.
+   * This shard's hot places, in place of its earlier ones. Sent on each change and ten times a
+   * second.
    *
    * @param places the bytes of core's HotPlaces
    */

@@ -18,7 +18,7 @@ import jigsaw.core.spec.Mission;
 /** Broken when the emissions in a zone within the lookback reach its budget. */
 public final class BudgetRule extends Rule {
   /** An emission of this share of a budget is urgent by itself. */
-  static final int LARGE_SHARE_DIVISOR = 200;
+  static final int LARGE_SHARE_DIVISOR = 500;
 
   public BudgetRule(Mission mission, int index) {
     super(mission, index);
@@ -46,11 +46,7 @@ public final class BudgetRule extends Rule {
       if (zones.length == 0) {
         return Urgency.LATER;
       }
-      boolean urgent = hot;
-      for (int zone : zones) {
-        urgent |= event.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
-      }
-      return urgent ? Urgency.NOW : Urgency.SOON;
+      return hot || isLarge(event, zones) ? Urgency.NOW : Urgency.SOON;
     };
   }
 
@@ -68,6 +64,15 @@ public final class BudgetRule extends Rule {
   public Fact readFact(int place, Columns columns, ByteReader in) {
     return new SquadTotal(
         index(), place, columns.source.readIndex(in), columns.second.read(in), in.varint());
+  }
+
+  boolean isLarge(Event emit, int[] zones) {
+    for (int zone : zones) {
+      if (emit.value() >= limit(zone) / LARGE_SHARE_DIVISOR) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long lookbackSeconds() {

@@ -52,6 +52,11 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
+  public boolean isNews(EventBatch batch, @Nullable Event before) {
+    return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
+  }
+
+  @Override
   public Testimony testify(Inquiry inquiry, FoldedEvents folded) {
     if (tallies.knowsEventsFrom(inquiry.fromMs() / 1000)) {
       return tallies.testify(inquiry, squad, folded);

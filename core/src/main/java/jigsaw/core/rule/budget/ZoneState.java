@@ -21,8 +21,6 @@ final class ZoneState implements PlaceState {
   private static final double WARNING_SHARE = 0.8;
   private static final int MINUTE = MinuteTotals.SECONDS;
 
-  private static final int BURST_SECONDS = 2;
-
   private final BudgetRule rule;
   private final Mission mission;
   private final int zone;
@@ -106,10 +104,11 @@ final class ZoneState implements PlaceState {
   }
 
   private boolean nearLimit(long nowMs, long more) {
-    // What is not urgent is unseen for under half a second. Allow for that at the latest rate, and
+    // What is not urgent is unseen for under half a second. Allow a second at the latest rate, and
     // for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
-    long soon = Amounts.plus(sum(next - lookbackSeconds, next), sum(next - BURST_SECONDS, next));
+    long rate = Math.max(sum(next - 2, next - 1), sum(next - 1, next));
+    long soon = Amounts.plus(sum(next - lookbackSeconds, next), rate);
     return Amounts.plus(soon, more) >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
   }
 

@@ -35,18 +35,37 @@ final class SightingFolder implements Folder {
     }
   }
 
+  @Override
+  public boolean isNews(EventBatch batch, @Nullable Event before) {
+    for (Event event : batch.events()) {
+      for (int site : rule.sitesOf(event, rule.mission().agents().get(batch.agent()))) {
+        if (!isRepeat(site, rule.kindOf(event), event.timeMs())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isRepeat(int site, int kind, long timeMs) {
+    Long earlierMs = reportedMs.get(key(site, kind));
+    return earlierMs != null
+        && earlierMs <= timeMs
+        && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS;
+  }
+
+  private static long key(int site, int kind) {
+    return (long) site << 20 | kind;
+  }
+
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();
     Fact fact =
         new Sightings(rule.index(), site, kind, rule.mission().windowOf(timeMs), seen, seen);
-    long key = (long) kind << 32 | site;
-    Long earlierMs = reportedMs.get(key);
-    if (earlierMs != null
-        && earlierMs <= timeMs
-        && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS) {
+    if (isRepeat(site, kind, timeMs)) {
       sink.continuation(fact);
     } else {
-      reportedMs.put(key, timeMs);
+      reportedMs.put(key(site, kind), timeMs);
       sink.fact(fact);
     }
   }

@@ -55,6 +55,16 @@ final class StayFolder implements Folder {
   }
 
   @Override
+  public boolean isNews(EventBatch batch, @Nullable Event before) {
+    if (before == null) {
+      return true;
+    }
+    int[] cells = rule.places().holding(before);
+    return batch.events().stream()
+        .anyMatch(event -> !Arrays.equals(cells, rule.places().holding(event)));
+  }
+
+  @Override
   public void stayed(int agent, Event last, long untilMs) {
     if (holdsPosition(last) && untilMs > last.timeMs()) {
       report(

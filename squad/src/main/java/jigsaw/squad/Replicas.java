@@ -178,7 +178,10 @@ final class Replicas {
     }
     switch (parcel) {
       case Parcel.OfEvents(EventBatch batch) -> {
-        long known = durable.within(parcel.first(), parcel.last()).size();
+        long known =
+            durable.max() < parcel.first()
+                ? 0
+                : durable.within(parcel.first(), parcel.last()).size();
         stripe.count(Counters.Name.EVENTS_DURABLE, parcel.count() - known);
         agent.squad.fold.fold(batch);
       }

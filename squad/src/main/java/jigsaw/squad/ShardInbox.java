@@ -68,8 +68,15 @@ final class ShardInbox implements Peers.Receiver {
       }
       case FromShard.Hot hot -> {
         if (hot.missionVersion() == version) {
-          becameHot.accept(
-              reports.setHotPlaces(hot.shard(), HotPlaces.read(new ByteReader(hot.places()))));
+          HotPlaces places = HotPlaces.read(new ByteReader(hot.places()));
+          places
+              .keys()
+              .forEach(
+                  key ->
+                      stripe
+                          .rulebook()
+                          .requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key)));
+          becameHot.accept(reports.setHotPlaces(hot.shard(), places));
         }
       }
     }

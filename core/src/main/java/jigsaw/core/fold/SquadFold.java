@@ -7,7 +7,6 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.geo.Places;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -20,7 +19,6 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Folder;
-import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 
@@ -153,14 +151,10 @@ public final class SquadFold {
 
   /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */
   public long hotRules(int agent, HotPlaces hot) {
-    Event latest = of(agent).log().tail();
+    int slot = rulebook.roster().slotOf(agent);
     long mask = 0;
-    if (latest != null && !hot.isEmpty()) {
-      for (Rule rule : rulebook.rules()) {
-        for (int place : rule.takesHints() ? rule.places().holding(latest) : Places.NONE) {
-          mask |= hot.contains(rule.index(), place) ? 1L << rule.index() : 0;
-        }
-      }
+    for (long key : hot.keys()) {
+      mask |= holds(shapeOf(key), slot) ? 1L << HotPlaces.ruleOf(key) : 0;
     }
     return mask;
   }
@@ -168,9 +162,9 @@ public final class SquadFold {
   /** Names the agents whose latest position lies in one of the places, perhaps more than once. */
   public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
     for (long key : places.keys()) {
-      Shape shape = rulebook.shape(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
+      Shape shape = shapeOf(key);
       for (int slot = 0; slot < agents.size(); slot++) {
-        if (shape.contains(positions[2 * slot], positions[2 * slot + 1])) {
+        if (holds(shape, slot)) {
           agent.accept(rulebook.roster().members(squad).get(slot));
         }
       }
@@ -204,6 +198,14 @@ public final class SquadFold {
       positions[2 * slot] = latest.latE7();
       positions[2 * slot + 1] = latest.lonE7();
     }
+  }
+
+  private Shape shapeOf(long hotKey) {
+    return rulebook.shape(HotPlaces.ruleOf(hotKey), HotPlaces.placeOf(hotKey));
+  }
+
+  private boolean holds(Shape shape, int slot) {
+    return shape.contains(positions[2 * slot], positions[2 * slot + 1]);
   }
 
   private AgentFold of(int agent) {

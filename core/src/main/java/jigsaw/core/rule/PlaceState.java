@@ -30,6 +30,7 @@ public interface PlaceState {
 
   /** How much of its limit the place has used now, by what has been received. */
   Usage usage(long nowMs);
+
   /**
    * False if merging these facts would neither break the rule nor bring the place near its limit
    * now, so that they can wait a moment for company. It changes no verdict.

@@ -60,11 +60,6 @@ public abstract class Rule {
     return Places.NONE;
   }
 
-  /** Whether its places can be {@linkplain PlaceState#nearLimit near their limit}. */
-  public boolean takesHints() {
-    return true;
-  }
-
   /** Whether merely being somewhere is a piece. */
   public boolean countsPresence() {
     return false;

@@ -47,21 +47,21 @@ public final class Rulebook implements Fact.Reader {
     return rules;
   }
 
-  /** Throws {@link MalformedException} if there is no such place. */
   public Shape shape(int rule, int place) {
-    return ruleWith(rule, place).places().shape(place);
+    return rules.get(rule).places().shape(place);
   }
 
   @Override
   public Fact readFact(int rule, int place, Columns columns, ByteReader in) {
-    return ruleWith(rule, place).readFact(place, columns, in);
+    requirePlace(rule, place);
+    return rules.get(rule).readFact(place, columns, in);
   }
 
-  private Rule ruleWith(int rule, int place) {
+  /** Throws {@link MalformedException} if there is no such place. */
+  public void requirePlace(int rule, int place) {
     if (rule >= rules.size() || place < 0 || place >= rules.get(rule).places().count()) {
       throw new MalformedException("the mission has no place " + place + " in rule " + rule);
     }
-    return rules.get(rule);
   }
 
   private static Rule compile(Mission mission, int index) {

@@ -62,17 +62,30 @@ public final class BudgetRule extends Rule {
 
   @Override
   public Fact readFact(int place, Columns columns, ByteReader in) {
+    int squad = columns.source.readIndex(in);
+    long second = columns.second.read(in);
+    long flagged = in.varint();
+    long total = flagged >>> 1;
     return new SquadTotal(
-        index(), place, columns.source.readIndex(in), columns.second.read(in), in.varint());
+        index(),
+        place,
+        squad,
+        second,
+        total,
+        (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total));
   }
 
   boolean isLarge(Event emit, int[] zones) {
     for (int zone : zones) {
-      if (emit.value() >= limit(zone) / LARGE_SHARE_DIVISOR) {
+      if (isLarge(emit, zone)) {
         return true;
       }
     }
     return false;
+  }
+
+  boolean isLarge(Event emit, int zone) {
+    return emit.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
   }
 
   long lookbackSeconds() {

@@ -11,6 +11,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
+import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Folder;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class EmissionFolder implements Folder {
     for (Event event : batch.events()) {
       for (int zone : rule.zonesOf(event)) {
         Tallies.Tally tally = tallies.add(zone, batch.agent(), event);
+        if (rule.isLarge(event, zone)) {
+          tally.large = Amounts.plus(tally.large, event.value());
+        }
         if (raised.lastIndexOf(tally) < 0) {
           raised.add(tally);
         }
@@ -46,7 +50,8 @@ final class EmissionFolder implements Folder {
     }
     for (Tallies.Tally tally : raised) {
       latestSecond = Math.max(latestSecond, tally.second);
-      sink.fact(new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total));
+      sink.fact(
+          new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
     }
     raised.clear();
   }

@@ -4,8 +4,13 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
-/** What one replica has seen its squad emit in a zone during one second. Never an increment. */
-public record SquadTotal(int rule, int place, int squad, long second, long total) implements Fact {
+/**
+ * What one replica has seen its squad emit in a zone during one second. Never an increment.
+ *
+ * @param large the part of the total that came in emissions which are urgent by their size
+ */
+public record SquadTotal(int rule, int place, int squad, long second, long total, long large)
+    implements Fact {
   @Override
   public long key() {
     return second << 24 | squad;
@@ -20,6 +25,9 @@ public record SquadTotal(int rule, int place, int squad, long second, long total
   public void write(Columns columns, ByteWriter out) {
     columns.source.write(squad, out);
     columns.second.write(second, out);
-    out.varint(total);
+    out.varint(total << 1 | (large > 0 ? 1 : 0));
+    if (large > 0) {
+      out.varint(large);
+    }
   }
 }

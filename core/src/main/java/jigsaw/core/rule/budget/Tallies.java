@@ -32,6 +32,7 @@ final class Tallies {
     final long second;
     final int zone;
     long total;
+    long large;
 
     /** Triples of agent, first number and last number; one for each agent. */
     long[] extents = {};

@@ -30,6 +30,11 @@ final class ZoneState implements PlaceState {
   /** Keyed by the minute's first second. */
   private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
 
+  /**
+   * By {@link SquadTotal#key}, the latest seconds' large emissions. Only hints read it: not saved.
+   */
+  private final NavigableMap<Long, SquadTotal> withLarge = new TreeMap<>();
+
   ZoneState(BudgetRule rule, int zone) {
     this.rule = rule;
     this.mission = rule.mission();
@@ -45,6 +50,11 @@ final class ZoneState implements PlaceState {
         minutes.computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals());
     if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
       changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
+      if (total.large() > 0) {
+        withLarge.put(total.key(), total);
+        long latest = withLarge.lastEntry().getValue().second();
+        withLarge.values().removeIf(earlier -> earlier.second() < latest - 1);
+      }
     }
   }
 
@@ -107,7 +117,7 @@ final class ZoneState implements PlaceState {
     // What is not urgent is unseen for under half a second. Allow a second at the latest rate, and
     // for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
-    long rate = Math.max(sum(next - 2, next - 1), sum(next - 1, next));
+    long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
     long soon = Amounts.plus(sum(next - lookbackSeconds, next), rate);
     return Amounts.plus(soon, more) >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
   }
@@ -150,6 +160,15 @@ final class ZoneState implements PlaceState {
       }
     }
     return NO_SECOND;
+  }
+
+  /** The second's total, without what was urgent by its size and so was never unseen. */
+  private long smallIn(long second) {
+    long small = sum(second, second + 1);
+    for (SquadTotal total : withLarge.values()) {
+      small -= total.second() == second ? Math.min(small, total.large()) : 0;
+    }
+    return small;
   }
 
   private long sum(long from, long to) {

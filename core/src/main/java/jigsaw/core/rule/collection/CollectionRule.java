@@ -48,11 +48,6 @@ public final class CollectionRule extends Rule {
   }
 
   @Override
-  public boolean takesHints() {
-    return false;
-  }
-
-  @Override
   public long lastAffectedMs(long pieceMs) {
     return pieceMs + spec().withinMs();
   }

@@ -86,9 +86,9 @@ final class SiteState implements PlaceState {
             .filter(held -> firstInstantWithAll(List.of(held), nowMs, nowMs + 1) != NO_INSTANT)
             .count();
     return new Usage(seen, kinds.size(), seen > 0 && seen == kinds.size() - 1);
-}
+  }
 
-@Override
+  @Override
   public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
     BitSet fresh = new BitSet();
     for (Fact fact : unmerged) {

@@ -108,9 +108,9 @@ final class CellState implements PlaceState {
   public Usage usage(long nowMs) {
     long inside = agents.values().stream().filter(stays -> stays.getLast().open()).count();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
-}
+  }
 
-@Override
+  @Override
   public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
     Set<Integer> visitors = new HashSet<>();
     long fromMs = nowMs;

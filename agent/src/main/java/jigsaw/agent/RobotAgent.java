@@ -13,10 +13,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
@@ -33,6 +35,9 @@ import jigsaw.wire.keys.SigningKey;
  * NotRecordedException}. Degrees of 0, 0 mean that there is no fix.
  */
 public final class RobotAgent implements AutoCloseable {
+  /** The spool's name within the robot's folder. */
+  public static final String SPOOL = "spool";
+
   private static final Duration POLL = Duration.ofMillis(10);
 
   /** Who the robot is, and for which cluster. */
@@ -56,9 +61,38 @@ public final class RobotAgent implements AutoCloseable {
   public RobotAgent(
       Enrolment enrolment, Path folder, AgentSettings settings, GroupListener listener)
       throws IOException {
+    this(
+        enrolment,
+        new Roster(enrolment.mission()).agentNamed(enrolment.name()),
+        folder,
+        settings,
+        listener,
+        wallMs -> wallMs);
+  }
+
+  /**
+   * Opens the spool of a log whose service has ended, only to deliver it. Its clock stands at that
+   * end; any time before it that the spool does not vouch for is recorded as blind.
+   */
+  public static RobotAgent recovered(
+      Enrolment enrolment, int log, Path folder, GroupListener listener) throws IOException {
+    long leavesMs = enrolment.mission().service(log).leavesMs();
+    AgentSettings roomy =
+        new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
+    return new RobotAgent(
+        enrolment, log, folder, roomy, listener, wallMs -> Math.min(wallMs, leavesMs));
+  }
+
+  private RobotAgent(
+      Enrolment enrolment,
+      int index,
+      Path folder,
+      AgentSettings settings,
+      GroupListener listener,
+      LongUnaryOperator clock)
+      throws IOException {
     name = enrolment.name();
     Rulebook rulebook = new Rulebook(enrolment.mission());
-    int index = rulebook.roster().agentNamed(name);
     if (index < 0) {
       throw new IllegalArgumentException("the roster has no agent named " + name);
     }
@@ -80,8 +114,12 @@ public final class RobotAgent implements AutoCloseable {
           new AgentGroup(
               host,
               loop,
-              "spool",
-              new AgentGroup.Setup(rulebook, enrolment.placement(), settings, loop::wallMs),
+              SPOOL,
+              new AgentGroup.Setup(
+                  rulebook,
+                  enrolment.placement(),
+                  settings,
+                  () -> clock.applyAsLong(loop.wallMs())),
               List.of(new Member(index, enrolment.key(), dialer)),
               listener);
     } catch (RuntimeException e) {

@@ -29,6 +29,13 @@ final class EvidenceCommand implements Callable<Integer> {
   @Option(names = "--agent", paramLabel = "A", description = "Only this agent's events.")
   private @Nullable String agent;
 
+  @Option(
+      names = "--log",
+      paramLabel = "N",
+      description =
+          "Of an agent that was enrolled again: which log, from 1. By default the latest.")
+  private int log;
+
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
@@ -43,9 +50,10 @@ final class EvidenceCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static int indexOf(String agent, Mission mission) {
+  private int indexOf(String agent, Mission mission) {
     try {
-      return new Names(mission).agentNamed(agent);
+      Names names = new Names(mission);
+      return log == 0 ? names.agentNamed(agent) : names.logNamed(agent, log);
     } catch (IllegalArgumentException e) {
       throw new InputException("--agent", 0, String.valueOf(e.getMessage()));
     }

@@ -38,6 +38,8 @@ import picocli.CommandLine.ScopeType;
       AlertsCommand.class,
       ProveCommand.class,
       VerifyCommand.class,
+      MissionCommand.class,
+      AgentCommand.class,
       AuditCommand.class,
       CommandLine.HelpCommand.class,
     })

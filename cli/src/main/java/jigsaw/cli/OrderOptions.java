@@ -1,8 +1,14 @@
 package jigsaw.cli;
 
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.files.InputException;
+import jigsaw.wire.keys.SigningKey;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,6 +41,21 @@ final class OrderOptions {
 
   boolean dryRun() {
     return dryRun;
+  }
+
+  /**
+   * Makes a key pair for each agent and returns the public keys. The folder keeps the private ones.
+   */
+  Map<String, String> newKeys(List<String> agents) {
+    SecureRandom random = new SecureRandom();
+    Map<String, SigningKey> keys = new LinkedHashMap<>();
+    agents.forEach(agent -> keys.put(agent, SigningKey.generate(random)));
+    if (!dryRun && !keys.isEmpty()) {
+      // Before the order, since a key that the cluster expects must never be one that nobody has.
+      folder().keepAgentKeys(keys);
+    }
+    return keys.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, key -> key.getValue().publicBase64()));
   }
 
   /** Sends the order, prints what it changed, and returns that. */

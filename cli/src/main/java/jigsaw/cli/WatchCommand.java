@@ -1,5 +1,7 @@
 package jigsaw.cli;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -7,6 +9,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.InputException;
 import jigsaw.files.VerdictText;
 import jigsaw.wire.Cursor;
@@ -41,14 +44,18 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
-    VerdictText text = new VerdictText(client.mission());
+    Map<Integer, VerdictText> byVersion = new HashMap<>();
     Output out = new Output();
     Consumer<FeedRecord> print =
         record -> {
           if (json) {
             out.data(record.json());
           } else {
-            out.text(text.describe(record.verdict()));
+            Mission mission = record.names().mission();
+            out.text(
+                byVersion
+                    .computeIfAbsent(mission.version(), _ -> new VerdictText(mission))
+                    .describe(record.verdict()));
           }
           out.flush();
         };

@@ -12,7 +12,6 @@ import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
-import jigsaw.files.VerdictJson;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
@@ -98,8 +97,7 @@ public final class ClusterClient {
    * listener gets each record once, one at a time, and holds the feed back while it runs.
    */
   public FeedSubscription watch(Cursor after, Consumer<FeedRecord> listener) {
-    FeedSubscription feed =
-        new FeedSubscription(requests, new VerdictJson(mission), after, listener);
+    FeedSubscription feed = new FeedSubscription(requests, state, after, listener);
     feed.start();
     return feed;
   }
@@ -132,6 +130,8 @@ public final class ClusterClient {
                   "evidence",
                   "agent",
                   name,
+                  "log",
+                  Integer.toString(mission.logNumber(agent)),
                   "from_seq",
                   Long.toString(next),
                   "to_seq",

@@ -76,23 +76,41 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Each agent's private key, by index, for {@link SigningKey#fromBase64}. */
   public List<String> agentSecrets() {
-    Map<String, String> secrets = readText(AGENT_KEYS, ClusterFolder::parseAgentKeys);
-    List<String> byIndex = new ArrayList<>();
-    for (AgentSpec agent : mission().agents()) {
-      String secret = secrets.get(agent.name());
-      if (secret == null) {
-        throw new InputException(
-            path().resolve(AGENT_KEYS).toString(),
-            0,
-            "has no private key for "
-                + agent.name()
-                + ", whose public key came with the roster; add the line 'PRIVATE_KEY "
-                + agent.name()
-                + "'");
-      }
-      byIndex.add(secret);
-    }
-    return byIndex;
+    return agentSecrets(mission().agents());
+  }
+
+  /** The private keys that go with these agents' public ones. */
+  public List<String> agentSecrets(List<AgentSpec> agents) {
+    Map<String, List<String>> secrets = readText(AGENT_KEYS, ClusterFolder::parseAgentKeys);
+    return agents.stream()
+        .map(agent -> secretOf(agent, secrets.getOrDefault(agent.name(), List.of())))
+        .toList();
+  }
+
+  /** Adds private keys, by agent name, to those that the folder holds. */
+  public void keepAgentKeys(Map<String, SigningKey> keys) {
+    boolean any = Files.exists(path().resolve(AGENT_KEYS));
+    StringBuilder lines =
+        new StringBuilder(any ? readText(AGENT_KEYS, text -> text.strip() + "\n") : "");
+    keys.forEach(
+        (name, key) -> lines.append(key.secretBase64()).append(' ').append(name).append('\n'));
+    write(AGENT_KEYS, lines.toString().stripLeading());
+  }
+
+  private String secretOf(AgentSpec agent, List<String> underItsName) {
+    return underItsName.stream()
+        .filter(
+            secret ->
+                underItsName.size() == 1
+                    || SigningKey.fromBase64(secret).publicBase64().equals(agent.key()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new InputException(
+                    path().resolve(AGENT_KEYS).toString(),
+                    0,
+                    "has no private key for %s, whose public key came with the roster; add the line 'PRIVATE_KEY %s'"
+                        .formatted(agent.name(), agent.name())));
   }
 
   /** Whether this is the cluster's mission, but for the keys that the cluster made. */
@@ -137,12 +155,13 @@ public final class ClusterFolder extends SettingsFolder {
     return mission.withAgents(agents);
   }
 
-  private static Map<String, String> parseAgentKeys(String text) {
-    Map<String, String> secrets = new HashMap<>();
+  private static Map<String, List<String>> parseAgentKeys(String text) {
+    Map<String, List<String>> secrets = new HashMap<>();
     text.lines()
         .map(line -> line.split(" ", 2))
         .filter(fields -> fields.length == 2)
-        .forEach(fields -> secrets.put(fields[1], fields[0]));
+        .forEach(
+            fields -> secrets.computeIfAbsent(fields[1], _ -> new ArrayList<>()).add(fields[0]));
     return secrets;
   }
 

@@ -23,7 +23,8 @@ public final class FeedSubscription implements AutoCloseable {
   private static final int MAX_READERS = 3;
 
   private final NodeRequests requests;
-  private final VerdictJson json;
+  private ClusterState known;
+  private volatile VerdictJson json;
   private final Consumer<FeedRecord> listener;
   private final int readers;
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
@@ -31,9 +32,10 @@ public final class FeedSubscription implements AutoCloseable {
   private volatile Cursor delivered;
 
   FeedSubscription(
-      NodeRequests requests, VerdictJson json, Cursor after, Consumer<FeedRecord> listener) {
+      NodeRequests requests, ClusterState known, Cursor after, Consumer<FeedRecord> listener) {
     this.requests = requests;
-    this.json = json;
+    this.known = known;
+    this.json = new VerdictJson(known.mission());
     this.listener = listener;
     this.delivered = after;
     this.readers = Math.min(MAX_READERS, requests.nodes().size());
@@ -94,9 +96,33 @@ public final class FeedSubscription implements AutoCloseable {
           }
           noteHealth(reader, requests.nodes().get(node).name() + ": " + reason);
         } else {
-          offer(PackedRecords.parse(line));
+          PackedRecords packed = PackedRecords.parse(line);
+          if (packed.version() > json.mission().version()) {
+            learnMission(node, packed.version());
+          }
+          offer(packed);
         }
       }
+    }
+  }
+
+  /** The node that sends records of a later version knows that version. */
+  private void learnMission(int node, int version) throws IOException {
+    ClusterState latest = knownState().orLater(requests, node);
+    if (latest.mission().version() < version) {
+      throw new IOException("it no longer knows mission version " + version);
+    }
+    adopt(latest);
+  }
+
+  private synchronized ClusterState knownState() {
+    return known;
+  }
+
+  private synchronized void adopt(ClusterState latest) {
+    if (latest.revision() > known.revision()) {
+      known = latest;
+      json = new VerdictJson(latest.mission());
     }
   }
 

@@ -18,12 +18,13 @@ import tools.jackson.databind.JsonNode;
  * that has them from another node drops them unread.
  *
  * @param first the shard's position before them
+ * @param version of a mission that has all their rules, places and agents
  */
-public record PackedRecords(int shard, long first, int count, String base64) {
+public record PackedRecords(int shard, long first, int count, int version, String base64) {
   private static final int FORMAT = 1;
 
   /** Packs the items that follow a cursor. */
-  public static List<PackedRecords> of(Cursor after, List<Feed.Item> items) {
+  public static List<PackedRecords> of(Cursor after, List<Feed.Item> items, int version) {
     List<PackedRecords> packed = new ArrayList<>();
     for (int shard = 0; shard < after.positions().size(); shard++) {
       long first = after.positions().get(shard);
@@ -37,7 +38,7 @@ public record PackedRecords(int shard, long first, int count, String base64) {
         ByteWriter out = new ByteWriter(records.sizeBytes() + 16).u8(FORMAT);
         records.writeTo(out);
         String base64 = Base64.getEncoder().encodeToString(out.toBytes());
-        packed.add(new PackedRecords(shard, first, records.count(), base64));
+        packed.add(new PackedRecords(shard, first, records.count(), version, base64));
       }
     }
     return packed;
@@ -49,6 +50,7 @@ public record PackedRecords(int shard, long first, int count, String base64) {
         content.required("shard").asInt(),
         content.required("first").asLong(),
         content.required("count").asInt(),
+        content.required("version").asInt(),
         content.required("records").asString());
   }
 
@@ -59,6 +61,7 @@ public record PackedRecords(int shard, long first, int count, String base64) {
             .put("shard", shard)
             .put("first", first)
             .put("count", count)
+            .put("version", version)
             .put("records", base64));
   }
 

@@ -13,6 +13,9 @@ final class Findings {
   private final Set<Problem> noted = new HashSet<>();
   private final Consumer<Problem> notes;
 
+  /** Whether the mission may name only files beside it, as one that came over the network may. */
+  boolean confined;
+
   Findings(Consumer<Problem> notes) {
     this.notes = notes;
   }

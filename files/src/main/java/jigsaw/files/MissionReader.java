@@ -42,6 +42,12 @@ final class MissionReader {
     places = new PlacesReader(findings);
   }
 
+  /** Refuses any file that does not lie beside the mission's. */
+  MissionReader confined() {
+    findings.confined = true;
+    return this;
+  }
+
   Mission read() {
     top.allowOnly(KEYS, "key");
     String name = top.required("name", Values::name, "");

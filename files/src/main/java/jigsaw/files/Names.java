@@ -54,6 +54,40 @@ public final class Names {
     return rule == Verdict.LIMITS ? agentNamed(name) : find(places.get(rule), "place", name);
   }
 
+  /** The rule and place of those names that were in force then, or else the latest. */
+  public Verdict.Subject subjectNamed(String ruleName, String placeName, long fromMs, long toMs) {
+    for (int rule = 0; mission.edition() > 0 && rule < mission.rules().size(); rule++) {
+      List<PlaceSpec> held =
+          rule(rule).equals(ruleName) ? mission.rules().get(rule).places() : List.of();
+      Integer latest = held.isEmpty() ? null : places.get(rule).get(placeName);
+      for (int place = latest == null ? -1 : latest; place >= 0; place--) {
+        if (held.get(place).span().holds(fromMs) && held.get(place).name().equals(placeName)) {
+          return new Verdict.Subject(rule, place, fromMs, toMs);
+        }
+      }
+    }
+    int rule = ruleNamed(ruleName);
+    int place = placeNamed(rule, placeName);
+    while (rule == Verdict.LIMITS
+        && mission.joinsMs(place) > fromMs
+        && mission.logNumber(place) > 1) {
+      place = mission.service(place).earlierLog();
+    }
+    return new Verdict.Subject(rule, place, fromMs, toMs);
+  }
+
+  /** The index of one of the logs that an agent has had, counted from 1. */
+  public int logNamed(String name, int number) {
+    int agent = agentNamed(name);
+    while (mission.logNumber(agent) > Math.max(1, number)) {
+      agent = mission.service(agent).earlierLog();
+    }
+    if (mission.logNumber(agent) != number) {
+      throw new IllegalArgumentException(name + " has no log " + number);
+    }
+    return agent;
+  }
+
   private static int find(Map<String, Integer> indexes, String what, String name) {
     Integer index = indexes.get(name);
     if (index == null) {

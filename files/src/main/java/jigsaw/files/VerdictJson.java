@@ -2,6 +2,7 @@ package jigsaw.files;
 
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
@@ -32,6 +33,10 @@ public final class VerdictJson {
     this.names = new Names(mission);
   }
 
+  public Mission mission() {
+    return mission;
+  }
+
   public String ruleName(int rule) {
     return names.rule(rule);
   }
@@ -50,6 +55,10 @@ public final class VerdictJson {
     json.put("answer", Json.word(verdict.answer())).put("evidence", Json.word(verdict.evidence()));
     if (verdict.rule() != Verdict.LIMITS) {
       json.put("scope", Json.word(scopeOf(verdict.rule())));
+      if (verdict.place() != ALL_PLACES) {
+        Span span = mission.rules().get(verdict.rule()).places().get(verdict.place()).span();
+        json.put("version", mission.versionOf(span.edition()));
+      }
     }
     if (verdict.answer() == Answer.UNKNOWN) {
       json.put("at_risk", verdict.atRisk());
@@ -62,9 +71,7 @@ public final class VerdictJson {
     }
     ArrayNode events = json.putArray("events");
     for (EventRange range : verdict.events()) {
-      events
-          .addObject()
-          .put("agent", names.agent(range.agent()))
+      putAgent(events.addObject(), range.agent())
           .put("first", range.first())
           .put("last", range.last());
     }
@@ -78,9 +85,7 @@ public final class VerdictJson {
   }
 
   public ObjectNode toJson(Missing missing) {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("agent", names.agent(missing.agent()))
+    return putAgent(Json.MAPPER.createObjectNode(), missing.agent())
         .put("first", missing.first())
         .put("last", missing.last() == Missing.OPEN ? null : Long.valueOf(missing.last()))
         .put("since", Times.format(missing.sinceMs()))
@@ -117,7 +122,7 @@ public final class VerdictJson {
 
   public Missing readMissing(JsonNode json) {
     return new Missing(
-        names.agentNamed(json.required("agent").asString()),
+        readAgent(json),
         json.required("first").asLong(),
         json.hasNonNull("last") ? json.get("last").asLong() : Missing.OPEN,
         Times.parse(json.required("since").asString()),
@@ -144,20 +149,28 @@ public final class VerdictJson {
 
   private Verdict.Subject readSubject(JsonNode json) {
     JsonNode ruleName = json.required("rule");
-    int rule = ruleName.isNull() ? ALL_RULES : names.ruleNamed(ruleName.asString());
-    boolean rollUp = rule == ALL_RULES || !json.hasNonNull("place");
-    return new Verdict.Subject(
-        rule,
-        rollUp ? ALL_PLACES : names.placeNamed(rule, json.get("place").asString()),
-        Times.parse(json.required("from").asString()),
-        Times.parse(json.required("to").asString()));
+    long fromMs = Times.parse(json.required("from").asString());
+    long toMs = Times.parse(json.required("to").asString());
+    if (ruleName.isNull() || !json.hasNonNull("place")) {
+      int rule = ruleName.isNull() ? ALL_RULES : names.ruleNamed(ruleName.asString());
+      return new Verdict.Subject(rule, ALL_PLACES, fromMs, toMs);
+    }
+    return names.subjectNamed(ruleName.asString(), json.get("place").asString(), fromMs, toMs);
+  }
+
+  /** Numbers start again when an agent is enrolled again, so later logs say which they are. */
+  private ObjectNode putAgent(ObjectNode json, int agent) {
+    json.put("agent", names.agent(agent));
+    return mission.logNumber(agent) == 1 ? json : json.put("log", mission.logNumber(agent));
+  }
+
+  private int readAgent(JsonNode json) {
+    return names.logNamed(json.required("agent").asString(), json.path("log").asInt(1));
   }
 
   private EventRange readRange(JsonNode json) {
     return new EventRange(
-        names.agentNamed(json.required("agent").asString()),
-        json.required("first").asLong(),
-        json.required("last").asLong());
+        readAgent(json), json.required("first").asLong(), json.required("last").asLong());
   }
 
   private static <E extends Enum<E>> E readWord(JsonNode json, String key, E[] constants) {

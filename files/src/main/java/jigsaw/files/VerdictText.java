@@ -69,6 +69,7 @@ public final class VerdictText {
       case WRONG_DIGEST -> awaits + ": its marker after " + since + " does not match its events";
       case TWO_ACCOUNTS -> awaits + ": it gave two accounts of its log after " + since;
       case BLIND -> "lost: " + agent + " was blind from " + since;
+      case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;
       case NO_FIX -> "lost: " + agent + " had no fix from " + since;
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
@@ -131,6 +132,7 @@ public final class VerdictText {
       case MAX_EMIT -> "it emitted more than its max_emit of " + agent.maxEmit() + " in a window";
       case CLOCK -> "its clock ran backwards";
       case TWO_ACCOUNTS -> "it gave two accounts of one event or window";
+      case RETIRED -> "it recorded an event after it was retired or declared lost";
       case OFF -> "it recorded an event while it had promised to be off";
     };
   }

@@ -130,6 +130,9 @@ final class YamlSection {
   }
 
   private Path existing(String name) {
+    if (findings.confined && !MissionBundle.isPlainName(name)) {
+      throw new IllegalArgumentException("it must name one of the files that were sent");
+    }
     Path named = file.resolveSibling(name);
     if (!Files.isRegularFile(named)) {
       throw new IllegalArgumentException(

@@ -24,7 +24,7 @@ class VerdictJsonTest {
         .isEqualTo(
             """
             {"rule":"jigsaw","place":"mill","from":"1970-01-01T00:00:10Z","to":"1970-01-01T00:00:30Z",\
-            "answer":"violation","evidence":"incomplete","scope":"reach",\
+            "answer":"violation","evidence":"incomplete","scope":"reach","version":1,\
             "events":[{"agent":"d-17","first":4410,"last":4411}],\
             "missing":[{"agent":"18","first":1201,"last":null,"since":"1970-01-01T00:00:10Z","cause":"silent"}],\
             "cursor":"c"}""");

@@ -2,6 +2,7 @@ package jigsaw.mission;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
@@ -10,8 +11,10 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.QueryService;
+import jigsaw.mission.shard.Edition;
 import jigsaw.mission.shard.ShardMember;
 import jigsaw.wire.Placement;
 
@@ -24,15 +27,21 @@ public final class MissionTier {
 
   private final Host host;
   private final Peers peers;
-  private final Rulebook rules;
+  private final Edition first;
   private final Placement founding;
   private final GroupSettings settings;
   private final Loop loop;
   private final QueryService queries;
   private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
   private volatile Placement placement;
+  private volatile Edition known;
 
-  /** {@code clusterId} is the same on every node of a cluster and differs between clusters. */
+  /**
+   * Starts from the mission's first version, as each shard's log does; {@link #follow} brings later
+   * ones.
+   *
+   * @param clusterId the same on every node of a cluster, and on no other
+   */
   public MissionTier(Host host, Peers peers, Rulebook rules, Placement placement, long clusterId) {
     this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT);
   }
@@ -49,7 +58,8 @@ public final class MissionTier {
     this.founding = founding;
     this.host = host;
     this.peers = peers;
-    this.rules = rules;
+    this.first = new Edition(1, rules, placement);
+    this.known = first;
     this.settings = settings;
     this.placement = placement;
     loop = host.newLoop("queries");
@@ -58,7 +68,7 @@ public final class MissionTier {
             loop,
             host.newWorker("roll-ups"),
             peers,
-            rules.mission(),
+            () -> known,
             () -> this.placement,
             clusterId,
             host.newRandom().nextLong());
@@ -96,8 +106,7 @@ public final class MissionTier {
     if (next.version() <= placement.version()) {
       return;
     }
-    if (next.shardCount() != placement.shardCount()
-        || !next.shardOfPlace().equals(placement.shardOfPlace())) {
+    if (!next.keepsPlacesOf(placement)) {
       throw new IllegalArgumentException(
           "placement " + next.version() + " moves places between shards");
     }
@@ -112,6 +121,25 @@ public final class MissionTier {
     join();
   }
 
+  /**
+   * Follows a later configuration: its placement here, and its mission through the shards' logs.
+   */
+  public synchronized void follow(Edition next) {
+    apply(next.placement());
+    known = next;
+    members.values().forEach(ShardMember::advance);
+  }
+
+  /** Asks a shard to decide nothing from that time on, until the revision is superseded. */
+  CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
+    return queries.fence(shard, revision, fromMs);
+  }
+
+  /** Whether one of this node's members has a fence that waits for the next revision. */
+  boolean isFencedAt(long revision) {
+    return members.values().stream().anyMatch(member -> member.isFencedAt(revision));
+  }
+
   private void join() {
     for (int shard = 0; shard < placement.shardCount(); shard++) {
       if (isPlaced(shard)) {
@@ -123,7 +151,9 @@ public final class MissionTier {
   private synchronized void open(int shard) {
     if (!members.containsKey(shard)) {
       members.put(
-          shard, new ShardMember(host, peers, rules, shard, founding, () -> placement, settings));
+          shard,
+          new ShardMember(
+              host, peers, first, () -> known, shard, founding, () -> placement, settings));
       if (!isPlaced(shard)) {
         loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
       }

@@ -6,10 +6,13 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.FencedAdministration;
 import jigsaw.mission.MissionTier;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.shard.Edition;
 import jigsaw.squad.SquadTier;
 import jigsaw.store.StoreSettings;
 
@@ -23,6 +26,8 @@ public final class Node {
   private final SquadTier squads;
   private final MissionTier missionTier;
   private final Fillings fillings;
+  private final Administration administration;
+  private Rulebook rulebook;
 
   /**
    * Starts from the last configuration on this node's disk, or else from the first. Neither tier
@@ -43,25 +48,33 @@ public final class Node {
 
     control = new Control(host, peers, first, settings);
     Configuration known = control.current();
-    Rulebook rulebook = new Rulebook(known.mission());
+    Rulebook original = new Rulebook(first.mission());
+    rulebook = known.mission().edition() == 0 ? original : new Rulebook(known.mission());
     squads = new SquadTier(host, peers, rulebook, known.placement(), storeSettings);
     missionTier =
         new MissionTier(
             host,
             peers,
-            rulebook,
+            original,
             first.placement(),
             known.placement(),
             clusterId,
             settings.group());
     Loop follower = host.newWorker("placement");
     fillings = new Fillings(follower, control, squads, peers.self());
+    followMission(known);
+    administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
     control.start();
   }
 
   public Control control() {
     return control;
+  }
+
+  /** Takes operators' orders. Unlike {@link #control}, it may be given changes of the mission. */
+  public Administration administration() {
+    return administration;
   }
 
   public SquadTier squads() {
@@ -82,8 +95,15 @@ public final class Node {
   }
 
   private void follow(Configuration latest) {
-    squads.apply(latest.placement());
-    missionTier.apply(latest.placement());
+    followMission(latest);
     fillings.follow(latest);
+  }
+
+  private void followMission(Configuration latest) {
+    if (latest.mission().edition() != rulebook.mission().edition()) {
+      rulebook = new Rulebook(latest.mission());
+    }
+    missionTier.follow(new Edition(latest.revision(), rulebook, latest.placement()));
+    squads.apply(rulebook, latest.placement());
   }
 }

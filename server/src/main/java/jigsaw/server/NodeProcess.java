@@ -107,7 +107,7 @@ public final class NodeProcess {
             node.squads()::evidence,
             node.squads()::markers,
             node::awaited,
-            node.control()));
+            node.administration()));
   }
 
   /** Logs what the node awaits whenever that changes, until it serves. */

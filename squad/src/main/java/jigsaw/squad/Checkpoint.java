@@ -47,9 +47,9 @@ record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams)
     in.version(FORMAT, "the checkpoint");
     Mission mission = rulebook.mission();
     if (!in.text().equals(mission.name())
-        || in.varint() != mission.version()
+        || in.varint() > mission.version()
         || in.varint() != mission.startsMs()) {
-      throw new MalformedException("it is of another mission, or another version of it");
+      throw new MalformedException("it is of another mission, or a later version of it");
     }
     Map<Integer, byte[]> squads = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {

@@ -1,9 +1,12 @@
 package jigsaw.squad;
 
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
@@ -26,7 +29,7 @@ final class Replicas {
   private final Reports reports;
   private final PeerChannels channels;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
-  private final @Nullable AgentReplica[] agents;
+  private @Nullable AgentReplica[] agents;
 
   private long parcelsFolded;
 
@@ -71,14 +74,9 @@ final class Replicas {
 
   /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
   SquadReplica add(int index, byte @Nullable [] checkpoint) {
-    SquadReports sink = reports.sinkOf(index);
-    SquadReplica squad =
-        new SquadReplica(index, new SquadFold(stripe.rulebook(), index, logs.store(), sink), sink);
-    for (int member : stripe.rulebook().roster().members(index)) {
-      AgentReplica agent = new AgentReplica(member, squad);
-      agents[member] = agent;
-      squad.agents.add(agent);
-    }
+
+    SquadReplica squad = new SquadReplica(index, newFold(index), reports.sinkOf(index));
+    addMembers(squad);
     if (checkpoint != null) {
       try {
         squad.restore(new ByteReader(checkpoint));
@@ -96,6 +94,46 @@ final class Replicas {
     squads.put(index, squad);
     squad.fold.reportAllCoverage();
     return squad;
+  }
+
+  /**
+   * Carries each squad's state over to the stripe's new mission version, as a checkpoint would. One
+   * that cannot be is dropped, for the placement to start afresh from the store.
+   */
+  void followMission() {
+    agents = Arrays.copyOf(agents, stripe.mission().agents().size());
+    stripe.steadiness().upset();
+    for (SquadReplica squad : List.copyOf(squads.values())) {
+      ByteWriter state = new ByteWriter(16 << 10);
+      squad.fold.write(state);
+      SquadFold fold = newFold(squad.index);
+      try {
+        fold.restore(new ByteReader(state.toBytes()));
+      } catch (MalformedException e) {
+        LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
+        drop(squad);
+        continue;
+      }
+      squad.fold = fold;
+
+      addMembers(squad);
+      fold.reportAllCoverage();
+    }
+  }
+
+  private SquadFold newFold(int index) {
+    return new SquadFold(stripe.rulebook(), index, logs.store(), reports.sinkOf(index));
+  }
+
+  private void addMembers(SquadReplica squad) {
+    List<Integer> members = stripe.rulebook().roster().members(squad.index);
+    for (int member : members.subList(squad.agents.size(), members.size())) {
+      AgentReplica agent = new AgentReplica(member, squad);
+      // A node that has lost its configuration may hold evidence of agents that it did not know.
+      agent.unconfirmed.addAll(logs.held(member));
+      agents[member] = agent;
+      squad.agents.add(agent);
+    }
   }
 
   void drop(SquadReplica squad) {

@@ -55,8 +55,7 @@ final class Sessions {
     AgentReplica agent = replicas.agent(index);
     String mission = stripe.mission().name();
     if (agent != null && uncheckedHellos < MOST_UNCHECKED_HELLOS) {
-      uncheckedHellos++;
-      signatures.check(index, hello, link.binding(), signed -> caller.admit(agent, hello, signed));
+      caller.check(agent, agent, hello);
     } else if (agent != null) {
       caller.refuse(Refused.Cause.BUSY, "too many agents are connecting at once");
     } else if (!hello.mission().equals(mission)) {
@@ -146,8 +145,26 @@ final class Sessions {
       this.link = link;
     }
 
-    void admit(AgentReplica agent, FromAgent.Hello hello, boolean signed) {
-      uncheckedHellos--;
+    /** The key tells which of the logs that have borne this name is calling. */
+    void check(AgentReplica latest, AgentReplica log, FromAgent.Hello hello) {
+      uncheckedHellos++;
+      signatures.check(
+          log.index,
+          hello,
+          link.binding(),
+          signed -> {
+            uncheckedHellos--;
+            AgentReplica earlier =
+                signed ? null : replicas.agent(stripe.mission().service(log.index).earlierLog());
+            if (earlier == null) {
+              admit(signed ? log : latest, hello, signed);
+            } else {
+              check(latest, earlier, hello);
+            }
+          });
+    }
+
+    private void admit(AgentReplica agent, FromAgent.Hello hello, boolean signed) {
       if (!signed) {
         String detail = "a link in its name was not signed with its roster key";
         replicas.noteProblem(agent, Problem.Cause.BAD_SIGNATURE, detail);

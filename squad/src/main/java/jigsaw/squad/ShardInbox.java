@@ -62,12 +62,12 @@ final class ShardInbox implements Peers.Receiver {
         }
       }
       case FromShard.Ask ask -> {
-        if (ask.missionVersion() == version) {
+        if (ask.missionVersion() <= version) {
           onInquiry(node, ask.shard(), Inquiry.read(new ByteReader(ask.inquiry())));
         }
       }
       case FromShard.Hot hot -> {
-        if (hot.missionVersion() == version) {
+        if (hot.missionVersion() <= version) {
           HotPlaces places = HotPlaces.read(new ByteReader(hot.places()));
           places
               .keys()

@@ -9,7 +9,7 @@ import jigsaw.core.fold.SquadFold;
 /** This node's replica of one squad. */
 final class SquadReplica {
   final int index;
-  final SquadFold fold;
+  SquadFold fold;
   final SquadReports reports;
   final List<AgentReplica> agents = new ArrayList<>();
 
@@ -68,12 +68,14 @@ final class SquadReplica {
 
   /** Writes the partial state together with the exact ranges that it was folded from. */
   void write(ByteWriter out) {
-    agents.forEach(agent -> agent.durable.write(out));
+    out.list(agents, (agent, to) -> agent.durable.write(to));
     fold.write(out);
   }
 
   void restore(ByteReader in) {
-    agents.forEach(agent -> agent.durable = Holdings.read(in));
+    agents
+        .subList(0, in.index(agents.size() + 1))
+        .forEach(agent -> agent.durable = Holdings.read(in));
     fold.restore(in);
   }
 }

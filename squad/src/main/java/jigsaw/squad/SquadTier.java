@@ -1,13 +1,16 @@
 package jigsaw.squad;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.Roster;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Link;
@@ -46,10 +49,19 @@ public final class SquadTier {
     }
   }
 
-  private final Roster roster;
   private final StoreSettings storeSettings;
   private final List<Slot> slots = new ArrayList<>();
-  private volatile Placement placement;
+
+  /**
+   * Hellos that went to the first stripe, as their names were unknown then. They may not be now.
+   */
+  private final Set<byte[]> strangers =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private volatile Plan plan;
+
+  /** A mission version, and a placement that has all its squads and places. */
+  private record Plan(Rulebook rulebook, Placement placement) {}
 
   public SquadTier(Host host, Peers peers, Rulebook rulebook, Placement placement) {
     this(host, peers, rulebook, placement, StoreSettings.DEFAULT);
@@ -58,8 +70,7 @@ public final class SquadTier {
   public SquadTier(
       Host host, Peers peers, Rulebook rulebook, Placement placement, StoreSettings storeSettings) {
     this.storeSettings = storeSettings;
-    this.roster = rulebook.roster();
-    this.placement = placement;
+    this.plan = new Plan(rulebook, placement);
     for (int index = 0; index < placement.stripes(); index++) {
       Loop loop = host.newLoop("stripe-" + index);
       Slot slot = new Slot(loop);
@@ -70,7 +81,7 @@ public final class SquadTier {
               index,
               loop,
               peers,
-              rulebook,
+              new AtomicReference<>(rulebook),
               host.newRandom(),
               new Scheduler(loop),
               new Counters(),
@@ -90,7 +101,9 @@ public final class SquadTier {
           Checkpoint checkpoint = Checkpointer.load(disk, context.rulebook());
           slot.loop.execute(
               () -> {
-                Placement latest = placement;
+                Plan now = plan;
+                context.followed().set(now.rulebook);
+                Placement latest = now.placement;
                 Stripe stripe = new Stripe(context, store, signatures, disk, worker, latest);
                 stripe.start(latest, checkpoint);
                 slot.stripe = stripe;
@@ -109,7 +122,11 @@ public final class SquadTier {
    * @throws MalformedException if the frame is not a Hello; close the link
    */
   public Loop loopFor(byte[] firstFrame) {
-    return slotOf(roster.agentNamed(hello(firstFrame).agent())).loop;
+    int agent = plan.rulebook.roster().agentNamed(hello(firstFrame).agent());
+    if (agent < 0) {
+      strangers.add(firstFrame);
+    }
+    return slotOf(agent).loop;
   }
 
   /**
@@ -119,7 +136,9 @@ public final class SquadTier {
    */
   public Link.Handler accept(Link link, byte[] firstFrame) {
     FromAgent.Hello hello = hello(firstFrame);
-    Stripe stripe = slotOf(roster.agentNamed(hello.agent())).stripe;
+    int agent =
+        strangers.remove(firstFrame) ? -1 : plan.rulebook.roster().agentNamed(hello.agent());
+    Stripe stripe = slotOf(agent).stripe;
     if (stripe != null) {
       return stripe.accept(link, hello);
     }
@@ -172,22 +191,26 @@ public final class SquadTier {
    * Follows a later placement with the same stripes and shards. A squad that this node gains is
    * filled by repair; the evidence of one that it loses stays on its disk.
    */
-  public synchronized void apply(Placement next) {
-    if (next.stripes() != placement.stripes()
-        || !next.shardOfPlace().equals(placement.shardOfPlace())
-        || next.shardCount() != placement.shardCount()) {
-      throw new IllegalArgumentException("a running node cannot change its stripes or shards");
-    }
-    if (next.version() <= placement.version()) {
+  public void apply(Placement next) {
+    apply(plan.rulebook, next);
+  }
+
+  /** The same, with the mission version that the placement is for. */
+  public synchronized void apply(Rulebook rulebook, Placement next) {
+    if (next.version() <= plan.placement.version()) {
       return;
     }
-    placement = next;
+    if (next.stripes() != plan.placement.stripes() || !next.keepsPlacesOf(plan.placement)) {
+      throw new IllegalArgumentException("a running node cannot change its stripes or shards");
+    }
+    plan = new Plan(rulebook, next);
     for (Slot slot : slots) {
       slot.loop.execute(
           () -> {
             Stripe stripe = slot.stripe;
             if (stripe != null) {
-              stripe.apply(placement);
+              Plan latest = plan;
+              stripe.apply(latest.rulebook, latest.placement);
             }
           });
     }
@@ -195,7 +218,9 @@ public final class SquadTier {
 
   /** Any stripe can refuse an agent that is not on the roster. */
   private Slot slotOf(int agent) {
-    return slots.get(agent < 0 ? 0 : placement.stripeOf(roster.squadOf(agent)));
+    Plan now = plan;
+    boolean known = agent >= 0 && agent < now.rulebook.mission().agents().size();
+    return slots.get(known ? now.placement.stripeOf(now.rulebook.roster().squadOf(agent)) : 0);
   }
 
   private static FromAgent.Hello hello(byte[] firstFrame) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Disk;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -92,8 +93,12 @@ final class Stripe implements PeerChannels.Listener {
     tick();
   }
 
-  void apply(Placement placement) {
+  void apply(Rulebook rulebook, Placement placement) {
     reports.apply(placement);
+    if (rulebook.mission().edition() != context.mission().edition()) {
+      context.followed().set(rulebook);
+      replicas.followMission();
+    }
     place(placement, Checkpoint.NONE);
     sessions.sweep();
   }

@@ -1,5 +1,7 @@
 package jigsaw.squad;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -11,13 +13,18 @@ record StripeContext(
     int index,
     Loop loop,
     Peers peers,
-    Rulebook rulebook,
+    AtomicReference<Rulebook> followed,
     RandomGenerator random,
     Scheduler scheduler,
     Counters counters,
     Steadiness steadiness) {
+  /** The latest version of the mission that the stripe follows. Any thread may call this. */
+  Rulebook rulebook() {
+    return Objects.requireNonNull(followed.get());
+  }
+
   Mission mission() {
-    return rulebook.mission();
+    return rulebook().mission();
   }
 
   /** Monotonic milliseconds, for timeouts. */

@@ -1,6 +1,8 @@
 package jigsaw.wire;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
@@ -50,6 +52,18 @@ public record Placement(
   /** The shard that decides a place; for the limits rule, the place is an agent. */
   public int shardOf(int rule, int place) {
     return rule == Verdict.LIMITS ? place % shardCount() : shardOfPlace.get(rule).get(place);
+  }
+
+  /** Whether it has the same shards, and every place of the earlier placement where it was. */
+  public boolean keepsPlacesOf(Placement earlier) {
+    return shardCount() == earlier.shardCount()
+        && shardOfPlace.size() >= earlier.shardOfPlace.size()
+        && IntStream.range(0, earlier.shardOfPlace.size())
+            .allMatch(
+                rule ->
+                    Collections.indexOfSubList(
+                            shardOfPlace.get(rule), earlier.shardOfPlace.get(rule))
+                        == 0);
   }
 
   public void write(ByteWriter out) {

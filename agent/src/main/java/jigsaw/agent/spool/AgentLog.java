@@ -43,7 +43,7 @@ public final class AgentLog {
     this.agent = agent;
     this.mission = mission;
     chain = new DigestChain(mission.windowMs());
-    vouchedMs = mission.startsMs();
+    vouchedMs = mission.countsFromMs(agent);
   }
 
   public int agent() {
@@ -78,7 +78,8 @@ public final class AgentLog {
 
   /** The window whose marker comes next. Windows under a sealed {@code off} need none. */
   public long nextWindow() {
-    long next = lastMarker == null ? mission.firstWindow() : lastMarker.window() + 1;
+    long next =
+        lastMarker == null ? mission.windowOf(mission.joinsMs(agent)) : lastMarker.window() + 1;
     if (last == null) {
       return next;
     }

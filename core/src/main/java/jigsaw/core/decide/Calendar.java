@@ -25,6 +25,18 @@ record Calendar(long nowMs, long foreseen, long begun, long ended, long overdue)
         Math.clamp(mission.windowOf(nowMs - OVERDUE_MS), first, end));
   }
 
+  /** The same, as if no window from the given one on had begun. */
+  Calendar before(long window) {
+    return window >= foreseen
+        ? this
+        : new Calendar(
+            nowMs,
+            window,
+            Math.min(begun, window),
+            Math.min(ended, window),
+            Math.min(overdue, window));
+  }
+
   boolean sameWindows(Calendar other) {
     return begun == other.begun && ended == other.ended;
   }

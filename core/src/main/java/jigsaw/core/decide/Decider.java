@@ -43,6 +43,10 @@ public final class Decider {
   private final List<Docket> dockets = new ArrayList<>();
   private final int[][] docketOf;
   private Calendar now;
+
+  /** Nothing is decided from this window on, while a change of the mission may be on its way. */
+  private long fenceWindow = Long.MAX_VALUE;
+
   private long shownTo;
 
   // Which dockets to look at. Looking at more changes nothing, so none of this is saved.
@@ -171,7 +175,7 @@ public final class Decider {
     }
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
       Docket docket = dockets.get(i);
-      docket.decide(now, unblocked.get(i), limits, records);
+      docket.decide(now.before(fenceWindow), unblocked.get(i), limits, records);
       gathering.set(i, !docket.findings().gatherings().isEmpty());
       foreseen.set(i, docket.brokenFrom(now.begun()));
       if (docket.blockingSquad() != FleetCoverage.NO_SQUAD) {
@@ -180,7 +184,10 @@ public final class Decider {
     }
     touched.clear();
     unblocked.clear();
-    limits.decide(now, records);
+    if (coverage.takeLossesChanged()) {
+      dockets.forEach(docket -> docket.review(records));
+    }
+    limits.decide(now.before(fenceWindow), records);
     if (now.overdue() > before.overdue()) {
       // Done here, and not as the window begins, to keep it away from that burst of work.
       long keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
@@ -190,6 +197,21 @@ public final class Decider {
       }
     }
     return records;
+  }
+
+  /**
+   * The start of the first window from which nothing is decided, so that the mission may change.
+   */
+  public long undecidedFromMs() {
+    long decidedTo =
+        dockets.stream().mapToLong(Docket::decidedTo).reduce(limits.decidedTo(), Math::max);
+    return mission.startOf(Math.max(mission.firstWindow(), decidedTo));
+  }
+
+  /** Decides nothing from that time on. {@link Mission#NO_END} lifts the fence. */
+  public void fence(long fromMs) {
+    fenceWindow = mission.windowOf(fromMs - 1) + 1;
+    unblocked.set(0, dockets.size());
   }
 
   /** When {@link #decide} next has work without new input, or {@link Long#MAX_VALUE}. */
@@ -237,7 +259,7 @@ public final class Decider {
       Findings findings = dockets.get(i).findings();
       if (!findings.state().nearLimit(now.nowMs())) {
         maybeHot.clear(i);
-      } else if (!findings.isBroken(hintedWindow)) {
+      } else if (!findings.isBroken(hintedWindow) && dockets.get(i).isInForce(hintedWindow)) {
         hot.add(dockets.get(i).hotKey());
       }
     }
@@ -270,23 +292,33 @@ public final class Decider {
   }
 
   public void write(ByteWriter out) {
-    out.u8(VERSION).signed(now.nowMs());
+    out.u8(VERSION)
+        .signed(now.nowMs())
+        .list(Arrays.asList(docketOf), (places, to) -> to.varint(places.length));
     coverage.write(out);
     limits.write(out);
     dockets.forEach(docket -> docket.write(out));
   }
 
-  /** Loads a snapshot into a new decider. */
+  /**
+   * Loads a snapshot, of this edition of the mission or an earlier one, into a new decider. It has
+   * no fence.
+   */
   public void restore(ByteReader in) {
     in.version(VERSION, "the shard's state");
     advanceTo(in.signed());
+    List<Integer> savedPlaces = in.list(ByteReader::index);
     shownTo = now.begun();
     coverage.restore(in);
     limits.restore(in);
-    for (int i = 0; i < dockets.size(); i++) {
-      dockets.get(i).restore(in);
-      gathering.set(i, !dockets.get(i).findings().gatherings().isEmpty());
-      foreseen.set(i, dockets.get(i).brokenFrom(now.begun()));
+    for (int rule = 0; rule < savedPlaces.size(); rule++) {
+      for (int i : Arrays.copyOf(docketOf[rule], savedPlaces.get(rule))) {
+        if (i != NOT_OWNED) {
+          dockets.get(i).restore(in);
+          gathering.set(i, !dockets.get(i).findings().gatherings().isEmpty());
+          foreseen.set(i, dockets.get(i).brokenFrom(now.begun()));
+        }
+      }
     }
     unblocked.set(0, dockets.size());
     maybeHot.set(0, dockets.size());

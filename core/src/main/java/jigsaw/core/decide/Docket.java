@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Findings.Proof;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.PlaceState;
@@ -36,7 +38,10 @@ final class Docket {
   private final Findings findings;
   private final LostSpans lost = new LostSpans();
 
-  /** Violations that are not settled yet, by first window. */
+  /** The window after the place's last. */
+  private final long endWindow;
+
+  /** Violations that are not settled yet, or are reserved, by first window. */
   private final NavigableMap<Long, Proof> violations = new TreeMap<>();
 
   private @Nullable Blockers prepared;
@@ -51,8 +56,9 @@ final class Docket {
     this.rule = rule;
     this.place = place;
     this.coverage = coverage;
-    this.findings = new Findings(rule, place);
-    this.settledTo = mission.firstWindow();
+    this.settledTo = firstWindow();
+    this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
+    this.findings = new Findings(rule, place, settledTo);
     this.announcedTo = settledTo;
   }
 
@@ -75,31 +81,47 @@ final class Docket {
     return mission.startOf(settledTo);
   }
 
+  /** The window after the last one that is Clear or broken, or 0. */
+  long decidedTo() {
+    return Math.max(findings.brokenTo(), settledTo > firstWindow() ? settledTo : 0);
+  }
+
+  boolean isInForce(long window) {
+    return window >= firstWindow() && window < endWindow;
+  }
+
+  private long firstWindow() {
+    return Math.max(mission.firstWindow(), mission.windowOf(rule.span(place).fromMs()));
+  }
+
   /** The squad whose coverage must change before more can settle, if any. */
   int blockingSquad() {
     return blockingSquad;
   }
 
   void accept(Doubt doubt) {
-    AgentSpec agent = mission.agents().get(doubt.agent());
+    AgentSpec agent = mission.career(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
     long earliestMs =
         rule.spec().scope() == RuleSpec.Scope.FLEET
             ? 0
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
-      long from = Math.max(settledTo, mission.windowOf(Math.max(earliestMs, doubt.fromMs())));
+      long from = mission.windowOf(Math.max(earliestMs, doubt.fromMs()));
       long to = mission.windowOf(rule.lastAffectedMs(doubt.throughMs())) + 1;
-      if (from < to) {
+      RangeSet open = findings.reserved().within(from, to - 1);
+      open.add(Math.max(settledTo, from), Math.min(to, endWindow) - 1);
+      for (int i = 0; i < open.rangeCount(); i++) {
         lost.add(
-            from,
-            to,
+            open.first(i),
+            open.last(i) + 1,
             new Missing(doubt.agent(), doubt.seq(), doubt.seq(), doubt.fromMs(), doubt.cause()));
       }
     }
   }
 
   /** Adds to {@code out} what has been decided since the last call. */
-  void decide(Calendar now, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
+  void decide(Calendar calendar, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
+    Calendar now = calendar.before(endWindow);
     long unprovedBefore = findings.firstUnproved();
     List<Proof> proofs = findings.judge(now.foreseen());
     for (Proof proof : proofs) {
@@ -141,21 +163,37 @@ final class Docket {
 
   /** Adds an Unknown for each overdue window that has had no record yet. */
   void announce(Calendar now, List<Verdict> out) {
-    describe(Math.max(announcedTo, settledTo), now.overdue(), false, out::add);
+    describe(Math.max(announcedTo, settledTo), Math.min(now.overdue(), endWindow), false, out::add);
     announcedTo = now.overdue();
   }
 
   /** The present records of the unsettled windows before the given one, which have all begun. */
   List<Verdict> open(long to) {
     List<Verdict> records = new ArrayList<>();
-    describe(settledTo, to, true, records::add);
+    describe(settledTo, Math.min(to, endWindow), true, records::add);
     return records;
   }
 
   void forgetBefore(long window) {
     prepared = null;
     findings.forgetBefore(Math.min(window, settledTo));
-    lost.forgetBefore(findings.keptFrom());
+    lost.forgetBefore(findings.keptFrom(), findings.reserved());
+  }
+
+  /** Settles anew the reserved windows for which no lost agent's evidence is missing any more. */
+  void review(List<Verdict> out) {
+    RangeSet reserved = findings.reserved();
+    for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
+      Losses losses = coverage.losses(rule, place, from);
+      long to = Math.min(reserved.nextAbsent(from), Math.min(losses.to(), nextChange(from)));
+      // A window whose total is reached waits for its proof, and is settled when that comes.
+      long unproved = proofAt(from) == null ? findings.nextBroken(from) : Long.MAX_VALUE;
+      to = Math.min(to, Math.max(unproved, from + 1));
+      if (losses.missing().isEmpty() && unproved > from) {
+        conclude(from, to, losses, out);
+      }
+      from = reserved.nextPresent(to);
+    }
   }
 
   private void settle(Calendar now, List<Verdict> out) {
@@ -166,29 +204,56 @@ final class Docket {
       likeliestSquad = blockingSquad;
     }
     while (settledTo < block.window()) {
-      Verdict.Subject about = subject(settledTo, Math.min(block.window(), nextChange(settledTo)));
-      Proof proof = proofAt(settledTo);
-      List<Missing> missing = lost.at(settledTo);
-      if (proof != null) {
-        Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
-        out.add(Verdict.violation(about, evidence, proof.events(), missing));
-      } else if (missing.isEmpty()) {
-        out.add(Verdict.clear(about, false));
-      } else {
-        out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
-      }
-      settledTo = mission.windowOf(about.toMs());
-      if (proof != null && proof.to() <= settledTo) {
-        violations.remove(proof.from());
-      }
+      long from = settledTo;
+      Losses losses = coverage.losses(rule, place, from);
+      settledTo = Math.min(block.window(), Math.min(losses.to(), nextChange(from)));
+      conclude(from, settledTo, losses, out);
     }
   }
 
-  /** Settled windows turn out broken: an agent has broken its limits. A Clear stays on record. */
+  /** Gives the settled record of windows that nobody blocks and that are all alike. */
+  private void conclude(long from, long to, Losses losses, List<Verdict> out) {
+    Verdict.Subject about = subject(from, to);
+    Proof proof = proofAt(from);
+    List<Missing> missing = lost.at(from);
+    if (losses.missing().isEmpty()) {
+      findings.reserved().remove(from, to - 1);
+    } else {
+      findings.reserved().add(from, to - 1);
+      missing = Stream.concat(missing.stream(), losses.missing().stream()).toList();
+    }
+    if (proof != null) {
+      Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
+      out.add(Verdict.violation(about, evidence, proof.events(), missing));
+      if (proof.to() <= settledTo
+          && !findings.reserved().intersects(proof.from(), proof.to() - 1)) {
+        violations.remove(proof.from());
+      }
+    } else if (missing.isEmpty()) {
+      out.add(Verdict.clear(about, false));
+    } else {
+      out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
+    }
+  }
+
+  /**
+   * Settled windows turn out broken: a lost spool has been found, or an agent has broken its
+   * limits. A Clear stays on record.
+   */
   private void overturn(Proof proof, LimitsDocket limits, List<Verdict> out) {
-    long to = Math.min(proof.to(), settledTo);
-    for (long from = proof.from(); from < to; from = lost.nextChange(from)) {
-      Verdict.Subject about = subject(from, Math.min(to, lost.nextChange(from)));
+    long end = Math.min(proof.to(), settledTo);
+    RangeSet reserved = findings.reserved();
+    for (long from = proof.from(), to; from < end; from = to) {
+      to = Math.min(end, lost.nextChange(from));
+      if (reserved.contains(from)) {
+        Losses losses = coverage.losses(rule, place, from);
+        to = Math.min(to, Math.min(losses.to(), reserved.nextAbsent(from)));
+        violations.put(from, new Proof(from, to, proof.events()));
+        conclude(from, to, losses, out);
+        continue;
+      }
+      to = Math.min(to, reserved.nextPresent(from));
+      Verdict.Subject about = subject(from, to);
       List<Missing> missing = lost.at(from);
       if (missing.isEmpty()) {
         out.add(Verdict.clear(about, true));
@@ -211,6 +276,8 @@ final class Docket {
                 ? prepared
                 : new Blockers(rule, place, last, coverage);
         List<Missing> missing = blockers.missing();
+        missing.addAll(coverage.folding(rule, place));
+        missing.addAll(coverage.losses(rule, place, last).missing());
         missing.addAll(lost.at(last));
         out.accept(
             proof != null
@@ -223,7 +290,7 @@ final class Docket {
   private boolean atRisk(Verdict.Subject about, List<Missing> missing) {
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
-      if (range.cause() == Missing.Cause.STRAYED) {
+      if (range.cause() == Missing.Cause.STRAYED || range.cause() == Missing.Cause.FOLDING) {
         return true;
       }
       suspects.merge(

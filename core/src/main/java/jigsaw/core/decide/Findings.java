@@ -33,6 +33,10 @@ final class Findings {
   private final RangeSet broken = new RangeSet();
 
   private final NavigableMap<Long, Gathering> gatherings = new TreeMap<>();
+
+  /** Settled windows that a lost agent's spool could still decide, and whose state is kept. */
+  private final RangeSet reserved = new RangeSet();
+
   private long keptFrom;
 
   /** The events prove the rule broken in each of the windows {@code [from, to)}. */
@@ -46,12 +50,12 @@ final class Findings {
     }
   }
 
-  Findings(Rule rule, int place) {
+  Findings(Rule rule, int place, long firstWindow) {
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
     this.state = rule.newPlaceState(place);
-    this.keptFrom = mission.firstWindow();
+    this.keptFrom = firstWindow;
   }
 
   PlaceState state() {
@@ -64,6 +68,10 @@ final class Findings {
         (fromMs, throughMs) -> {
           if (fromMs <= throughMs) {
             changed.add(Math.max(keptFrom, mission.windowOf(fromMs)), mission.windowOf(throughMs));
+            if (!reserved.isEmpty()) {
+              changed.addAll(
+                  reserved.within(mission.windowOf(fromMs), mission.windowOf(throughMs)));
+            }
           }
         });
   }
@@ -73,6 +81,21 @@ final class Findings {
     if (gathering != null) {
       gathering.accept(testimony);
     }
+  }
+
+  /** The live set. */
+  RangeSet reserved() {
+    return reserved;
+  }
+
+  /** The window after the last one that is found broken, or 0. */
+  long brokenTo() {
+    return broken.isEmpty() ? 0 : broken.max() + 1;
+  }
+
+  /** The first window from the given one on that is broken, proved or not. */
+  long nextBroken(long window) {
+    return broken.nextPresent(window);
   }
 
   boolean isBroken(long window) {
@@ -123,8 +146,11 @@ final class Findings {
     long from = Math.min(window, firstUnproved());
     if (from > keptFrom) {
       keptFrom = from;
-      state.forgetBefore(mission.startOf(from));
-      broken.remove(0, from - 1);
+      RangeSet over = RangeSet.of(0, from - 1).minus(reserved);
+      for (int i = 0; i < over.rangeCount(); i++) {
+        state.forget(mission.startOf(over.first(i)), mission.endOf(over.last(i)));
+        broken.remove(over.first(i), over.last(i));
+      }
     }
   }
 
@@ -136,6 +162,7 @@ final class Findings {
     state.write(out.varint(keptFrom));
     changed.write(out);
     broken.write(out);
+    reserved.write(out);
     out.list(gatherings.values(), Gathering::write);
   }
 
@@ -144,6 +171,7 @@ final class Findings {
     state.restore(in);
     changed.addAll(RangeSet.read(in));
     broken.addAll(RangeSet.read(in));
+    reserved.addAll(RangeSet.read(in));
     in.list(Gathering::read)
         .forEach(gathering -> gatherings.put(gathering.inquiry().window(), gathering));
   }

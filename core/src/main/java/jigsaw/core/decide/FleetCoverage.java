@@ -10,6 +10,8 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Missing;
 
 /** Who blocks which place, by all squads' coverage. */
 final class FleetCoverage {
@@ -20,6 +22,8 @@ final class FleetCoverage {
   private final BitSet changed = new BitSet();
   private final long[] revisions;
   private long revision = 1;
+  private final List<SquadCoverage> withLosses;
+  private boolean lossesChanged;
   private long horizonMs;
 
   /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
@@ -29,6 +33,7 @@ final class FleetCoverage {
     roster = rulebook.roster();
     squads = new SquadCoverage[roster.squadCount()];
     Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
+    withLosses = Arrays.stream(squads).filter(SquadCoverage::hasLosses).toList();
     revisions = new long[squads.length];
     Arrays.fill(revisions, revision);
   }
@@ -40,6 +45,7 @@ final class FleetCoverage {
 
   void accept(long stream, Coverage coverage) {
     int squad = roster.squadOf(coverage.agent());
+    lossesChanged = lossesChanged || squads[squad].mayResolveLoss(stream, coverage);
     squads[squad].accept(stream, coverage);
     noteChange(squad);
   }
@@ -98,6 +104,35 @@ final class FleetCoverage {
     revisions[squad] = ++revision;
   }
 
+  /** What lost agents leave in doubt from the window on. */
+  Losses losses(Rule rule, int place, long window) {
+    Losses losses = Losses.NONE;
+    for (int i = 0; i < withLosses.size(); i++) {
+      losses = losses.plus(withLosses.get(i).losses(rule, place, window, horizonMs));
+    }
+    return losses;
+  }
+
+  /** Whether, since the last call, something has come that may resolve such doubts. */
+  boolean takeLossesChanged() {
+    boolean taken = lossesChanged;
+    lossesChanged = false;
+    return taken;
+  }
+
+  /** Names the first squad, by one of its agents, that still folds an added place's lookback. */
+  List<Missing> folding(Rule rule, int place) {
+    Span span = rule.span(place);
+    for (int squad = 0; span.edition() > 0 && squad < squads.length; squad++) {
+      Coverage late = squads[squad].folding(rule, place, horizonMs);
+      if (late != null) {
+        long sinceMs = Math.max(0, span.fromMs() - rule.spec().withinMs());
+        return List.of(new Missing(late.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
+      }
+    }
+    return List.of();
+  }
+
   Coverage of(int agent) {
     return squads[roster.squadOf(agent)].best(agent);
   }
@@ -111,10 +146,10 @@ final class FleetCoverage {
   }
 
   void write(ByteWriter out) {
-    Arrays.stream(squads).forEach(squad -> squad.write(out));
+    out.list(Arrays.asList(squads), SquadCoverage::write);
   }
 
   void restore(ByteReader in) {
-    Arrays.stream(squads).forEach(squad -> squad.restore(in));
+    Arrays.stream(squads, 0, in.index(squads.length + 1)).forEach(squad -> squad.restore(in));
   }
 }

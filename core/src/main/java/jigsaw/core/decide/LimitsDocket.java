@@ -53,6 +53,14 @@ final class LimitsDocket {
     unblamed.add(new Contradiction(clear, events));
   }
 
+  /** The window after the last one with a published breach. */
+  long decidedTo() {
+    return latest.values().stream()
+        .mapToLong(record -> mission.windowOf(record.toMs()))
+        .max()
+        .orElse(0);
+  }
+
   void decide(Calendar now, List<Verdict> out) {
     for (Breach breach : unpublished) {
       if (breach.window() < now.begun()) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
 
 /** The windows of one place that lost evidence blocks. */
@@ -55,8 +56,8 @@ final class LostSpans {
     return next;
   }
 
-  void forgetBefore(long window) {
-    spans.removeIf(span -> span.to() <= window);
+  void forgetBefore(long window, RangeSet kept) {
+    spans.removeIf(span -> span.to() <= window && !kept.intersects(span.from(), span.to() - 1));
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,6 +11,9 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Service;
+import org.jspecify.annotations.Nullable;
 
 /** What each open stream has said of one squad. The squad is complete wherever any one view is. */
 final class SquadCoverage {
@@ -20,6 +24,10 @@ final class SquadCoverage {
 
   private final Rulebook rulebook;
   private final int squad;
+
+  /** When the last of its lost agents left, or -1 if none is lost. */
+  private final long lastLossMs;
+
   private final NavigableMap<Long, SquadView> streams = new TreeMap<>();
 
   /** The streams' views; while there are none, the roster's. */
@@ -31,10 +39,71 @@ final class SquadCoverage {
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
     this.squad = squad;
+    this.lastLossMs =
+        rulebook.roster().members(squad).stream()
+            .map(rulebook.mission()::service)
+            .filter(Service::lost)
+            .mapToLong(Service::leavesMs)
+            .max()
+            .orElse(-1);
     this.views = new SquadView[] {newView()};
   }
 
+  boolean hasLosses() {
+    return lastLossMs >= 0;
+  }
+
+  /** Whether the entry, about to be accepted, could resolve windows that a lost agent left open. */
+  boolean mayResolveLoss(long stream, Coverage coverage) {
+    SquadView view = streams.get(stream);
+    if (!hasLosses() || rulebook.mission().service(coverage.agent()).lost()) {
+      return hasLosses();
+    }
+    long affectedMs =
+        rulebook.rules().stream()
+            .mapToLong(rule -> rule.lastAffectedMs(lastLossMs))
+            .max()
+            .orElse(0);
+    return view != null
+        && view.of(coverage.agent()).sealedThroughMs() <= affectedMs
+        && view.hasRecovered();
+  }
+
+  /** The fewest losses by any one view in which nobody else blocks the window. */
+  Losses losses(Rule rule, int place, long window, long horizonMs) {
+    Mission mission = rulebook.mission();
+    if (mission.startOf(window) > rule.lastAffectedMs(lastLossMs)) {
+      return Losses.NONE;
+    }
+    Losses fewest = null;
+    long to = Long.MAX_VALUE;
+    for (SquadView view : views) {
+      long completeTo =
+          view.firstBlocked(rule, place, window, mission.windowOf(horizonMs), horizonMs);
+      if (completeTo > window) {
+        Losses losses = view.losses(rule, place, window).until(completeTo);
+        to = Math.min(to, losses.to());
+        fewest =
+            fewest == null || losses.missing().size() < fewest.missing().size() ? losses : fewest;
+      }
+    }
+    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window);
+  }
+
+  /** An agent whose past no replica has yet folded for the place, if there is one. */
+  @Nullable Coverage folding(Rule rule, int place, long horizonMs) {
+    for (SquadView view : views) {
+      if (!view.owesThePast(rule, place, horizonMs)) {
+        return null;
+      }
+    }
+    return Collections.min(views[0].agents(), Comparator.comparingInt(Coverage::pastEdition));
+  }
+
   void accept(long stream, Coverage coverage) {
+    if (coverage.outrunsItsEdition(rulebook.mission())) {
+      return;
+    }
     SquadView view = streams.get(stream);
     if (view == null) {
       view = newView();
@@ -99,13 +168,16 @@ final class SquadCoverage {
     return best;
   }
 
-  /** The time before which one view has markers of every agent. */
+  /** The time before which one view has markers of every agent that is still awaited. */
   long markedThroughMs() {
     long best = Long.MIN_VALUE;
     for (SquadView view : views) {
       long least = Long.MAX_VALUE;
       for (Coverage coverage : view.agents()) {
-        least = Math.min(least, coverage.markedEndMs());
+        Service service = rulebook.mission().service(coverage.agent());
+        if (!service.lost() && !service.isOverBy(coverage.markedEndMs())) {
+          least = Math.min(least, coverage.markedEndMs());
+        }
       }
       best = Math.max(best, least);
     }
@@ -129,7 +201,9 @@ final class SquadCoverage {
       streams.put(in.int64(), view);
       for (Coverage coverage : in.list(Coverage::read)) {
         member(coverage.agent());
-        view.put(coverage);
+        if (!coverage.outrunsItsEdition(rulebook.mission())) {
+          view.put(coverage);
+        }
       }
     }
     listViews();

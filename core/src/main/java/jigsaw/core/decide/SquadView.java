@@ -2,10 +2,10 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
-import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
@@ -20,13 +20,18 @@ import jigsaw.core.spec.RuleSpec;
 final class SquadView {
   private final Rulebook rulebook;
   private final Mission mission;
+  private final Blocking blocking;
   private final Coverage[] agents;
+
+  /** The slots of the agents that are declared lost, which block nothing. */
+  private final BitSet lost = new BitSet();
 
   // A cache that only speeds up refusals: where each agent can have been by boxedByMs.
   private final Box[] boxes;
   private Box squadBox = Box.EVERYWHERE;
   private long boxedByMs = -1;
   private long leastSealedMs;
+  private int leastPastEdition;
   private boolean stale = true;
 
   SquadView(Rulebook rulebook, int squad) {
@@ -37,6 +42,10 @@ final class SquadView {
             .map(agent -> Coverage.initial(mission, agent))
             .toArray(Coverage[]::new);
     this.boxes = new Box[agents.length];
+    this.blocking = new Blocking(rulebook);
+    for (int slot = 0; slot < agents.length; slot++) {
+      lost.set(slot, mission.service(agents[slot].agent()).lost());
+    }
   }
 
   List<Coverage> agents() {
@@ -56,6 +65,9 @@ final class SquadView {
 
   /** The first window in {@code [from, cap]} in which one of these agents blocks the place. */
   long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
+    if (owesThePast(rule, place, horizonMs)) {
+      return from;
+    }
     if (!mayBlock(rule, place, mission.startOf(cap), horizonMs)) {
       return cap;
     }
@@ -79,25 +91,37 @@ final class SquadView {
     return blockers;
   }
 
+  /** Whether the place was added by a change, and its lookback is not yet folded. */
+  boolean owesThePast(Rule rule, int place, long horizonMs) {
+    if (stale || horizonMs != boxedByMs) {
+      refresh(horizonMs);
+    }
+    return leastPastEdition < mission.edition() && leastPastEdition < rule.span(place).edition();
+  }
+
+  /** The lost agents that leave the place in doubt in the window. */
+  Losses losses(Rule rule, int place, long window) {
+    Losses losses = Losses.NONE;
+    for (int slot = lost.nextSetBit(0); slot >= 0; slot = lost.nextSetBit(slot + 1)) {
+      losses = losses.plus(blocking.ofLost(agents[slot], rule, place, window));
+    }
+    return losses;
+  }
+
+  /** Whether the whole log of a lost agent has turned up after all. */
+  boolean hasRecovered() {
+    return lost.stream()
+        .mapToObj(slot -> agents[slot])
+        .anyMatch(agent -> mission.service(agent.agent()).isOverBy(agent.sealedThroughMs()));
+  }
+
   private long firstBlocked(int slot, Rule rule, int place, long cap) {
-    Coverage coverage = agents[slot];
-    long capMs = mission.startOf(cap);
-    if (coverage.sealedThroughMs() >= capMs) {
-      return cap;
-    }
-    long firstUnsealed = mission.windowOf(coverage.sealedThroughMs());
-    if (coverage.strayed() || rule.spec().scope() == RuleSpec.Scope.FLEET) {
-      return firstUnsealed;
-    }
-    AgentSpec spec = mission.agents().get(coverage.agent());
-    if (!boxes[slot].intersects(rule.places().shape(place).box()) || !rule.concerns(spec)) {
-      return cap;
-    }
-    long earliestMs = rulebook.reach().earliestMs(spec, coverage.anchor(), rule, place, capMs);
-    // Reach is taken at the window's end, so an arrival on the stroke of it still blocks.
-    return earliestMs == Reach.NEVER
-        ? cap
-        : Math.max(firstUnsealed, mission.windowOf(earliestMs - 1));
+    boolean excused =
+        agents[slot].sealedThroughMs() >= mission.startOf(cap)
+            || lost.get(slot)
+            || (rule.spec().scope() == RuleSpec.Scope.REACH
+                && !boxes[slot].intersects(rule.places().shape(place).box()));
+    return excused ? cap : blocking.first(agents[slot], rule, place, cap);
   }
 
   /** {@code horizonMs} is the latest end of any window that is asked about. */
@@ -115,17 +139,25 @@ final class SquadView {
       boxedByMs = horizonMs;
       Arrays.setAll(boxes, slot -> boxOf(agents[slot]));
     }
-    squadBox = boxes[0];
+    Box union = null;
     leastSealedMs = Long.MAX_VALUE;
+    leastPastEdition = Integer.MAX_VALUE;
     for (int slot = 0; slot < agents.length; slot++) {
-      squadBox = squadBox.union(boxes[slot]);
-      leastSealedMs = Math.min(leastSealedMs, agents[slot].sealedThroughMs());
+      Coverage agent = agents[slot];
+      leastPastEdition = Math.min(leastPastEdition, agent.pastEdition());
+      if (!lost.get(slot) && !mission.service(agent.agent()).isOverBy(agent.sealedThroughMs())) {
+        union = union == null ? boxes[slot] : union.union(boxes[slot]);
+        leastSealedMs = Math.min(leastSealedMs, agent.sealedThroughMs());
+      }
     }
+    squadBox = union == null ? Box.EVERYWHERE : union;
     stale = false;
   }
 
   private Box boxOf(Coverage coverage) {
     Fix anchor = coverage.strayed() ? null : coverage.anchor();
-    return rulebook.reach().box(mission.agents().get(coverage.agent()), anchor, boxedByMs);
+    AgentSpec spec =
+        mission.career(coverage.agent()).loosestSince(coverage.sealedThroughMs(), anchor);
+    return rulebook.reach().box(spec, anchor, boxedByMs);
   }
 }

@@ -1,10 +1,13 @@
 package jigsaw.core.fold;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -46,6 +49,8 @@ final class AgentFold {
   private final LimitsCheck limits;
   private final Whereabouts whereabouts;
   private final Sealer sealer;
+  private final long countsFromMs;
+  private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
   private long strayedSeq;
   private Missing.@Nullable Cause fault;
   private boolean unreported;
@@ -54,6 +59,7 @@ final class AgentFold {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
+    this.countsFromMs = mission.countsFromMs(agent);
     this.folders = folders;
     this.source = source;
     this.sink = sink;
@@ -114,9 +120,9 @@ final class AgentFold {
     }
   }
 
-  /** Whether {@link #catchUp} has anything to do, or to try again. */
+  /** Whether {@link #catchUp} or {@link #foldPast} has anything to do, or to try again. */
   boolean isBehind() {
-    return log.numbers().contains(sealer.nextSeq()) || !waitingMarkers.isEmpty();
+    return log.numbers().contains(sealer.nextSeq()) || !waitingMarkers.isEmpty() || owesThePast();
   }
 
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
@@ -131,6 +137,53 @@ final class AgentFold {
     }
     sealWaitingMarkers();
     return batch == null ? 0 : batch.events().size();
+  }
+
+  /**
+   * Carries state from an earlier edition of the mission into this one.
+   *
+   * @throws MalformedException if it has folded what this edition reads differently
+   */
+  void followFrom(int edition) {
+    Event tail = log.tail();
+    long markedMs =
+        Math.max(sealer.markedEndMs(), windows.isEmpty() ? 0 : mission.endOf(windows.max()));
+    long agreedUntilMs = mission.history().agreesWithUntilMs(edition);
+    if (tail != null && (tail.timeMs() >= agreedUntilMs || markedMs > agreedUntilMs)) {
+      throw new MalformedException("it went on past a change of the mission that it did not know");
+    }
+    if (tail != null && rulebook.sinceMsOfPlacesAfter(edition) != Mission.NO_END) {
+      lookbacks.add(
+          new Lookback(
+              rulebook,
+              agent,
+              edition,
+              mission.edition(),
+              log.numbers().copy(),
+              sealer.nextSeq() - 1,
+              sink));
+      // An agent that is off sends nothing more that would tell a new cell of it.
+      reportSealedStay();
+    }
+  }
+
+  boolean owesThePast() {
+    return !lookbacks.isEmpty();
+  }
+
+  /** Reads back some events for the places that changes have added, and returns how many. */
+  int foldPast(int maxEvents) {
+    Lookback oldest = lookbacks.peek();
+    if (oldest == null) {
+      return 0;
+    }
+    int read =
+        oldest.advance(Math.min(maxEvents, MOST_EVENTS_PER_READ), source, folders, whereabouts);
+    if (oldest.isDone()) {
+      lookbacks.remove();
+      reportCoverage();
+    }
+    return read;
   }
 
   /** Tells the shards what a blocker lacks now, if that has changed. */
@@ -158,7 +211,9 @@ final class AgentFold {
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
         strayedSeq > sealed.seq() ? strayedSeq : 0,
-        fault);
+        fault,
+        mission.edition(),
+        lookbacks.isEmpty() ? mission.edition() : lookbacks.getFirst().afterEdition());
   }
 
   private RangeSet receivedAfter(long sealedSeq) {
@@ -235,9 +290,8 @@ final class AgentFold {
     }
   }
 
-  /** Nothing happened before the mission's start. */
   private boolean counts(Event event) {
-    return event.timeMs() >= mission.startsMs();
+    return event.timeMs() >= countsFromMs;
   }
 
   private void sealWaitingMarkers() {
@@ -252,9 +306,7 @@ final class AgentFold {
       if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
         reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
       } else if (outcome == Sealer.Outcome.SEALED) {
-        long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
-        stayed(sealer.sealed().last(), untilMs);
-        whereabouts.reportUnplacedUntil(untilMs);
+        reportSealedStay();
       }
       settledAny = true;
     }
@@ -263,9 +315,16 @@ final class AgentFold {
     }
   }
 
+  private void reportSealedStay() {
+    long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
+    stayed(sealer.sealed().last(), untilMs);
+    whereabouts.reportUnplacedUntil(untilMs);
+  }
+
   private void stayed(@Nullable Event last, long untilMs) {
+    long inServiceMs = Math.min(untilMs, mission.service(agent).leavesMs());
     if (last != null && counts(last)) {
-      folders.forEach(folder -> folder.stayed(agent, last, untilMs));
+      folders.forEach(folder -> folder.stayed(agent, last, inServiceMs));
     }
   }
 
@@ -283,12 +342,12 @@ final class AgentFold {
 
   /** Whether the breach shows that the agent may have made pieces where it was excused. */
   private boolean voidsReach(Limit limit, Event event) {
-    AgentSpec spec = mission.agents().get(agent);
     Fix anchor = sealer.sealed().anchor();
+    AgentSpec spec = mission.career(agent).loosestSince(sealer.markedEndMs(), anchor);
     return switch (limit) {
       case AREA, SENSOR_RANGE, KIND, OFF -> true;
-      case CLOCK, TWO_ACCOUNTS -> false;
-      case MAX_EMIT -> spec.maxEmit() == 0;
+      case CLOCK, TWO_ACCOUNTS, RETIRED -> false;
+      case MAX_EMIT -> mission.career(agent).at(event.timeMs()).maxEmit() == 0;
       case SPEED ->
           anchor != null
               && Geo.distanceM(anchor.latE7(), anchor.lonE7(), event.latE7(), event.lonE7())
@@ -306,6 +365,7 @@ final class AgentFold {
     limits.write(out);
     whereabouts.write(out);
     sealer.write(out);
+    out.list(lookbacks, Lookback::write);
   }
 
   void restore(ByteReader in) {
@@ -318,5 +378,6 @@ final class AgentFold {
     limits.restore(in);
     whereabouts.restore(in);
     sealer.restore(in);
+    lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from)));
   }
 }

@@ -17,7 +17,7 @@ public final class AgentMonitor {
 
   public AgentMonitor(Rulebook rulebook, int agent) {
     AgentSpec spec = rulebook.mission().agents().get(agent);
-    startsMs = rulebook.mission().startsMs();
+    startsMs = rulebook.mission().countsFromMs(agent);
     watches = rulebook.rules().stream().map(rule -> rule.newWatch(spec)).toArray(Watch[]::new);
     limits =
         new LimitsCheck(

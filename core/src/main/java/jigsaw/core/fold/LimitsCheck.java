@@ -12,6 +12,7 @@ import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
@@ -24,9 +25,14 @@ final class LimitsCheck {
   private final Rulebook rulebook;
   private final Mission mission;
   private final int agent;
-  private final AgentSpec spec;
+  private final Career career;
   private final Listener listener;
   private final SpeedCheck speed;
+
+  // Copied out of the career, which most events then need not read.
+  private final AgentSpec latest;
+  private final long amendedMs;
+  private final long leavesMs;
   private long latestMs;
   private long latestSeq;
   private long offUntilMs;
@@ -44,9 +50,12 @@ final class LimitsCheck {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
-    this.spec = mission.agents().get(agent);
+    this.career = mission.career(agent);
+    this.latest = career.latest();
+    this.amendedMs = career.amendedMs();
+    this.leavesMs = career.service().leavesMs();
     this.listener = listener;
-    this.speed = new SpeedCheck(spec, mission.positionErrorM());
+    this.speed = new SpeedCheck(career, mission.positionErrorM());
   }
 
   /** Checks the next event of the log. */
@@ -70,7 +79,7 @@ final class LimitsCheck {
   /** Checks an event from beyond a gap against the log before the gap. */
   void inspect(Event event) {
     check(event, false);
-    if (event.type() == EventType.EMIT && event.value() > spec.maxEmit()) {
+    if (event.type() == EventType.EMIT && event.value() > limitsAt(event).maxEmit()) {
       report(Limit.MAX_EMIT, event, 0);
     }
   }
@@ -83,12 +92,16 @@ final class LimitsCheck {
   }
 
   private void check(Event event, boolean next) {
+    AgentSpec spec = limitsAt(event);
+    if (event.timeMs() >= leavesMs) {
+      report(Limit.RETIRED, event, 0);
+    }
     checkClock(event);
     if (event.timeMs() < offUntilMs) {
       report(Limit.OFF, event, offSeq);
     }
     if (event.type() == EventType.COLLECT) {
-      checkCollect(event);
+      checkCollect(event, spec);
     }
     if (!event.hasFix()) {
       return;
@@ -104,7 +117,11 @@ final class LimitsCheck {
     }
   }
 
-  private void checkCollect(Event event) {
+  private AgentSpec limitsAt(Event event) {
+    return event.timeMs() >= amendedMs ? latest : career.at(event.timeMs());
+  }
+
+  private void checkCollect(Event event, AgentSpec spec) {
     if (!spec.kinds().contains(event.label())) {
       report(Limit.KIND, event, 0);
     }
@@ -124,12 +141,14 @@ final class LimitsCheck {
 
   private void checkWithinReach(Event event, Rule rule, int site) {
     Reach reach = rulebook.reach();
-    if (reach.earliestMs(spec, null, rule, site, event.timeMs()) == Reach.NEVER) {
+    if (reach.earliestMs(career.at(event.timeMs()), null, rule, site, event.timeMs())
+        == Reach.NEVER) {
       report(Limit.SENSOR_RANGE, event, 0);
       return;
     }
     for (Event fix : speed.fixes()) {
       Fix anchor = new Fix(fix.timeMs(), fix.latE7(), fix.lonE7());
+      AgentSpec spec = career.loosestDuring(Math.min(fix.timeMs(), event.timeMs()), event.timeMs());
       if (reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER) {
         report(Limit.SENSOR_RANGE, event, fix.seq());
         return;
@@ -149,7 +168,7 @@ final class LimitsCheck {
       emitted = 0;
     }
     emitted = Amounts.plus(emitted, event.value());
-    if (emitted > spec.maxEmit()) {
+    if (emitted > limitsAt(event).maxEmit()) {
       List<EventRange> emits = List.of(new EventRange(agent, emitFirstSeq, event.seq()));
       listener.breached(new Breach(agent, emitWindow, Limit.MAX_EMIT, emits), event);
     }

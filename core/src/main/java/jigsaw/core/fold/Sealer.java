@@ -44,7 +44,7 @@ final class Sealer {
     this.agent = agent;
     this.whereabouts = whereabouts;
     this.chain = new DigestChain(mission.windowMs());
-    this.markedEndMs = mission.startOf(mission.firstWindow());
+    this.markedEndMs = mission.joinsMs(agent);
     boundaries.add(new Boundary(null, chain.lastClosed(), whereabouts.anchor()));
   }
 
@@ -104,7 +104,7 @@ final class Sealer {
       }
       match = boundary;
     }
-    if (nextMs < endMs && nextMs >= mission.startsMs()) {
+    if (nextMs < endMs && nextMs >= mission.countsFromMs(agent)) {
       return Outcome.EVENTS_BEHIND_IT;
     }
     if (match == null

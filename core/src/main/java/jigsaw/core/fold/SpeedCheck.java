@@ -8,7 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.geo.Vicinity;
 import jigsaw.core.log.Event;
-import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
 
 /**
@@ -27,7 +27,12 @@ final class SpeedCheck {
   private static final int SEQ = 2;
   private static final int FIELDS = 3;
 
+  private final Career career;
   private final double speedMpms;
+
+  /** From this time on its top speed is the latest one. */
+  private final long amendedMs;
+
   private final double errorM;
 
   /** Numbers and not events: every event reads them all, and the collector need not trace them. */
@@ -35,10 +40,12 @@ final class SpeedCheck {
 
   private int end;
 
-  SpeedCheck(AgentSpec agent, double errorM) {
-    this.speedMpms = agent.maxSpeedMps() / 1000;
+  SpeedCheck(Career career, double errorM) {
+    this.career = career;
+    this.speedMpms = career.latest().maxSpeedMps() / 1000;
+    this.amendedMs = career.amendedMs();
     this.errorM = errorM;
-    Fix start = agent.start();
+    Fix start = career.latest().start();
     if (start != null) {
       add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
     }
@@ -62,7 +69,7 @@ final class SpeedCheck {
     Vicinity vicinity = new Vicinity(fix.latE7(), fix.lonE7());
     int kept = 0;
     for (int at = 0; at < end; at += FIELDS) {
-      double legalM = speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
+      double legalM = speedMpms(at, fix) * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
       if (!vicinity.isSurelyBetween(legalM, legalM + errorM, latE7(at), lonE7(at))) {
         double excessM = excessM(at, fix);
         if (excessM > errorM) {
@@ -91,10 +98,15 @@ final class SpeedCheck {
 
   private double excessM(int at, Event fix) {
     return Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7())
-        - speedMpms * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
+        - speedMpms(at, fix) * (double) Math.abs(fix.timeMs() - fixes[at + TIME]);
   }
 
-  private void dropWeakest(Event fix) {
+  private double speedMpms(int at, Event fix) {
+  long fromMs = fixes[at + TIME];
+  return fromMs >= amendedMs ? speedMpms : career.loosestDuring(fromMs, fix.timeMs()).maxSpeedMps() / 1000;
+}
+
+private void dropWeakest(Event fix) {
     int weakest = 0;
     double weakestM = Double.MAX_VALUE;
     for (int at = 0; at < end; at += FIELDS) {

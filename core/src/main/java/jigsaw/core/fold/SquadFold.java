@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -21,6 +22,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Service;
 
 /**
  * One replica's partial state and coverage for one squad. It takes only durable events and
@@ -80,17 +82,22 @@ public final class SquadFold {
   }
 
   /**
-   * Seals events that were folded beyond a gap that has since closed.
+   * Seals events that were folded beyond a gap that has since closed, and folds the past for places
+   * that a change has added.
    *
    * @return whether it stopped at {@code maxEvents} and should be called again
    */
   public boolean catchUp(int maxEvents) {
+    return readBack(maxEvents, AgentFold::catchUp) || readBack(maxEvents, AgentFold::foldPast);
+  }
+
+  private boolean readBack(int maxEvents, ToIntBiFunction<AgentFold, Integer> step) {
     int left = maxEvents;
     for (int slot = behind.nextSetBit(0); slot >= 0; slot = behind.nextSetBit(slot + 1)) {
       AgentFold agent = agents.get(slot);
       int read;
       do {
-        read = agent.catchUp(left);
+        read = step.applyAsInt(agent, left);
         left -= read;
       } while (read > 0 && left > 0);
       behind.set(slot, agent.isBehind());
@@ -125,18 +132,29 @@ public final class SquadFold {
    */
   public void reportOverdue(long nowMs) {
     // Retries reads that failed while the store was being repaired.
-    catchUp(RETRY_EVENTS);
+    readBack(RETRY_EVENTS, AgentFold::catchUp);
     Mission mission = rulebook.mission();
     long dueMs =
         mission.startOf(
             Math.min(mission.windowOf(nowMs - MARKER_GRACE_MS), mission.lastWindow() + 1));
-    long sealedMs = Long.MAX_VALUE;
-    for (AgentFold agent : agents) {
+    long spareMs = Rulebook.SPARE_WINDOWS * mission.windowMs();
+    long sealedMs = dueMs;
+    RangeSet owedSeconds = new RangeSet();
+    for (int member : rulebook.roster().members(squad)) {
+      AgentFold agent = of(member);
       agent.reportIfUnsealedAt(dueMs);
-      sealedMs = Math.min(sealedMs, agent.markedEndMs());
+      Service service = mission.service(member);
+      if (agent.owesThePast()) {
+        // A total that was dropped halfway would start again from nothing.
+        sealedMs = 0;
+      } else if (service.lost() && !service.isOverBy(agent.markedEndMs())) {
+        owedSeconds.add(agent.markedEndMs() / 1000, service.leavesMs() / 1000);
+      } else if (!service.isOverBy(agent.markedEndMs())) {
+        sealedMs = Math.min(sealedMs, agent.markedEndMs());
+      }
     }
     for (Folder folder : folders) {
-      folder.forgetBefore(sealedMs - Rulebook.SPARE_WINDOWS * mission.windowMs());
+      folder.forgetBefore(sealedMs - spareMs, owedSeconds);
     }
   }
 
@@ -175,16 +193,29 @@ public final class SquadFold {
    * Writes a checkpoint. It is whole only with all that the sink has taken and not yet delivered.
    */
   public void write(ByteWriter out) {
-    out.u8(VERSION);
+    out.u8(VERSION)
+        .varint(rulebook.mission().edition())
+        .varint(folders.size())
+        .varint(agents.size());
     folders.forEach(folder -> folder.write(out));
     agents.forEach(agent -> agent.write(out));
   }
 
-  /** Loads a checkpoint into a new fold. */
+  /**
+   * Loads a checkpoint, of this edition of the mission or an earlier one, into a new fold.
+   *
+   * @throws MalformedException if it cannot be used, so that the squad must be folded anew
+   */
   public void restore(ByteReader in) {
     in.version(VERSION, "the squad's fold");
-    folders.forEach(folder -> folder.restore(in));
-    agents.forEach(agent -> agent.restore(in));
+    int edition = in.index(rulebook.mission().edition() + 1);
+    List<Folder> savedFolders = folders.subList(0, in.index(folders.size() + 1));
+    List<AgentFold> savedAgents = agents.subList(0, in.index(agents.size() + 1));
+    savedFolders.forEach(folder -> folder.restore(in));
+    savedAgents.forEach(agent -> agent.restore(in));
+    if (edition < rulebook.mission().edition()) {
+      savedAgents.forEach(agent -> agent.followFrom(edition));
+    }
     IntStream.range(0, agents.size()).forEach(this::noteChange);
   }
 
@@ -223,7 +254,7 @@ public final class SquadFold {
       for (int agent : rulebook.roster().members(squad)) {
         source.scan(
             agent,
-            Math.max(fromMs, rulebook.mission().startsMs()),
+            Math.max(fromMs, rulebook.mission().countsFromMs(agent)),
             toMs,
             stored -> {
               RangeSet folded = of(agent).within(stored.firstSeq(), stored.lastSeq());

@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
@@ -25,6 +27,11 @@ final class Whereabouts {
   /** The event since which the position has been unknown, or null while it is known. */
   private @Nullable Event unplacedSince;
 
+  private long blindUntilMs;
+
+  /** The rare blind spells that went on after a fix: the first number of each, by its end. */
+  private final NavigableMap<Long, Long> overlongBlinds = new TreeMap<>();
+
   Whereabouts(Rulebook rulebook, int agent, FoldSink sink) {
     this.rulebook = rulebook;
     this.agent = agent;
@@ -40,11 +47,20 @@ final class Whereabouts {
     return new Fix(Math.max(lastFix.timeMs(), offUntilMs), lastFix.latE7(), lastFix.lonE7());
   }
 
+  /** The first event of a blind spell that has outlasted a fix and lasts to that time, if any. */
+  long firstSeqBlindAt(long timeMs) {
+    return overlongBlinds.tailMap(timeMs, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
   void accept(Event event) {
     boolean blind = event.type() == EventType.BLIND;
     if (event.hasFix()) {
       if (unplacedSince != null) {
         reportUnplacedUntil(event.timeMs());
+        if (blindUntilMs > event.timeMs()) {
+          overlongBlinds.putIfAbsent(blindUntilMs, unplacedSince.seq());
+        }
+        blindUntilMs = 0;
         unplacedSince = null;
       }
       lastFix = event;
@@ -52,6 +68,7 @@ final class Whereabouts {
         return;
       }
     }
+    blindUntilMs = Math.max(blindUntilMs, blind ? event.value() : 0);
     if (unplacedSince == null) {
       unplacedSince = event;
     } else if (event.timeMs() % rulebook.mission().windowMs() == 0) {
@@ -59,7 +76,7 @@ final class Whereabouts {
       reportUnplacedUntil(event.timeMs() + 1);
     }
     for (Rule rule : rulebook.rules()) {
-      if (blind && rule.concerns(rulebook.mission().agents().get(agent))) {
+      if (blind && rule.concerns(rulebook.mission().career(agent).loosestSince(event.timeMs()))) {
         doubt(rule, event, event.value());
       } else if (!event.hasFix() && rule.needsFix(event)) {
         doubt(rule, event, event.timeMs());
@@ -87,10 +104,18 @@ final class Whereabouts {
   void write(ByteWriter out) {
     StoredEvents.writeOptional(lastFix, out);
     StoredEvents.writeOptional(unplacedSince, out);
+    out.varint(blindUntilMs)
+        .list(
+            overlongBlinds.entrySet(),
+            (spell, to) -> to.varint(spell.getKey()).varint(spell.getValue()));
   }
 
   void restore(ByteReader in) {
     lastFix = StoredEvents.readOptional(in);
     unplacedSince = StoredEvents.readOptional(in);
+    blindUntilMs = in.varint();
+    for (int left = in.count(); left > 0; left--) {
+      overlongBlinds.put(in.varint(), in.varint());
+    }
   }
 }

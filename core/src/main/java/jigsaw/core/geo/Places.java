@@ -8,7 +8,10 @@ import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.PlaceSpec;
 
-/** Finds one rule's places by name or position. Callers must not change the arrays it returns. */
+/**
+ * Finds one rule's places by name or position. An event is in no place that had ended by its time.
+ * Callers must not change the arrays it returns.
+ */
 public final class Places {
   public static final int[] NONE = {};
 
@@ -16,7 +19,8 @@ public final class Places {
 
   private final Shape[] shapes;
   private final int[][] alone;
-  private final Map<String, Integer> byName = new HashMap<>();
+  private final long[] endsMs;
+  private final Map<String, int[]> byName = new HashMap<>();
   private final Box bounds;
   private final int side;
   private final double rowsPerUnit;
@@ -34,9 +38,10 @@ public final class Places {
     grid = new int[side * side][];
     Arrays.fill(grid, NONE);
     alone = new int[shapes.length][];
+    endsMs = specs.stream().mapToLong(spec -> spec.span().toMs()).toArray();
     for (int place = 0; place < shapes.length; place++) {
-      byName.put(specs.get(place).name(), place);
       alone[place] = new int[] {place};
+      byName.put(specs.get(place).name(), with(named(specs.get(place).name()), place));
       Box box = shapes[place].box();
       for (int row = row(box.south()); row <= row(box.north()); row++) {
         for (int column = column(box.west()); column <= column(box.east()); column++) {
@@ -54,10 +59,9 @@ public final class Places {
     return shapes[place];
   }
 
-  /** The place with this name, if there is one. */
+  /** The places that have ever had this name, oldest first. */
   public int[] named(String name) {
-    Integer place = byName.get(name);
-    return place == null ? NONE : alone[place];
+    return byName.getOrDefault(name, NONE);
   }
 
   /** The places that hold the event's position, ascending; none if it had no fix. */
@@ -77,7 +81,8 @@ public final class Places {
           && lat <= square[at + 2]
           && lon >= square[at + 3]
           && lon <= square[at + 4]
-          && shapes[square[at]].contains(lat, lon)) {
+          && shapes[square[at]].contains(lat, lon)
+          && event.timeMs() < endsMs[square[at]]) {
         found = with(found, square[at]);
       }
     }
@@ -102,7 +107,7 @@ public final class Places {
       }
     }
     return candidates.stream()
-        .filter(place -> box.intersects(shapes[place].box()))
+        .filter(place -> event.timeMs() < endsMs[place] && box.intersects(shapes[place].box()))
         .filter(place -> shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM)
         .toArray();
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param heldSeq that marker's last number
  * @param strayedSeq the last event known to lie beyond the agent's reach or kinds, or 0
  * @param fault why the agent's markers seal nothing, if they do not
+ * @param edition the edition of the mission that the replica follows
+ * @param pastEdition the latest edition for whose places it has folded the agent's past
  */
 public record Coverage(
     int agent,
@@ -32,17 +34,33 @@ public record Coverage(
     long heldEndMs,
     long heldSeq,
     long strayedSeq,
-    Missing.@Nullable Cause fault) {
+    Missing.@Nullable Cause fault,
+    int edition,
+    int pastEdition) {
   private static final int ANCHORED = 1;
   private static final int RECEIVED = 2;
   private static final int UNUSUAL = 4;
   private static final int FAULTY = 8;
+  private static final int AMENDED = 16;
 
   /** What is known of an agent from the roster alone. */
   public static Coverage initial(Mission mission, int agent) {
-    long startMs = mission.startOf(mission.firstWindow());
+    long startMs = mission.joinsMs(agent);
     Fix start = mission.agents().get(agent).start();
-    return new Coverage(agent, startMs, 0, 0, start, new RangeSet(), 0, 0, 0, null);
+    // With nothing sealed, there is no past that any place could be owed.
+    return new Coverage(
+        agent,
+        startMs,
+        0,
+        0,
+        start,
+        new RangeSet(),
+        0,
+        0,
+        0,
+        null,
+        mission.edition(),
+        mission.edition());
   }
 
   /** The time before which the agent can have no unsealed event. */
@@ -64,11 +82,24 @@ public record Coverage(
             heldEndMs,
             heldSeq,
             seq,
-            fault);
+            fault,
+            edition,
+            pastEdition);
   }
 
   public boolean strayed() {
     return strayedSeq > sealedSeq;
+  }
+
+  /** Whether it seals windows of a mission version that its replica did not know. */
+  public boolean outrunsItsEdition(Mission mission) {
+    return edition < mission.edition()
+        && markedEndMs > mission.history().agreesWithUntilMs(edition);
+  }
+
+  /** All that is not sealed, as one entry. */
+  public Missing missingAs(Missing.Cause cause) {
+    return new Missing(agent, sealedSeq + 1, Missing.OPEN, sealedThroughMs(), cause);
   }
 
   /** What must still arrive before the agent is sealed through the given time. */
@@ -99,7 +130,8 @@ public record Coverage(
         (anchor != null ? ANCHORED : 0)
             | (received.isEmpty() ? 0 : RECEIVED)
             | (unusual ? UNUSUAL : 0)
-            | (fault != null ? FAULTY : 0));
+            | (fault != null ? FAULTY : 0)
+            | (edition > 0 ? AMENDED : 0));
     columns.source.write(agent, out);
     columns.second.write(markedEndMs / 1000, out);
     columns.seq.write(sealedSeq, out);
@@ -116,6 +148,9 @@ public record Coverage(
     }
     if (fault != null) {
       out.choice(fault);
+    }
+    if (edition > 0) {
+      out.varint(edition).varint(pastEdition);
     }
   }
 
@@ -145,6 +180,8 @@ public record Coverage(
         unusual ? in.varint() : 0,
         unusual ? in.varint() : 0,
         unusual ? in.varint() : 0,
-        (parts & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null);
+        (parts & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null,
+        (parts & AMENDED) != 0 ? in.index() : 0,
+        (parts & AMENDED) != 0 ? in.index() : 0);
   }
 }

@@ -1,6 +1,8 @@
 package jigsaw.core.rule;
 
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -24,6 +26,8 @@ public interface Folder {
    * @param before the event before them, if that is the last one folded
    */
   boolean isNews(EventBatch batch, @Nullable Event before);
+  /** Folds events, which it has seen before, for places that have been added since. */
+  default void foldPast(int agent, List<Event> events, IntPredicate added) {}
 
   /** A marker proves that the agent had no event after this one and before the given time. */
   default void stayed(int agent, Event last, long untilMs) {}
@@ -33,8 +37,8 @@ public interface Folder {
     throw new MalformedException("rule " + inquiry.rule() + " raises no inquiries");
   }
 
-  /** No more events before this time will come. */
-  default void forgetBefore(long timeMs) {}
+  /** No more events before this time will come, except in the seconds that lost agents owe. */
+  default void forgetBefore(long timeMs, RangeSet owedSeconds) {}
 
   default void write(ByteWriter out) {}
 

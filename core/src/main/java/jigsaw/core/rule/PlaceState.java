@@ -37,8 +37,8 @@ public interface PlaceState {
    */
   boolean isPressedBy(List<Fact> unmerged, long nowMs);
 
-  /** No window that starts before this time will be judged again. */
-  void forgetBefore(long timeMs);
+  /** No window that starts in {@code [fromMs, toMs)} will be judged again. */
+void forget(long fromMs, long toMs);
 
   void write(ByteWriter out);
 

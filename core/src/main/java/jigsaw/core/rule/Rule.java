@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
@@ -8,7 +9,9 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
 
 /**
  * One rule of a mission, for all three tiers: the agent's {@link Watch}, the squad's {@link Folder}
@@ -19,12 +22,21 @@ public abstract class Rule {
   private final int index;
   private final RuleSpec spec;
   private final Places places;
+  private final long[] sinceMsAfterEdition;
 
   protected Rule(Mission mission, int index) {
     this.mission = mission;
     this.index = index;
     this.spec = mission.rules().get(index);
     this.places = new Places(spec.places());
+    this.sinceMsAfterEdition = new long[mission.edition() + 1];
+    Arrays.fill(sinceMsAfterEdition, Mission.NO_END);
+    for (PlaceSpec place : spec.places()) {
+      for (int before = 0; before < place.span().edition(); before++) {
+        sinceMsAfterEdition[before] =
+            Math.min(sinceMsAfterEdition[before], place.span().fromMs() - spec.withinMs());
+      }
+    }
   }
 
   public final Mission mission() {
@@ -45,6 +57,17 @@ public abstract class Rule {
 
   public final long limit(int place) {
     return spec.places().get(place).limit();
+  }
+
+  public final Span span(int place) {
+    return spec.places().get(place).span();
+  }
+
+  /**
+   * The earliest piece that matters to a place added after the edition, or {@link Mission#NO_END}.
+   */
+  public final long sinceMsOfPlacesAfter(int edition) {
+    return sinceMsAfterEdition[edition];
   }
 
   /** Whether an agent with these limits can make a piece at all. */

@@ -47,6 +47,16 @@ public final class Rulebook implements Fact.Reader {
     return rules;
   }
 
+  /**
+   * The earliest piece that matters to a place added after the edition, or {@link Mission#NO_END}.
+   */
+  public long sinceMsOfPlacesAfter(int edition) {
+    return rules.stream()
+        .mapToLong(rule -> rule.sinceMsOfPlacesAfter(edition))
+        .reduce(Mission.NO_END, Math::min);
+  }
+
+  /** Throws {@link MalformedException} if there is no such place. */
   public Shape shape(int rule, int place) {
     return rules.get(rule).places().shape(place);
   }

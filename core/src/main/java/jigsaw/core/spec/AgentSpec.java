@@ -25,6 +25,16 @@ public record AgentSpec(
   public static final long UNLIMITED = Long.MAX_VALUE;
   public static final int NO_AREA = -1;
 
+  public AgentSpec withStart(@Nullable Fix newStart) {
+    return new AgentSpec(
+        name, squad, region, newStart, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, key);
+  }
+
+  public AgentSpec withArea(int newArea) {
+    return new AgentSpec(
+        name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, newArea, key);
+  }
+
   public AgentSpec withKey(String newKey) {
     return new AgentSpec(
         name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, newKey);

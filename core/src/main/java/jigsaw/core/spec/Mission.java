@@ -4,8 +4,8 @@ import java.util.List;
 import jigsaw.core.log.Event;
 
 /**
- * A mission as its files state it. Everywhere else an agent, a rule and a place are indexes into
- * these lists, and a window is its index counted from the epoch.
+ * A mission, with every rule, place and agent that it has ever had. Everywhere else an agent, a
+ * rule and a place are indexes into these lists, and a window is its index counted from the epoch.
  *
  * @param endsMs {@link #NO_END} if the mission has no end
  */
@@ -18,8 +18,96 @@ public record Mission(
     double positionErrorM,
     List<AgentSpec> agents,
     List<PlaceSpec> areas,
-    List<RuleSpec> rules) {
+    List<RuleSpec> rules,
+    History history) {
   public static final long NO_END = Event.MAX_TIME_MS + 1;
+
+  /** A mission as its files state it. */
+  public Mission(
+      String name,
+      int version,
+      long startsMs,
+      long endsMs,
+      long windowMs,
+      double positionErrorM,
+      List<AgentSpec> agents,
+      List<PlaceSpec> areas,
+      List<RuleSpec> rules) {
+    this(
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        History.NONE);
+  }
+
+  /** How many changes it has had. */
+  public int edition() {
+    return history.changesFromMs().size();
+  }
+
+  public int versionOf(int edition) {
+    return version - edition() + edition;
+  }
+
+  /** The index that the rule had before any change of its terms. Other numbers stay as they are. */
+  public int firstRuleNamedAs(int rule) {
+    if (rule < 0 || rule >= rules.size()) {
+      return rule;
+    }
+    return rules.stream().map(RuleSpec::name).toList().indexOf(rules.get(rule).name());
+  }
+
+  public Service service(int agent) {
+    return history.services().isEmpty()
+        ? Service.WHOLE
+        : history.services().getOrDefault(agent, Service.WHOLE);
+  }
+
+  public Career career(int agent) {
+    return new Career(agents.get(agent), service(agent));
+  }
+
+  /** The squad that the agent first joined. It keeps and folds its evidence, wherever it moves. */
+  public String homeSquad(int agent) {
+    int earlier = service(agent).earlierLog();
+    return earlier == Service.FIRST_LOG ? career(agent).firstSquad() : homeSquad(earlier);
+  }
+
+  /** 1, and one more for each time that its name had been enrolled before. */
+  public int logNumber(int agent) {
+    int earlier = service(agent).earlierLog();
+    return earlier == Service.FIRST_LOG ? 1 : 1 + logNumber(earlier);
+  }
+
+  /** The start of the agent's first window. */
+  public long joinsMs(int agent) {
+    return Math.max(startOf(firstWindow()), service(agent).joinsMs());
+  }
+
+  /** Nothing that the agent did before this time happened, as far as the mission goes. */
+  public long countsFromMs(int agent) {
+    return Math.max(startsMs, service(agent).joinsMs());
+  }
+
+  public Mission endingAt(long newEndsMs) {
+    return new Mission(
+        name,
+        version,
+        startsMs,
+        newEndsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        history);
+  }
 
   public long windowOf(long timeMs) {
     return Math.floorDiv(timeMs, windowMs);
@@ -43,6 +131,15 @@ public record Mission(
 
   public Mission withAgents(List<AgentSpec> newAgents) {
     return new Mission(
-        name, version, startsMs, endsMs, windowMs, positionErrorM, newAgents, areas, rules);
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        newAgents,
+        areas,
+        rules,
+        history);
   }
 }

@@ -1,5 +1,8 @@
 package jigsaw.core.spec;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -25,6 +28,8 @@ public final class MissionCodec {
         .list(mission.agents(), MissionCodec::writeAgent)
         .list(mission.areas(), MissionCodec::writePlace)
         .list(mission.rules(), MissionCodec::writeRule)
+        .list(mission.history().changesFromMs(), (fromMs, to) -> to.varint(fromMs))
+        .list(new TreeMap<>(mission.history().services()).entrySet(), MissionCodec::writeService)
         .toBytes();
   }
 
@@ -40,7 +45,35 @@ public final class MissionCodec {
         in.float64(),
         in.list(MissionCodec::readAgent),
         in.list(MissionCodec::readPlace),
-        in.list(MissionCodec::readRule));
+        in.list(MissionCodec::readRule),
+        new History(in.list(ByteReader::varint), readServices(in)));
+  }
+
+  private static void writeService(Map.Entry<Integer, Service> entry, ByteWriter out) {
+    Service service = entry.getValue();
+    out.varint(entry.getKey()).varint(service.joinsMs()).varint(service.leavesMs());
+    out.bool(service.lost()).signed(service.earlierLog());
+    out.list(service.earlierRows(), (row, to) -> writeAgent(row.spec(), to.varint(row.untilMs())));
+  }
+
+  private static Map<Integer, Service> readServices(ByteReader in) {
+    Map<Integer, Service> services = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      services.put(
+          in.index(),
+          new Service(
+              in.varint(),
+              in.varint(),
+              in.bool(),
+              (int) in.signed(),
+              in.list(MissionCodec::readRow)));
+    }
+    return Map.copyOf(services);
+  }
+
+  private static Service.Row readRow(ByteReader in) {
+    long untilMs = in.varint();
+    return new Service.Row(readAgent(in), untilMs);
   }
 
   private static void writeAgent(AgentSpec agent, ByteWriter out) {
@@ -70,12 +103,13 @@ public final class MissionCodec {
 
   private static void writePlace(PlaceSpec place, ByteWriter out) {
     out.text(place.name()).blob(new WKBWriter().write(place.shape())).varint(place.limit());
+    place.span().write(out);
   }
 
   private static PlaceSpec readPlace(ByteReader in) {
     String name = in.text();
     try {
-      return new PlaceSpec(name, new WKBReader().read(in.blob()), in.varint());
+      return new PlaceSpec(name, new WKBReader().read(in.blob()), in.varint(), Span.read(in));
     } catch (ParseException e) {
       throw new MalformedException("the shape of " + name + ": " + e.getMessage());
     }

@@ -9,4 +9,12 @@ import org.locationtech.jts.geom.Geometry;
  *     units of 10^-7 degrees, and a shape across the antimeridian is cut there
  * @param limit a zone's {@code under} or a cell's {@code at_most}, and otherwise 0
  */
-public record PlaceSpec(String name, Geometry shape, long limit) {}
+public record PlaceSpec(String name, Geometry shape, long limit, Span span) {
+  public PlaceSpec(String name, Geometry shape, long limit) {
+    this(name, shape, limit, Span.ALWAYS);
+  }
+
+  public PlaceSpec during(Span newSpan) {
+    return new PlaceSpec(name, shape, limit, newSpan);
+  }
+}

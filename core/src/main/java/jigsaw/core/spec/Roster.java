@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Finds a mission's agents and squads. Squads are numbered in order of first appearance. */
+/**
+ * Finds a mission's agents and squads. Squads are numbered in order of first appearance, and an
+ * agent belongs to its {@link Mission#homeSquad}.
+ */
 public final class Roster {
   private final Map<String, Integer> agentsByName = new HashMap<>();
   private final List<String> squadNames;
@@ -22,10 +25,11 @@ public final class Roster {
     for (int agent = 0; agent < squadOfAgent.length; agent++) {
       AgentSpec spec = mission.agents().get(agent);
       agentsByName.put(spec.name(), agent);
-      if (squads.putIfAbsent(spec.squad(), squads.size()) == null) {
+      String home = mission.homeSquad(agent);
+      if (squads.putIfAbsent(home, squads.size()) == null) {
         members.add(new ArrayList<>());
       }
-      int squad = Objects.requireNonNull(squads.get(spec.squad()));
+      int squad = Objects.requireNonNull(squads.get(home));
       squadOfAgent[agent] = squad;
       slotOfAgent[agent] = members.get(squad).size();
       members.get(squad).add(agent);
@@ -33,7 +37,7 @@ public final class Roster {
     squadNames = List.copyOf(squads.keySet());
   }
 
-  /** The agent's index, or -1 if it is not on the roster. */
+  /** The index of the latest log of that name, or -1 if it is not on the roster. */
   public int agentNamed(String name) {
     return agentsByName.getOrDefault(name, -1);
   }

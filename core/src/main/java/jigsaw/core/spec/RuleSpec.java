@@ -21,4 +21,8 @@ public record RuleSpec(
     REACH,
     FLEET
   }
+
+  public RuleSpec withPlaces(List<PlaceSpec> newPlaces) {
+    return new RuleSpec(name, type, scope, newPlaces, withinMs, kinds);
+  }
 }

@@ -9,5 +9,7 @@ public enum Limit {
   MAX_EMIT,
   CLOCK,
   TWO_ACCOUNTS,
-  OFF
+  OFF,
+  /** It acted after the time from which an operator had stated that it could do nothing more. */
+  RETIRED
 }

@@ -24,7 +24,9 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     TWO_ACCOUNTS,
     BLIND,
     NO_FIX,
-    DECLARED_LOST
+    DECLARED_LOST,
+    /** Its squad is still reading the past for a place that a change has added. */
+    FOLDING
   }
 
   public void write(ByteWriter out) {

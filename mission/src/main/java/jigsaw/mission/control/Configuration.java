@@ -82,14 +82,14 @@ public record Configuration(
         revision + 1, mission, placement, unfilled, settings, List.copyOf(entries));
   }
 
-  Optional<AuditEntry> entryOf(Order order) {
+  public Optional<AuditEntry> entryOf(Order order) {
     return audit.reversed().stream().filter(e -> e.order().id().equals(order.id())).findFirst();
   }
 
   /** Leaves out the first mission, which is large and which every node is set up with. */
   void writeChanges(ByteWriter out) {
     out.u8(FORMAT).varint(revision).varint(mission.version());
-    out.blob(mission.version() > 1 ? MissionCodec.encode(mission) : new byte[0]);
+    out.blob(mission.edition() > 0 ? MissionCodec.encode(mission) : new byte[0]);
     placement.write(out);
     out.list(
         unfilled.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));

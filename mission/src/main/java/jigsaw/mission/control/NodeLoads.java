@@ -28,9 +28,13 @@ final class NodeLoads {
 
   /** A new set, rotated by {@code turn} so that no node comes first in all of its sets. */
   List<Integer> place(int weight, int turn) {
+    return place(weight, turn, _ -> true);
+  }
+
+  List<Integer> place(int weight, int turn, IntPredicate eligible) {
     List<Integer> set = new ArrayList<>();
     while (set.size() < PlacementPlanner.COPIES) {
-      set.add(best(set, node -> true).orElseThrow());
+      set.add(best(set, eligible).orElseThrow());
     }
     count(set, weight);
     Collections.sort(set);
@@ -68,7 +72,7 @@ final class NodeLoads {
     return List.copyOf(replaced);
   }
 
-  private void count(List<Integer> set, int weight) {
+  void count(List<Integer> set, int weight) {
     for (int node : set) {
       loads[node] += weight;
       set.forEach(partner -> shared[node][partner]++);

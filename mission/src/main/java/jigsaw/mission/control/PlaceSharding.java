@@ -6,8 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.index.kdtree.KdNode;
+import org.locationtech.jts.index.kdtree.KdTree;
 
 /** Cuts the map into compact parts with equally many places, so a squad reports to few shards. */
 final class PlaceSharding {
@@ -22,11 +25,49 @@ final class PlaceSharding {
       List<PlaceSpec> places = mission.rules().get(rule).places();
       shards[rule] = new int[places.size()];
       for (int place = 0; place < places.size(); place++) {
-        spots.add(new Spot(rule, place, places.get(place).shape().getEnvelopeInternal().centre()));
+        spots.add(new Spot(rule, place, centreOf(places.get(place))));
       }
     }
     split(spots, 0, shardCount, shards);
     return Arrays.stream(shards).map(ofRule -> Arrays.stream(ofRule).boxed().toList()).toList();
+  }
+
+  /** Gives each added place the shard of an earlier one near it. */
+  static List<List<Integer>> extend(Mission mission, List<List<Integer>> earlier) {
+    KdTree placed = new KdTree();
+    for (int rule = 0; rule < earlier.size(); rule++) {
+      for (int place = 0; place < earlier.get(rule).size(); place++) {
+        placed.insert(
+            centreOf(mission.rules().get(rule).places().get(place)), earlier.get(rule).get(place));
+      }
+    }
+    List<List<Integer>> extended = new ArrayList<>();
+    for (RuleSpec rule : mission.rules()) {
+      List<Integer> shards =
+          new ArrayList<>(
+              extended.size() < earlier.size() ? earlier.get(extended.size()) : List.of());
+      for (PlaceSpec place : rule.places().subList(shards.size(), rule.places().size())) {
+        shards.add(nearestShard(placed, centreOf(place)));
+      }
+      extended.add(List.copyOf(shards));
+    }
+    return List.copyOf(extended);
+  }
+
+  private static int nearestShard(KdTree placed, Coordinate centre) {
+    Envelope around = new Envelope(centre);
+    for (double reach = 10_000; !placed.isEmpty(); reach *= 2) {
+      around.expandBy(reach);
+      List<?> found = placed.query(around);
+      if (!found.isEmpty()) {
+        return (Integer) ((KdNode) found.getFirst()).getData();
+      }
+    }
+    return 0;
+  }
+
+  private static Coordinate centreOf(PlaceSpec place) {
+    return place.shape().getEnvelopeInternal().centre();
   }
 
   private static void split(List<Spot> spots, int firstShard, int shardCount, int[][] shards) {

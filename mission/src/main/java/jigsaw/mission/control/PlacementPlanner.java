@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -45,6 +46,31 @@ public final class PlacementPlanner {
         shards,
         groupLoads.place(1, 0),
         PlaceSharding.shardOfPlace(mission, shardCount));
+  }
+
+  /** The next placement, with the squads and places that a change has added. Nothing else moves. */
+  public static Placement extend(Mission mission, Placement placement) {
+    Roster roster = new Roster(mission);
+    NodeLoads loads = new NodeLoads(placement.nodes());
+    List<List<Integer>> squads = new ArrayList<>(placement.squadReplicas());
+    // A node that holds no squad may be one that was replaced.
+    Set<Integer> holders = squads.stream().flatMap(List::stream).collect(Collectors.toSet());
+    for (int squad = 0; squad < roster.squadCount(); squad++) {
+      int weight = roster.members(squad).size();
+      if (squad < squads.size()) {
+        loads.count(squads.get(squad), weight);
+      } else {
+        squads.add(loads.place(weight, squad, node -> holders.isEmpty() || holders.contains(node)));
+      }
+    }
+    return new Placement(
+        placement.version() + 1,
+        placement.nodes(),
+        placement.stripes(),
+        List.copyOf(squads),
+        placement.shardMembers(),
+        placement.controlMembers(),
+        PlaceSharding.extend(mission, placement.shardOfPlace()));
   }
 
   /**

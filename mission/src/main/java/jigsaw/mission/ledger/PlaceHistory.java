@@ -30,7 +30,10 @@ final class PlaceHistory {
   private List<Verdict> others = new ArrayList<>();
 
   void add(Verdict settled) {
-    if (RecordCodec.isPlainClear(settled)) {
+    // The ranges are read before the rest, so a Clear that replaces a lost verdict cannot join
+    // them.
+    if (RecordCodec.isPlainClear(settled)
+        && others.stream().noneMatch(other -> other.toMs() > settled.fromMs())) {
       clearSeconds.add(settled.fromMs() / 1000, settled.toMs() / 1000 - 1);
       return;
     }

@@ -8,7 +8,9 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.RecordCodec;
@@ -49,7 +51,8 @@ final class PageBuilder {
       Selector.Place place = chosen.get(nextIndex());
       long fromMs =
           Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
-      Verdict.Subject span = place.over(fromMs, selector.toMs(scan.selection(), state.timeMs()));
+      Verdict.Subject span =
+          selector.inForce(place, fromMs, selector.toMs(scan.selection(), state.timeMs()));
       List<Verdict> open =
           selector.isOwner(shard, place) ? open(state.decider(), span, state.timeMs()) : List.of();
       open.forEach(record -> copiedMissing += record.missing().size());
@@ -100,16 +103,20 @@ final class PageBuilder {
     Mission mission = selector.mission();
     Coverage coverage = decider.coverageOf(span.place());
 
+    Service service = mission.service(span.place());
+    long toMs = Math.min(span.toMs(), service.leavesMs());
     long clearToMs = mission.startOf(mission.windowOf(Math.min(coverage.sealedThroughMs(), nowMs)));
     Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
-
+    Verdict.Subject unsealed = agent.over(clearToMs, toMs);
     return List.of(
-        Verdict.clear(agent.over(span.fromMs(), clearToMs), false),
-        Verdict.unknown(
-            agent.over(clearToMs, span.toMs()),
-            Evidence.INCOMPLETE,
-            coverage.missingThrough(span.toMs()),
-            true));
+        Verdict.clear(agent.over(span.fromMs(), Math.min(clearToMs, toMs)), false),
+        service.lost()
+            ? Verdict.unknown(
+                unsealed,
+                Evidence.LOST,
+                List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
+                true)
+            : Verdict.unknown(unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true));
   }
 
   private static List<Verdict> runsOf(Copy copy) {

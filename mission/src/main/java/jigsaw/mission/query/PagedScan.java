@@ -48,7 +48,7 @@ final class PagedScan implements VerdictScan {
     }
     calls.ask(
         shard,
-        new Question.Scan(selection, detail, from),
+        new Question.Scan(selector.mission().edition(), selection, detail, from),
         PATIENCE_MS,
         ScanPage::read,
         answer -> {
@@ -72,8 +72,9 @@ final class PagedScan implements VerdictScan {
     List<Verdict.Subject> rest = new ArrayList<>();
     for (int i = from.index(); i < chosen.size(); i++) {
       long fromMs = Math.max(selector.fromMs(selection), i == from.index() ? from.fromMs() : 0);
-      if (fromMs < toMs && selector.isOwner(shard, chosen.get(i))) {
-        rest.add(chosen.get(i).over(fromMs, toMs));
+      Verdict.Subject span = selector.inForce(chosen.get(i), fromMs, toMs);
+      if (span.fromMs() < span.toMs() && selector.isOwner(shard, chosen.get(i))) {
+        rest.add(span);
       }
     }
     return rest;

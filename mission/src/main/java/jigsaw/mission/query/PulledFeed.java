@@ -2,7 +2,9 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.FeedBlock;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class PulledFeed implements Feed {
   private static final long EMPTY_PAGE_MICROS = 1_000_000;
   private static final long PATIENCE_MS = 5000;
+  private static final long EDITION_WAIT_MICROS = 20_000;
   private static final long UNAVAILABLE_AFTER_NANOS = 900_000_000;
 
   private static final class Lane {
@@ -28,12 +31,14 @@ final class PulledFeed implements Feed {
 
   private final Loop loop;
   private final ShardCalls calls;
+  private final IntSupplier knownEdition;
   private final List<Lane> lanes;
   private Cursor cursor;
   private @Nullable CompletableFuture<Page> reader;
   private Loop.Timer emptyPage = () -> {};
 
-  PulledFeed(Loop loop, ShardCalls calls, Cursor after) {
+  PulledFeed(Loop loop, ShardCalls calls, IntSupplier knownEdition, Cursor after) {
+    this.knownEdition = knownEdition;
     this.loop = loop;
     this.calls = calls;
     this.cursor = after;
@@ -75,13 +80,22 @@ final class PulledFeed implements Feed {
         shard,
         new Question.Follow(cursor.positions().get(shard)),
         PATIENCE_MS,
-        in -> in.list(from -> FeedBlock.parse(from.blob())),
-        answer -> {
-          lane.asking = false;
-          lane.failed = answer.isEmpty();
-          lane.fetched = answer.orElse(List.of());
-          advance();
-        });
+        in -> new Fetched(in.index(), in.list(from -> FeedBlock.parse(from.blob()))),
+        answer -> receive(lane, answer));
+  }
+
+  private record Fetched(int edition, List<FeedBlock> blocks) {}
+
+  private void receive(Lane lane, Optional<Fetched> answer) {
+    lane.failed = answer.isEmpty();
+    if (answer.isPresent() && answer.get().edition > knownEdition.getAsInt()) {
+      // The records may be of places that this node cannot name yet.
+      loop.schedule(EDITION_WAIT_MICROS, () -> receive(lane, Optional.empty()));
+      return;
+    }
+    lane.asking = false;
+    lane.fetched = answer.map(Fetched::blocks).orElse(List.of());
+    advance();
   }
 
   private void deliver() {

@@ -11,13 +11,11 @@ import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.ledger.DamagedLedgerException;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.LedgerRepair;
-import jigsaw.wire.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +33,7 @@ public final class QueryServer {
   private record Follower(long position, Loop.Timer expiry) {}
 
   private final int shard;
-  private final Selector selector;
+  private final Fencing.Keeper fences;
   private final Peers peers;
   private final Group group;
   private final Loop loop;
@@ -48,15 +46,14 @@ public final class QueryServer {
 
   public QueryServer(
       int shard,
-      Mission mission,
-      Placement placement,
       Peers peers,
       Group group,
       Loop worker,
       ShardView state,
-      LedgerRepair repair) {
+      LedgerRepair repair,
+      Fencing.Keeper fences) {
     this.shard = shard;
-    this.selector = new Selector(mission, placement);
+    this.fences = fences;
     this.peers = peers;
     this.group = group;
     this.loop = group.loop();
@@ -108,18 +105,16 @@ public final class QueryServer {
                             .varint(state.timeMs())
                             .varint(state.ledger().records()));
               });
-      case Question.Look look ->
-          whenCurrent(
-              call,
-              () ->
-                  answerOnWorker(
-                      call,
-                      Situation.of(
-                              state.decider(),
-                              look.withAgents() ? selector.mission().agents().size() : 0)
-                          ::write));
-      case Question.Scan scan ->
-          whenCurrent(call, () -> build(call, new PageBuilder(scan, selector, shard)));
+      case Question.Look look -> whenCurrent(call, () -> look(call, look));
+      case Question.Scan scan -> whenCurrent(call, () -> scan(call, scan));
+      case Question.Fence(long revision, long fromMs) -> {
+        Fencing outcome = fences.fence(revision, fromMs);
+        if (outcome == null) {
+          refuse(call);
+        } else {
+          answer(call, outcome::write);
+        }
+      }
     }
   }
 
@@ -143,7 +138,7 @@ public final class QueryServer {
         && group.serving()
         && freshness.isFresh()
         && follower.position == state.ledger().records()) {
-      answer(call, out -> writeBlocks(List.of(), out));
+      answer(call, out -> writeBlocks(edition(), List.of(), out));
     } else if (follower != null) {
       refuse(call);
     }
@@ -152,15 +147,20 @@ public final class QueryServer {
   private void sendFeed(Call call, long position) {
     List<FeedBlock> recent = state.ledger().recentFrom(position);
     if (!recent.isEmpty()) {
-      answer(call, out -> writeBlocks(recent, out));
+      answer(call, out -> writeBlocks(edition(), recent, out));
     } else if (takeInHand(call)) {
       Supplier<List<FeedBlock>> older = state.ledger().feedFrom(position);
-      answerOnWorker(call, out -> writeBlocks(older.get(), out));
+      int edition = edition();
+      answerOnWorker(call, out -> writeBlocks(edition, older.get(), out));
     }
   }
 
-  private static void writeBlocks(List<FeedBlock> blocks, ByteWriter out) {
-    out.list(blocks, (block, to) -> to.blob(block.payload()));
+  private int edition() {
+    return state.selector().mission().edition();
+  }
+
+  private static void writeBlocks(int edition, List<FeedBlock> blocks, ByteWriter out) {
+    out.varint(edition).list(blocks, (block, to) -> to.blob(block.payload()));
   }
 
   private boolean takeInHand(Call call) {
@@ -184,11 +184,27 @@ public final class QueryServer {
     }
   }
 
-  private void build(Call call, PageBuilder page) {
-    if (!group.serving()) {
+  private void look(Call call, Question.Look look) {
+    if (look.edition() != edition()) {
+      refuse(call);
+      return;
+    }
+    int agents = look.withAgents() ? state.selector().mission().agents().size() : 0;
+    answerOnWorker(call, Situation.of(state.decider(), agents)::write);
+  }
+
+  private void scan(Call call, Question.Scan scan) {
+    build(call, scan.edition(), new PageBuilder(scan, state.selector(), shard));
+  }
+
+  /**
+   * An answer by one edition would leave out places of another, and could roll up to a false Clear.
+   */
+  private void build(Call call, int edition, PageBuilder page) {
+    if (!group.serving() || edition != edition()) {
       refuse(call);
     } else if (page.copySlice(state, loop)) {
-      loop.execute(() -> build(call, page));
+      loop.execute(() -> build(call, edition, page));
     } else {
       answerOnWorker(call, page::write);
     }

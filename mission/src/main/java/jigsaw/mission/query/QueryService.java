@@ -5,12 +5,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import jigsaw.core.spec.Mission;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.shard.Edition;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 
@@ -18,7 +20,7 @@ import jigsaw.wire.Placement;
 public final class QueryService implements MissionQueries {
   private final Loop loop;
   private final Loop worker;
-  private final Selector selector;
+  private final Supplier<Edition> known;
   private final ShardCalls calls;
   private final Cursor start;
 
@@ -33,13 +35,13 @@ public final class QueryService implements MissionQueries {
       Loop loop,
       Loop worker,
       Peers peers,
-      Mission mission,
+      Supplier<Edition> known,
       Supplier<Placement> placement,
       long clusterId,
       long random) {
     this.loop = loop;
     this.worker = worker;
-    this.selector = new Selector(mission, placement.get());
+    this.known = known;
     this.calls = new ShardCalls(loop, peers, placement, random);
     this.start = Cursor.start(clusterId, placement.get().shardCount());
   }
@@ -73,16 +75,17 @@ public final class QueryService implements MissionQueries {
         || after.positions().size() != start.positions().size()) {
       throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
     }
-    return new PulledFeed(loop, calls, after);
+    return new PulledFeed(loop, calls, () -> known.get().rules().mission().edition(), after);
   }
 
   @Override
   public VerdictScan verdicts(Selection selection) {
-    return new PagedScan(loop, calls, selector, selection, Question.Detail.FULL);
+    return new PagedScan(loop, calls, selector(), selection, Question.Detail.FULL);
   }
 
   @Override
   public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
+    Selector selector = selector();
     boolean ofAgents = Rollups.isOfAgents(level);
     Selection chosen =
         ofAgents
@@ -102,6 +105,7 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public CompletableFuture<MissionStatus> status() {
+    Selector selector = selector();
     CompletableFuture<MissionStatus> status = new CompletableFuture<>();
     heads(
         shards ->
@@ -121,19 +125,34 @@ public final class QueryService implements MissionQueries {
   }
 
   private CompletableFuture<Situation> look(int shard) {
-    CompletableFuture<Situation> part = new CompletableFuture<>();
+    return ask(
+        shard, new Question.Look(selector().mission().edition(), shard == 0), Situation::read);
+  }
+
+  private <T> CompletableFuture<T> ask(int shard, Question question, Function<ByteReader, T> read) {
+    CompletableFuture<T> part = new CompletableFuture<>();
     loop.execute(
         () ->
             calls.ask(
                 shard,
-                new Question.Look(shard == 0),
+                question,
                 PagedScan.PATIENCE_MS,
-                Situation::read,
+                read,
                 answer ->
                     answer.ifPresentOrElse(
                         part::complete,
                         () -> part.completeExceptionally(new UnavailableException(shard)))));
     return part;
+  }
+
+  /** Asks a shard for a fence. It fails with {@link UnavailableException}. */
+  public CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
+    return ask(shard, new Question.Fence(revision, fromMs), Fencing::read);
+  }
+
+  private Selector selector() {
+    Edition edition = known.get();
+    return new Selector(edition.rules().mission(), edition.placement());
   }
 
   private <T> void summarise(PagedScan scan, Summary<T> summary, CompletableFuture<T> result) {
@@ -155,7 +174,7 @@ public final class QueryService implements MissionQueries {
 
   private void heads(Consumer<List<MissionStatus.Shard>> all) {
     Map<Integer, MissionStatus.Shard> heard = new TreeMap<>();
-    int shardCount = selector.placement().shardCount();
+    int shardCount = start.positions().size();
     loop.execute(
         () ->
             IntStream.range(0, shardCount)

@@ -24,11 +24,15 @@ sealed interface Question {
     static final long HOLD_MICROS = 200_000;
   }
 
-  /** Asks for a {@link ScanPage}. */
-  record Scan(Selection selection, Detail detail, ScanPage.Resume from) implements Question {}
+  /** Asks for a {@link ScanPage}. Only a member at the same edition of the mission answers. */
+  record Scan(int edition, Selection selection, Detail detail, ScanPage.Resume from)
+      implements Question {}
+
+  /** Asks for a {@link Fencing}. */
+  record Fence(long revision, long fromMs) implements Question {}
 
   /** Asks for the shard's part of a {@link Situation}; one shard is enough for the agents. */
-  record Look(boolean withAgents) implements Question {}
+  record Look(int edition, boolean withAgents) implements Question {}
 
   /** What a scan's records carry. */
   enum Detail {
@@ -42,22 +46,25 @@ sealed interface Question {
   default void write(ByteWriter out) {
     switch (this) {
       case Head _ -> out.u8(0);
-      case Look look -> out.u8(3).bool(look.withAgents);
+      case Look look -> out.u8(3).varint(look.edition).bool(look.withAgents);
       case Follow follow -> out.u8(1).signed(follow.position);
-      case Scan(Selection chosen, Detail detail, ScanPage.Resume from) -> {
-        out.u8(2).signed(chosen.rule()).text(chosen.place());
+      case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
+      case Scan(int edition, Selection chosen, Detail detail, ScanPage.Resume from) -> {
+        out.u8(2).varint(edition).signed(chosen.rule()).text(chosen.place());
         from.write(out.signed(chosen.fromMs()).signed(chosen.toMs()).choice(detail));
       }
     }
   }
 
   static Question read(ByteReader in) {
-    return switch (in.index(4)) {
-      case 3 -> new Look(in.bool());
+    return switch (in.index(5)) {
+      case 3 -> new Look(in.index(), in.bool());
       case 0 -> new Head();
       case 1 -> new Follow(Math.max(0, in.signed()));
+      case 4 -> new Fence(in.varint(), in.varint());
       default ->
           new Scan(
+              in.index(),
               new Selection((int) in.signed(), in.text(), in.signed(), in.signed()),
               in.choice(Detail.values()),
               ScanPage.Resume.read(in));

@@ -23,6 +23,7 @@ import jigsaw.core.verdict.Verdict;
  */
 final class RollupSweep {
   private enum Count {
+    EXPECTED,
     CLEAR,
     SETTLED,
     VIOLATION,
@@ -59,11 +60,14 @@ final class RollupSweep {
 
   private final NavigableMap<Long, int[]> changes = new TreeMap<>();
   private final List<Verdict> withDetail = new ArrayList<>();
-  private int places;
+  private long firstMs = Long.MAX_VALUE;
+  private long lastMs;
 
-  /** Adds a place that has a verdict for every window. */
-  void expectPlace() {
-    places++;
+  /** Adds a place that has a verdict for every window of the span. */
+  void expectPlace(Verdict.Subject span) {
+    if (span.fromMs() < span.toMs()) {
+      mark(span, Count.EXPECTED);
+    }
   }
 
   void add(Verdict verdict) {
@@ -87,8 +91,8 @@ final class RollupSweep {
   List<Rollup> finish(Rollup.Level level, String name) {
     NavigableMap<Long, Run> runs = sweep();
     for (Verdict verdict : withDetail) {
-      long firstMs = Objects.requireNonNull(runs.floorKey(verdict.fromMs()));
-      for (Run run : runs.subMap(firstMs, verdict.toMs()).values()) {
+      long fromMs = Objects.requireNonNull(runs.floorKey(verdict.fromMs()));
+      for (Run run : runs.subMap(fromMs, verdict.toMs()).values()) {
         run.events.addAll(verdict.events());
         if (run.toMs <= verdict.toMs()) {
           run.missing.addAll(Runs.missingBefore(verdict, run.toMs));
@@ -121,8 +125,11 @@ final class RollupSweep {
     for (Map.Entry<Long, int[]> change : changes.entrySet()) {
       Arrays.setAll(counts, i -> counts[i] + change.getValue()[i]);
       Long toMs = changes.higherKey(change.getKey());
-      // The limits rule alone has no places, and nothing to say between its Violations.
-      if (toMs == null || (places == 0 && Arrays.stream(counts).sum() == 0)) {
+      // With no place in force there is nothing to say, as between the limits rule's Violations.
+      if (toMs == null
+          || change.getKey() < firstMs
+          || toMs > lastMs
+          || Arrays.stream(counts).sum() == 0) {
         run = null;
         continue;
       }
@@ -137,6 +144,7 @@ final class RollupSweep {
   }
 
   private Outcome outcomeOf(int[] counts) {
+    int places = counts[Count.EXPECTED.ordinal()];
     Predicate<Count> any = count -> counts[count.ordinal()] > 0;
     boolean unavailable = any.test(Count.UNAVAILABLE);
     boolean unheard = unavailable || counts[Count.SETTLED.ordinal()] < places;
@@ -158,8 +166,14 @@ final class RollupSweep {
 
   private void count(Verdict.Subject about, Count count, boolean applies) {
     if (applies) {
-      changes.computeIfAbsent(about.fromMs(), time -> new int[COUNTS])[count.ordinal()]++;
-      changes.computeIfAbsent(about.toMs(), time -> new int[COUNTS])[count.ordinal()]--;
+      firstMs = Math.min(firstMs, about.fromMs());
+      lastMs = Math.max(lastMs, about.toMs());
+      mark(about, count);
     }
+  }
+
+  private void mark(Verdict.Subject about, Count count) {
+    changes.computeIfAbsent(about.fromMs(), time -> new int[COUNTS])[count.ordinal()]++;
+    changes.computeIfAbsent(about.toMs(), time -> new int[COUNTS])[count.ordinal()]--;
   }
 }

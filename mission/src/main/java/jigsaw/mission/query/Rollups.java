@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 
@@ -22,7 +23,11 @@ final class Rollups implements Summary<List<Rollup>> {
       for (Selector.Place place : selector.chosen(selection, shard)) {
         if (selector.isOwner(shard, place)
             && (place.rule() != Verdict.LIMITS || isOfAgents(level))) {
-          sweepOf(place.rule(), place.place()).expectPlace();
+          long toMs =
+              place.rule() == Verdict.LIMITS
+                  ? mission.service(place.place()).leavesMs()
+                  : Mission.NO_END;
+          split(selector.inForce(place, 0, toMs), RollupSweep::expectPlace);
         }
       }
     }
@@ -34,8 +39,12 @@ final class Rollups implements Summary<List<Rollup>> {
 
   @Override
   public void add(VerdictScan.Page page) {
-    page.verdicts().forEach(verdict -> sweepOf(verdict.rule(), verdict.place()).add(verdict));
-    page.unavailable().forEach(about -> sweepOf(about.rule(), about.place()).addUnavailable(about));
+    for (Verdict verdict : page.verdicts()) {
+      split(
+          verdict.subject(),
+          (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
+    }
+    page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));
   }
 
   @Override
@@ -45,14 +54,29 @@ final class Rollups implements Summary<List<Rollup>> {
     return rollups;
   }
 
-  private RollupSweep sweepOf(int rule, int place) {
+  /**
+   * Gives each part of the span to its sweep. An agent counts for the squad it was in at the time.
+   */
+  private void split(Verdict.Subject about, BiConsumer<RollupSweep, Verdict.Subject> parts) {
+    for (long fromMs = about.fromMs(), toMs; fromMs < about.toMs(); fromMs = toMs) {
+      toMs =
+          isOfAgents(level)
+              ? Math.min(about.toMs(), mission.career(about.place()).rowAt(fromMs).untilMs())
+              : about.toMs();
+      parts.accept(
+          sweepOf(about.rule(), about.place(), fromMs),
+          new Verdict.Subject(about.rule(), about.place(), fromMs, toMs));
+    }
+  }
+
+  private RollupSweep sweepOf(int rule, int place, long timeMs) {
     String name =
         switch (level) {
           case RULE -> rule == Verdict.LIMITS ? "limits" : mission.rules().get(rule).name();
           case MISSION -> mission.name();
-          case SQUAD -> mission.agents().get(place).squad();
+          case SQUAD -> mission.career(place).at(timeMs).squad();
           case AGENT -> mission.agents().get(place).name();
-          case REGION -> mission.agents().get(place).region();
+          case REGION -> mission.career(place).at(timeMs).region();
         };
     return sweeps.computeIfAbsent(name, key -> new RollupSweep());
   }

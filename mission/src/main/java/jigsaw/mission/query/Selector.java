@@ -3,11 +3,12 @@ package jigsaw.mission.query;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
 
 /** Turns a selection into places and whole windows, the same way on every node. */
-record Selector(Mission mission, Placement placement) {
+public record Selector(Mission mission, Placement placement) {
   /** A place of a rule, or for limits an agent. */
   record Place(int rule, int place) {
     Verdict.Subject over(long fromMs, long toMs) {
@@ -24,7 +25,7 @@ record Selector(Mission mission, Placement placement) {
     int ruleCount = mission.rules().size();
     for (int turn = 0; turn <= ruleCount; turn++) {
       int rule = turn == ruleCount ? Verdict.LIMITS : turn;
-      if (selection.rule() != Selection.EVERY_RULE && selection.rule() != rule) {
+      if (!isChosen(rule, selection.rule())) {
         continue;
       }
       int count =
@@ -43,6 +44,25 @@ record Selector(Mission mission, Placement placement) {
 
   boolean isOwner(int shard, Place place) {
     return placement.shardOf(place.rule, place.place) == shard;
+  }
+
+  /**
+   * The part of a span in which the place is in force. An agent can break its limits after it
+   * leaves.
+   */
+  Verdict.Subject inForce(Place place, long fromMs, long toMs) {
+    if (place.rule == Verdict.LIMITS) {
+      return place.over(Math.max(fromMs, mission.joinsMs(place.place)), toMs);
+    }
+    Span span = mission.rules().get(place.rule).places().get(place.place).span();
+    return place.over(Math.max(fromMs, span.fromMs()), Math.min(toMs, span.toMs()));
+  }
+
+  /** Whether it is that rule, or another version of it. */
+  private boolean isChosen(int rule, int chosenRule) {
+    return chosenRule == Selection.EVERY_RULE
+        || chosenRule == rule
+        || mission.firstRuleNamedAs(rule) == mission.firstRuleNamedAs(chosenRule);
   }
 
   /** The start of the first chosen window. */

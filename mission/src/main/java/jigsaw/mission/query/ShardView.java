@@ -5,6 +5,9 @@ import jigsaw.mission.ledger.Ledger;
 
 /** A member's committed state, to be read on the shard's loop and never changed. */
 public interface ShardView {
+  /** For the mission version that the shard has reached. */
+  Selector selector();
+
   Decider decider();
 
   Ledger ledger();

@@ -44,6 +44,7 @@ final class StatusTally implements Summary<MissionStatus> {
   private final List<MissionStatus.Shard> shards;
   private final long endedMs;
   private final Map<Integer, Counts> counts = new HashMap<>();
+  private final Map<Integer, Integer> firstNamed = new HashMap<>();
   private final Map<Integer, Blocking> blocking = new TreeMap<>();
 
   StatusTally(Mission mission, List<MissionStatus.Shard> shards, long wallMs) {
@@ -86,6 +87,9 @@ final class StatusTally implements Summary<MissionStatus> {
     if (ended > 0 && !verdict.settled() && verdict.rule() != Verdict.LIMITS) {
       Selector.Place place = new Selector.Place(verdict.rule(), verdict.place());
       for (Missing missing : Runs.missingBefore(verdict, toMs)) {
+        if (missing.cause() == Missing.Cause.DECLARED_LOST) {
+          continue;
+        }
         Blocking agent = blocking.computeIfAbsent(missing.agent(), key -> new Blocking());
         agent.missing.put(missing.first(), missing);
         agent.places += place.equals(agent.lastPlace) ? 0 : 1;
@@ -98,7 +102,9 @@ final class StatusTally implements Summary<MissionStatus> {
   public MissionStatus finish() {
     List<MissionStatus.Rule> rules = new ArrayList<>();
     for (int rule = 0; rule < mission.rules().size(); rule++) {
-      rules.add(countsOf(rule).toRule(rule));
+      if (mission.firstRuleNamedAs(rule) == rule) {
+        rules.add(countsOf(rule).toRule(rule));
+      }
     }
     List<MissionStatus.Blocker> blockers = new ArrayList<>();
     blocking.forEach(
@@ -112,7 +118,8 @@ final class StatusTally implements Summary<MissionStatus> {
   }
 
   private Counts countsOf(int rule) {
-    return counts.computeIfAbsent(rule, key -> new Counts());
+    return counts.computeIfAbsent(
+        firstNamed.computeIfAbsent(rule, mission::firstRuleNamedAs), key -> new Counts());
   }
 
   private long windows(long fromMs, long toMs) {

@@ -19,7 +19,7 @@ final class Briefings {
   private record Asked(long againAtNanos, long waitNanos) {}
 
   private final FromShard.Leader leader;
-  private final int missionVersion;
+
   private final ShardState state;
   private final Stripes stripes;
   private Map<Inquiry, Asked> asked = new HashMap<>();
@@ -27,14 +27,9 @@ final class Briefings {
   private long refreshAtNanos;
   private long hintedNanos;
 
-  Briefings(
-      FromShard.Leader leader,
-      int missionVersion,
-      ShardState state,
-      Stripes stripes,
-      long nowNanos) {
+  Briefings(FromShard.Leader leader, ShardState state, Stripes stripes, long nowNanos) {
     this.leader = leader;
-    this.missionVersion = missionVersion;
+
     this.state = state;
     this.stripes = stripes;
     this.refreshAtNanos = nowNanos;
@@ -54,8 +49,12 @@ final class Briefings {
       hot = nowHot;
       ByteWriter out = new ByteWriter();
       hot.write(out);
-      stripes.sendToAll(new FromShard.Hot(leader.shard(), missionVersion, out.toBytes()));
+      stripes.sendToAll(new FromShard.Hot(leader.shard(), missionVersion(), out.toBytes()));
     }
+  }
+
+  private int missionVersion() {
+    return state.edition().rules().mission().version();
   }
 
   private void ask(long nowNanos) {
@@ -69,7 +68,7 @@ final class Briefings {
         ByteWriter out = new ByteWriter();
         inquiry.write(out);
         stripes.sendToReplicas(
-            inquiry.squads(), new FromShard.Ask(leader.shard(), missionVersion, out.toBytes()));
+            inquiry.squads(), new FromShard.Ask(leader.shard(), missionVersion(), out.toBytes()));
       }
       stillOpen.put(inquiry, last);
     }

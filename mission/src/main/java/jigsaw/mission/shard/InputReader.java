@@ -12,12 +12,16 @@ import jigsaw.wire.report.ToShard;
  * Reads what squads send, and refuses what does not fit the mission. Once committed, such input
  * would stop every member, again at each restart.
  */
-record InputReader(Rulebook rules) {
+record InputReader(ShardState state) {
+  private Rulebook rules() {
+    return state.edition().rules();
+  }
+
   Report report(ToShard.Numbered sent) {
     if (sent.stream() == ToShard.NO_STREAM || sent.number() < 1) {
       throw new MalformedException("a report has no stream or no number");
     }
-    Report report = Report.read(rules, body(sent.missionVersion(), sent.report()));
+    Report report = Report.read(rules(), body(sent.report()));
     for (Doubt doubt : report.doubts()) {
       requireRule(doubt.rule());
       requireAgent(doubt.agent());
@@ -28,20 +32,18 @@ record InputReader(Rulebook rules) {
   }
 
   Testimony testimony(ToShard.Answer answer) {
-    Testimony testimony = Testimony.read(body(answer.missionVersion(), answer.testimony()));
+    Testimony testimony = Testimony.read(body(answer.testimony()));
     requireRule(testimony.rule());
     require(
-        "place", testimony.place(), rules.mission().rules().get(testimony.rule()).places().size());
-    require("squad", testimony.squad(), rules.roster().squadCount());
+        "place",
+        testimony.place(),
+        rules().mission().rules().get(testimony.rule()).places().size());
+    require("squad", testimony.squad(), rules().roster().squadCount());
     testimony.events().forEach(range -> requireAgent(range.agent()));
     return testimony;
   }
 
-  private ByteReader body(int missionVersion, byte[] bytes) {
-    if (missionVersion != rules.mission().version()) {
-      throw new MalformedException(
-          "it is for mission version " + missionVersion + ", not " + rules.mission().version());
-    }
+  private ByteReader body(byte[] bytes) {
     if (bytes.length > ToShard.MAX_BODY_BYTES) {
       throw new MalformedException("its " + bytes.length + " bytes are more than a shard takes");
     }
@@ -49,11 +51,11 @@ record InputReader(Rulebook rules) {
   }
 
   private void requireRule(int rule) {
-    require("rule", rule, rules.mission().rules().size());
+    require("rule", rule, rules().mission().rules().size());
   }
 
   private void requireAgent(int agent) {
-    require("agent", agent, rules.mission().agents().size());
+    require("agent", agent, rules().mission().agents().size());
   }
 
   private static void require(String what, int index, int count) {

@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.List;
 import jigsaw.consensus.Group;
 import jigsaw.core.report.Testimony;
-import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Loop;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
@@ -55,7 +54,6 @@ final class Leadership {
   /** {@code onFailure} must {@link #end} this spell: what it has queued may no longer follow on. */
   Leadership(
       FromShard.Leader self,
-      Rulebook rules,
       Group group,
       ShardState state,
       ShardClock clock,
@@ -69,11 +67,10 @@ final class Leadership {
     this.stripes = stripes;
     this.shard = self.shard();
     this.term = self.term();
-    this.input = new InputReader(rules);
+    this.input = new InputReader(state);
     this.triage = new Triage(state);
     this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
-    this.briefings =
-        new Briefings(self, rules.mission().version(), state, stripes, loop.monotonicNanos());
+    this.briefings = new Briefings(self, state, stripes, loop.monotonicNanos());
     loop.execute(this::wake);
   }
 
@@ -86,6 +83,10 @@ final class Leadership {
   }
 
   void receive(int node, ToShard message) {
+    if (message.missionVersion() > state.edition().rules().mission().version()) {
+      // The sender has heard of a change first, and will send again.
+      return;
+    }
     switch (message) {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());

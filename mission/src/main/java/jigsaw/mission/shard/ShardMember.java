@@ -8,13 +8,12 @@ import jigsaw.consensus.GroupSettings;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.StateMachine;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.ledger.LedgerRepair;
+import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.QueryServer;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
@@ -29,7 +28,7 @@ public final class ShardMember implements StateMachine {
   private static final long SLICE_GAP_MICROS = 500;
 
   private final int shard;
-  private final Rulebook rules;
+  private final Edicts edicts;
   private final Supplier<Placement> placement;
   private final Group group;
   private final Loop worker;
@@ -47,13 +46,14 @@ public final class ShardMember implements StateMachine {
   public ShardMember(
       Host host,
       Peers peers,
-      Rulebook rules,
+      Edition origin,
+      Supplier<Edition> known,
       int shard,
       Placement founding,
       Supplier<Placement> placement,
       GroupSettings settings) {
     this.shard = shard;
-    this.rules = rules;
+
     this.placement = placement;
     Placement first = placement.get();
     Supplier<List<Integer>> others =
@@ -65,9 +65,8 @@ public final class ShardMember implements StateMachine {
     worker = host.newWorker("ledger-" + shard);
     stripes = new Stripes(peers, placement);
     Ledger ledger = new Ledger(host.disk("ledger-" + shard));
-    state =
-        new ShardState(
-            () -> new Decider(rules, (rule, place) -> first.shardOf(rule, place) == shard), ledger);
+    state = new ShardState(shard, origin, known, ledger);
+    edicts = new Edicts(group, state, known);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
     Supplier<List<Integer>> holders =
         () ->
@@ -77,7 +76,7 @@ public final class ShardMember implements StateMachine {
                 .toList();
     repair = new LedgerRepair(ledger, peers, shard, worker, holders);
     clock = new ShardClock(shard, group.loop(), peers, others);
-    queries = new QueryServer(shard, rules.mission(), first, peers, group, worker, state, repair);
+    queries = new QueryServer(shard, peers, group, worker, state, repair, this::fence);
     peers.listen(
         ToShard.topic(shard),
         group.loop(),
@@ -110,6 +109,24 @@ public final class ShardMember implements StateMachine {
             : waitingFor.isEmpty() ? "it is starting" : waitingFor);
   }
 
+  /** Takes up the node's latest configuration, if this member leads. Any thread may call this. */
+  public void advance() {
+    group.loop().execute(edicts::advance);
+  }
+
+  /** Any thread may call this. */
+  public boolean isFencedAt(long revision) {
+    return state.fencedRevision() == revision;
+  }
+
+  private @Nullable Fencing fence(long revision, long fromMs) {
+    Fencing answer = state.answerTo(revision, fromMs);
+    if (answer == null && revision == state.edition().revision()) {
+      edicts.fence(revision, fromMs);
+    }
+    return answer;
+  }
+
   /** Stops for good. Any thread may call this. */
   public void close() {
     closed = true;
@@ -119,7 +136,12 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    state.apply(Entry.read(rules, entry), queries::onApplied);
+    if (entry[0] == Edict.FORMAT) {
+      state.apply(Edict.read(entry));
+      queries.onApplied();
+    } else {
+      state.apply(Entry.read(state.edition().rules(), entry), queries::onApplied);
+    }
   }
 
   @Override
@@ -152,7 +174,7 @@ public final class ShardMember implements StateMachine {
     }
     if (leading && leadership == null) {
       FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
-      leadership = new Leadership(self, rules, group, state, clock, stripes, this::endLeadership);
+      leadership = new Leadership(self, group, state, clock, stripes, this::endLeadership);
     }
   }
 
@@ -196,6 +218,7 @@ public final class ShardMember implements StateMachine {
       return;
     }
     clock.tellOthers();
+    edicts.advance();
     if (!preparing) {
       prepare();
     }

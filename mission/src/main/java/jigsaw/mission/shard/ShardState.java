@@ -4,24 +4,108 @@ import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.spec.Mission;
 import jigsaw.mission.ledger.Ledger;
+import jigsaw.mission.query.Fencing;
+import jigsaw.mission.query.Selector;
 import jigsaw.mission.query.ShardView;
+import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
+import org.jspecify.annotations.Nullable;
 
 /** What a shard's log has decided. It is the same on every member after the same entries. */
 final class ShardState implements ShardView {
   private static final int FORMAT = 1;
 
-  private final Supplier<Decider> newDecider;
+  private final int shard;
+  private final Edition origin;
+  private final Supplier<Edition> known;
   private final Ledger ledger;
   private final StreamHistory streams = new StreamHistory();
   private Decider decider;
   private long timeMs;
 
-  ShardState(Supplier<Decider> newDecider, Ledger ledger) {
-    this.newDecider = newDecider;
+  private Edition edition;
+  private long fenceMs = Mission.NO_END;
+  private volatile long fencedRevision;
+
+  /** The edition as a snapshot holds it, which is costly to write and seldom changes. */
+  private byte @Nullable [] savedEdition;
+
+  /** {@code known} is the node's latest edition; it saves work and decides nothing. */
+  ShardState(int shard, Edition origin, Supplier<Edition> known, Ledger ledger) {
+    this.shard = shard;
+    this.origin = origin;
+    this.known = known;
     this.ledger = ledger;
-    this.decider = newDecider.get();
+    this.edition = origin;
+    this.decider = newDecider();
+  }
+
+  Edition edition() {
+    return edition;
+  }
+
+  @Override
+  public Selector selector() {
+    return new Selector(edition.rules().mission(), edition.placement());
+  }
+
+  /** The revision at which a fence stands, or 0. Any thread may call this. */
+  long fencedRevision() {
+    return fencedRevision;
+  }
+
+  /** What this state says to a request for a fence, or null if it has yet to commit one. */
+  @Nullable Fencing answerTo(long revision, long fromMs) {
+    if (revision != edition.revision()) {
+      return revision < edition.revision() ? new Fencing.Superseded() : null;
+    }
+    if (fenceMs <= fromMs) {
+      return new Fencing.Standing();
+    }
+    long earliestMs = decider.undecidedFromMs();
+    return fromMs < earliestMs ? new Fencing.TooEarly(earliestMs) : null;
+  }
+
+  void apply(Edict edict) {
+    switch (edict) {
+      case Edict.Fence(long revision, long fromMs) -> {
+        if (revision == edition.revision() && answerTo(revision, fromMs) == null) {
+          setFence(fromMs);
+        }
+      }
+      case Edict.Advance(long fromRevision, byte[] next) -> {
+        if (fromRevision == edition.revision()) {
+          advanceTo(edition.readNext(new ByteReader(next), known.get()));
+        }
+      }
+    }
+    ledger.append(decider.decide(timeMs), timeMs);
+  }
+
+  private void advanceTo(Edition next) {
+    boolean amended = next.rules().mission().edition() != edition.rules().mission().edition();
+    edition = next;
+    savedEdition = null;
+    if (amended) {
+      ByteWriter held = new ByteWriter(1 << 16);
+      decider.write(held);
+      decider = newDecider();
+      decider.restore(new ByteReader(held.toBytes()));
+    }
+    setFence(Mission.NO_END);
+  }
+
+  private void setFence(long fromMs) {
+    fenceMs = fromMs;
+    fencedRevision = fromMs == Mission.NO_END ? 0 : edition.revision();
+    decider.fence(fromMs);
+  }
+
+  private Decider newDecider() {
+    Placement placement = edition.placement();
+    return new Decider(edition.rules(), (rule, place) -> placement.shardOf(rule, place) == shard);
   }
 
   @Override
@@ -77,6 +161,12 @@ final class ShardState implements ShardView {
     ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT).varint(timeMs);
     streams.write(out);
     ledger.write(out);
+    if (savedEdition == null) {
+      ByteWriter encoded = new ByteWriter();
+      edition.writeAfter(origin, encoded);
+      savedEdition = encoded.toBytes();
+    }
+    out.blob(savedEdition).varint(fenceMs);
     decider.write(out);
     return out.toBytes();
   }
@@ -87,7 +177,11 @@ final class ShardState implements ShardView {
     timeMs = in.varint();
     streams.restore(in);
     ledger.restore(in);
-    decider = newDecider.get();
+    savedEdition = in.blob();
+    edition = origin.readNext(new ByteReader(savedEdition), known.get());
+    long savedFenceMs = in.varint();
+    decider = newDecider();
     decider.restore(in);
+    setFence(savedFenceMs);
   }
 }

@@ -25,9 +25,12 @@ record Stripes(Peers peers, Supplier<Placement> placement) {
     Placement now = placement.get();
     Set<Source> sources = new TreeSet<>();
     for (int squad : squads) {
-      now.squadReplicas()
-          .get(squad)
-          .forEach(node -> sources.add(new Source(node, now.stripeOf(squad))));
+      // The shard's log can bring a new squad before this node has heard where it is.
+      if (squad < now.squadReplicas().size()) {
+        now.squadReplicas()
+            .get(squad)
+            .forEach(node -> sources.add(new Source(node, now.stripeOf(squad))));
+      }
     }
     byte[] bytes = message.toBytes();
     sources.forEach(to -> peers.send(to.node(), FromShard.topic(to.stripe()), bytes));

@@ -24,7 +24,12 @@ import org.junit.jupiter.api.Test;
 class PageBuilderTest {
   private static final int WINDOWS = 30_000;
 
-  private record View(Decider decider, Ledger ledger, long timeMs) implements ShardView {}
+  private record View(Decider decider, Ledger ledger, long timeMs) implements ShardView {
+    @Override
+    public Selector selector() {
+      throw new AssertionError("a page builder is given its selector");
+    }
+  }
 
   @Test
   void pagesSplitALongHistoryWithoutLosingOrRepeatingARun() {
@@ -74,7 +79,7 @@ class PageBuilderTest {
       PageBuilder page =
           new PageBuilder(
               new Question.Scan(
-                  new Selection(0, "", 0, Mission.NO_END), Question.Detail.FULL, from),
+                  0, new Selection(0, "", 0, Mission.NO_END), Question.Detail.FULL, from),
               selector,
               0);
       assertThat(page.copySlice(view, loop)).isFalse();

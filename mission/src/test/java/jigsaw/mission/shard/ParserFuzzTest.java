@@ -1,9 +1,8 @@
 package jigsaw.mission.shard;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -16,8 +15,10 @@ import jigsaw.host.Disk;
 import jigsaw.host.sim.ParserFuzzer;
 import jigsaw.host.sim.World;
 import jigsaw.mission.Fleet;
+import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.Ledger;
+import jigsaw.wire.Placement;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,15 @@ class ParserFuzzTest {
   private final Rulebook rules = fleet.rules;
   private final Disk disk = new World(1).addMachine().host().disk("shard");
   private final Ledger ledger = new Ledger(disk);
-  private final ShardState state = new ShardState(() -> new Decider(rules, Ownership.ALL), ledger);
+  private final Edition first =
+      new Edition(
+          1,
+          rules,
+          PlacementPlanner.plan(
+              rules.mission(),
+              Collections.nCopies(3, new Placement.Node("n", "site", "host", 1, 2, 3)),
+              1));
+  private final ShardState state = new ShardState(0, first, () -> first, ledger);
   private final Entry entry = entry();
 
   private Entry entry() {

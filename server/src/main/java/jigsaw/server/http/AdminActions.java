@@ -18,6 +18,7 @@ final class AdminActions {
     actions.put("note", of(_ -> (current, _) -> new Outcome(current, List.of())));
     actions.put("alerts-add", of(Route::adding, Route.FIELDS.toArray(String[]::new)));
     actions.put("alerts-remove", of(Route::removing, "name"));
+    MissionActions.addTo(actions);
     return actions;
   }
 

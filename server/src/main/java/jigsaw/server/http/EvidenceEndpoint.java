@@ -29,12 +29,13 @@ final class EvidenceEndpoint {
   }
 
   void evidence(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "agent", "from_seq", "to_seq");
+    Parameters parameters = new Parameters(request, "agent", "log", "from_seq", "to_seq");
     String name = parameters.text("agent");
     if (name.isEmpty()) {
       throw ApiException.badRequest("the parameter 'agent' is needed");
     }
-    int agent = selections.agentNamed(name);
+    int log = parameters.parse("log", Integer::parseInt, 0);
+    int agent = log == 0 ? selections.agentNamed(name) : selections.logNamed(name, log);
     long fromSeq = parameters.parse("from_seq", Long::parseLong, 1L);
     if (fromSeq < 1) {
       throw ApiException.badRequest("from_seq: events are numbered from 1");

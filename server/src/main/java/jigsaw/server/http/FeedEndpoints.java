@@ -46,7 +46,8 @@ final class FeedEndpoints {
     List<Integer> toldUnavailable = List.of();
     while (true) {
       if (packed) {
-        for (PackedRecords records : PackedRecords.of(after, page.items())) {
+        for (PackedRecords records :
+            PackedRecords.of(after, page.items(), json.get().mission().version())) {
           reply.line(records.toLine());
         }
       } else {

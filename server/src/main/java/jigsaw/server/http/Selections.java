@@ -12,10 +12,12 @@ import jigsaw.mission.query.Selection;
 /** Turns the names in a request into a selection. An unknown name is never an empty answer. */
 final class Selections {
   private final Names names;
+  private final boolean amended;
   private final Set<String> everyPlace = new LinkedHashSet<>();
 
   Selections(Mission mission) {
     names = new Names(mission);
+    amended = mission.edition() > 0;
     mission.rules().forEach(rule -> rule.places().forEach(place -> everyPlace.add(place.name())));
     mission.agents().forEach(agent -> everyPlace.add(agent.name()));
   }
@@ -24,7 +26,10 @@ final class Selections {
     String ruleName = parameters.text("rule");
     int rule = ruleName.isEmpty() ? Selection.EVERY_RULE : ruleNamed(ruleName);
     String place = parameters.text("place");
-    if (!place.isEmpty() && rule != Selection.EVERY_RULE) {
+    // A place may have belonged to an earlier version of the rule only.
+    if (!place.isEmpty()
+        && rule != Selection.EVERY_RULE
+        && !(amended && everyPlace.contains(place))) {
       find(place, name -> names.placeNamed(rule, name));
     } else if (!place.isEmpty() && !everyPlace.contains(place)) {
       throw ApiException.notFound(Spelling.unknown("place", place, everyPlace));
@@ -43,6 +48,10 @@ final class Selections {
 
   int agentNamed(String name) {
     return find(name, names::agentNamed);
+  }
+
+  int logNamed(String name, int number) {
+    return find(name, agent -> names.logNamed(agent, number));
   }
 
   private static int find(String name, ToIntFunction<String> lookUp) {

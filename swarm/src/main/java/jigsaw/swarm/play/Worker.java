@@ -62,18 +62,7 @@ public final class Worker {
 
   private static Share.Stage stage(Run run, WorkerOutput output) {
     ClusterFolder cluster = ClusterFolder.open(run.cluster());
-    Mission whole = cluster.mission();
-    Mission played =
-        new Mission(
-            whole.name(),
-            whole.version(),
-            whole.startsMs(),
-            run.endsMs(),
-            whole.windowMs(),
-            whole.positionErrorM(),
-            whole.agents(),
-            whole.areas(),
-            whole.rules());
+    Mission played = cluster.mission().endingAt(run.endsMs());
     return new Share.Stage(
         run,
         new NettyHost(run.folder()),

@@ -3,11 +3,13 @@ package jigsaw.core.rule.budget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
@@ -39,15 +41,13 @@ final class EmissionFolder implements Folder {
   public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
     for (Event event : batch.events()) {
       for (int zone : rule.zonesOf(event)) {
-        Tallies.Tally tally = tallies.add(zone, batch.agent(), event);
-        if (rule.isLarge(event, zone)) {
-          tally.large = Amounts.plus(tally.large, event.value());
-        }
-        if (raised.lastIndexOf(tally) < 0) {
-          raised.add(tally);
-        }
+        count(batch.agent(), event, zone);
       }
     }
+    reportRaised();
+  }
+
+  private void reportRaised() {
     for (Tallies.Tally tally : raised) {
       latestSecond = Math.max(latestSecond, tally.second);
       sink.fact(
@@ -57,11 +57,31 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
-  public boolean isNews(EventBatch batch, @Nullable Event before) {
-    return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
+  public void foldPast(int agent, List<Event> events, IntPredicate added) {
+    for (Event event : events) {
+      for (int zone : rule.zonesOf(event)) {
+        if (added.test(zone) && rule.lastAffectedMs(event.timeMs()) >= rule.span(zone).fromMs()) {
+          count(agent, event, zone);
+        }
+      }
+    }
+    reportRaised();
+  }
+
+  private void count(int agent, Event emit, int zone) {
+    Tallies.Tally tally = tallies.add(zone, agent, emit);
+if (rule.isLarge(emit, zone)) { tally.large = Amounts.plus(tally.large, emit.value()); }
+    if (raised.lastIndexOf(tally) < 0) {
+      raised.add(tally);
+    }
   }
 
   @Override
+public boolean isNews(EventBatch batch, @Nullable Event before) {
+return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
+}
+
+@Override
   public Testimony testify(Inquiry inquiry, FoldedEvents folded) {
     if (tallies.knowsEventsFrom(inquiry.fromMs() / 1000)) {
       return tallies.testify(inquiry, squad, folded);
@@ -81,10 +101,10 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
-  public void forgetBefore(long timeMs) {
+  public void forgetBefore(long timeMs, RangeSet owedSeconds) {
     long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
     tallies.forgetEventsBefore(latestSecond - keptSeconds);
-    tallies.forgetBefore(timeMs / 1000);
+    tallies.forgetBefore(timeMs / 1000, owedSeconds);
   }
 
   @Override

@@ -127,9 +127,12 @@ final class Tallies {
     }
   }
 
-  /** Drops earlier seconds, except those whose events are still known. */
-  void forgetBefore(long second) {
-    tallies.headMap(key(Math.max(0, Math.min(second, eventsFromSecond)), 0)).clear();
+  /** Drops earlier seconds, except those that are owed and those whose events are still known. */
+  void forgetBefore(long second, RangeSet owed) {
+    RangeSet over = RangeSet.of(0, Math.max(0, Math.min(second, eventsFromSecond)) - 1).minus(owed);
+    for (int i = 0; i < over.rangeCount(); i++) {
+      tallies.subMap(key(over.first(i), 0), key(over.last(i) + 1, 0)).clear();
+    }
     Arrays.fill(recent, null);
   }
 

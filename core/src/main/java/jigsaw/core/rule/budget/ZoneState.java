@@ -90,7 +90,7 @@ final class ZoneState implements PlaceState {
     long unseen = 0;
     for (Suspect suspect : suspects) {
       long windowsUnseen = mission.windowOf(toMs - 1) - mission.windowOf(suspect.sinceMs()) + 1;
-      long maxEmit = mission.agents().get(suspect.agent()).maxEmit();
+      long maxEmit = mission.career(suspect.agent()).loosestSince(suspect.sinceMs()).maxEmit();
       unseen =
           Amounts.plus(
               unseen, Amounts.times(maxEmit, Math.clamp(windowsUnseen, 0, windowsInLookback)));
@@ -131,8 +131,9 @@ final class ZoneState implements PlaceState {
   }
 
   @Override
-  public void forgetBefore(long timeMs) {
-    minutes.headMap(minuteOf(timeMs / 1000 - lookbackSeconds)).clear();
+  public void forget(long fromMs, long toMs) {
+    long to = minuteOf(toMs / 1000 - lookbackSeconds);
+    minutes.subMap(Math.min(fromMs / 1000, to), to).clear();
   }
 
   @Override

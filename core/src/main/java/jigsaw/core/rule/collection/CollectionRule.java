@@ -1,8 +1,10 @@
 package jigsaw.core.rule.collection;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
@@ -39,7 +41,7 @@ public final class CollectionRule extends Rule {
 
   @Override
   public int[] placeNamedBy(Event event) {
-    return event.type() == EventType.COLLECT ? places().named(event.site()) : Places.NONE;
+    return event.type() == EventType.COLLECT ? inForce(event.site(), event.timeMs()) : Places.NONE;
   }
 
   @Override
@@ -94,6 +96,34 @@ public final class CollectionRule extends Rule {
       return Places.NONE;
     }
     int[] named = placeNamedBy(event);
-    return named.length > 0 ? named : places().near(event, agent.sensorRangeM());
+    if (named.length > 0 && span(named[0]).open()) {
+      return named;
+    }
+    // Only nearness ties a collect to a site that comes later, since only that was checked.
+    IntStream near =
+        Arrays.stream(places().near(event, agent.sensorRangeM()))
+            .filter(
+                site ->
+                    bearsName(site, event) || (named.length == 0 && !namesAnother(event, site)));
+    return IntStream.concat(Arrays.stream(named), near).distinct().toArray();
+  }
+
+  private boolean bearsName(int site, Event event) {
+    return spec().places().get(site).name().equals(event.site());
+  }
+
+  /** Whether the rule knows the event's site by the time that this one comes into force. */
+  private boolean namesAnother(Event event, int site) {
+    return inForce(event.site(), Math.max(event.timeMs(), span(site).fromMs())).length > 0;
+  }
+
+  private int[] inForce(String name, long timeMs) {
+    int[] named = places().named(name);
+    for (int site : named) {
+      if (span(site).holds(timeMs)) {
+        return named.length == 1 ? named : new int[] {site};
+      }
+    }
+    return Places.NONE;
   }
 }

@@ -1,7 +1,9 @@
 package jigsaw.core.rule.collection;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
@@ -25,11 +27,17 @@ final class SightingFolder implements Folder {
 
   @Override
   public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
-    for (Event event : batch.events()) {
+    foldPast(batch.agent(), batch.events(), _ -> true);
+  }
+
+  @Override
+  public void foldPast(int agent, List<Event> events, IntPredicate added) {
+    for (Event event : events) {
       if (event.type() == EventType.COLLECT) {
-        for (int site : rule.sitesOf(event, rule.mission().agents().get(batch.agent()))) {
-          report(
-              site, rule.kindOf(event), new Sighting(event.timeMs(), batch.agent(), event.seq()));
+        for (int site : rule.sitesOf(event, rule.mission().career(agent).at(event.timeMs()))) {
+          if (added.test(site)) {
+            report(site, rule.kindOf(event), new Sighting(event.timeMs(), agent, event.seq()));
+          }
         }
       }
     }

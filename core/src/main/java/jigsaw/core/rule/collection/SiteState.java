@@ -63,7 +63,10 @@ final class SiteState implements PlaceState {
   @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
     Set<String> carried = new HashSet<>();
-    suspects.forEach(suspect -> carried.addAll(mission.agents().get(suspect.agent()).kinds()));
+    suspects.forEach(
+        suspect ->
+            carried.addAll(
+                mission.career(suspect.agent()).loosestSince(suspect.sinceMs()).kinds()));
     List<NavigableMap<Long, Sighting>> needed = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
       if (!carried.contains(rule.spec().kinds().get(kind))) {
@@ -104,11 +107,11 @@ final class SiteState implements PlaceState {
   }
 
   @Override
-  public void forgetBefore(long timeMs) {
+  public void forget(long fromMs, long toMs) {
     for (NavigableMap<Long, Sighting> held : kinds) {
-      Long latest = held.lowerKey(timeMs);
-      if (latest != null) {
-        held.headMap(latest, rule.lastAffectedMs(latest) < timeMs).clear();
+      Long latest = held.lowerKey(toMs);
+      if (latest != null && latest >= fromMs) {
+        held.subMap(fromMs, true, latest, rule.lastAffectedMs(latest) < toMs).clear();
       }
     }
   }

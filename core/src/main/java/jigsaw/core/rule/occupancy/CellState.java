@@ -131,8 +131,8 @@ final class CellState implements PlaceState {
   }
 
   @Override
-  public void forgetBefore(long timeMs) {
-    agents.values().forEach(stays -> stays.removeIf(stay -> stay.toMs() < timeMs));
+  public void forget(long fromMs, long toMs) {
+    agents.values().forEach(stays -> stays.removeIf(stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs));
     agents.values().removeIf(List::isEmpty);
   }
 

@@ -1,0 +1,119 @@
+package jigsaw.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.files.InputException;
+import jigsaw.files.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "agent",
+    description = "Ends an agent's service, imports its spool, or enrols it again.",
+    subcommands = {
+      AgentCommand.Lose.class,
+      AgentCommand.Retire.class,
+      AgentImportCommand.class,
+      AgentCommand.Reenrol.class
+    })
+final class AgentCommand {
+  private AgentCommand() {}
+
+  private static ObjectNode fields(String agent, @Nullable String from) {
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent);
+    return from == null ? fields : fields.put("from", from);
+  }
+
+  @Command(
+      name = "lose",
+      description =
+          "Stops waiting for an agent. What it could have touched stays Unknown, as lost.")
+  static final class Lose implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "AGENT")
+    private String agent = "";
+
+    @Option(
+        names = "--from",
+        paramLabel = "T",
+        required = true,
+        description = "From when it can have done nothing more. Later Clears rest on this.")
+    private String from = "";
+
+    @Override
+    public Integer call() {
+      order.send("agent-lose", fields(agent, from));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "retire",
+      description = "Takes an agent out of service. Its evidence up to then is still awaited.")
+  static final class Retire implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "AGENT")
+    private String agent = "";
+
+    @Option(
+        names = "--from",
+        paramLabel = "T",
+        description = "From when it does nothing more. By default, this window's end.")
+    private @Nullable String from;
+
+    @Override
+    public Integer call() {
+      order.send("agent-retire", fields(agent, from));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "reenrol",
+      description = "Gives an agent a new log and key, after a wiped spool or two accounts.")
+  static final class Reenrol implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "AGENT")
+    private String agent = "";
+
+    @Option(
+        names = "--from",
+        paramLabel = "T",
+        description = "When the new log begins. By default, the first window that is safely ahead.")
+    private @Nullable String from;
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Its new public key in base64. By default a pair is made in the folder.")
+    private @Nullable String key;
+
+    @Option(
+        names = "--at",
+        paramLabel = "LAT,LON",
+        split = ",",
+        description = "Where it is then. Without this it could be anywhere until it is heard.")
+    private List<Double> at = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+      ObjectNode fields = fields(agent, from);
+      if (at.size() == 2) {
+        fields.put("lat", at.getFirst()).put("lon", at.getLast());
+      } else if (!at.isEmpty()) {
+        throw new InputException("--at", 0, "give a latitude and a longitude, such as 53.99,-1.54");
+      }
+      fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
+      order.send("agent-reenrol", fields);
+      return 0;
+    }
+  }
+}

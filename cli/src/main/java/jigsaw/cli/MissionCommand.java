@@ -1,0 +1,9 @@
+package jigsaw.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "mission",
+    description = "Changes the mission of a running cluster.",
+    subcommands = {MissionApplyCommand.class})
+final class MissionCommand {}

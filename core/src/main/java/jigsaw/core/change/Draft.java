@@ -1,0 +1,80 @@
+package jigsaw.core.change;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.History;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Service;
+
+/** The next version of a mission, while it is being put together. */
+final class Draft {
+  final Mission current;
+  final List<AgentSpec> agents;
+  final List<PlaceSpec> areas;
+  final List<RuleSpec> rules;
+  private final Map<Integer, Service> services;
+  private final List<String> changes = new ArrayList<>();
+
+  Draft(Mission current) {
+    this.current = current;
+    agents = new ArrayList<>(current.agents());
+    areas = new ArrayList<>(current.areas());
+    rules = new ArrayList<>(current.rules());
+    services = new HashMap<>(current.history().services());
+  }
+
+  Service service(int agent) {
+    return services.getOrDefault(agent, Service.WHOLE);
+  }
+
+  void setService(int agent, Service service) {
+    services.put(agent, service);
+  }
+
+  /** Starts a log whose roster position, if it has one, holds at that time. */
+  void join(AgentSpec spec, long joinsMs, int earlierLog) {
+    if (spec.key().isEmpty()) {
+      throw new IllegalArgumentException("the new agent " + spec.name() + " needs a key");
+    }
+    Fix at = spec.start();
+    long fromMs = Math.max(joinsMs, current.startsMs());
+    setService(agents.size(), Service.joining(joinsMs, earlierLog));
+    agents.add(spec.withStart(at == null ? null : new Fix(fromMs, at.latE7(), at.lonE7())));
+  }
+
+  void note(String change) {
+    changes.add(change);
+  }
+
+  boolean isUnchanged() {
+    return changes.isEmpty();
+  }
+
+  /** {@code fromMs} is as in {@link History#changesFromMs}. */
+  Amendment finish(long fromMs) {
+    List<Long> times = new ArrayList<>(current.history().changesFromMs());
+    times.add(fromMs);
+    Mission next =
+        new Mission(
+            current.name(),
+            current.version() + 1,
+            current.startsMs(),
+            current.endsMs(),
+            current.windowMs(),
+            current.positionErrorM(),
+            List.copyOf(agents),
+            List.copyOf(areas),
+            List.copyOf(rules),
+            new History(List.copyOf(times), Map.copyOf(services)));
+    String from = fromMs == Mission.NO_END ? "" : " from " + Instant.ofEpochMilli(fromMs);
+    changes.addFirst("version " + next.version() + from);
+    return new Amendment(next, List.copyOf(changes));
+  }
+}

@@ -1,0 +1,101 @@
+package jigsaw.core.change;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
+
+/**
+ * Ends the places that differ from the stated ones, and adds those after them. A place that is
+ * stated as it stands is not touched, so it keeps its index and with that its state.
+ */
+record RuleChanges(Draft draft, long fromMs) {
+  void apply(List<RuleSpec> stated) {
+    Map<String, Integer> inForce = new LinkedHashMap<>();
+    for (int rule = 0; rule < draft.rules.size(); rule++) {
+      if (draft.rules.get(rule).places().stream().anyMatch(place -> place.span().open())) {
+        inForce.put(draft.rules.get(rule).name(), rule);
+      }
+    }
+    for (RuleSpec rule : stated) {
+      Integer held = inForce.remove(rule.name());
+      if (held != null && sameTerms(draft.rules.get(held), rule)) {
+        changePlaces(held, rule.places());
+      } else if (held != null || !rule.places().isEmpty()) {
+        if (held != null) {
+          end(held);
+        }
+        draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
+        draft.note(
+            "%s rule %s, with %d places"
+                .formatted(held == null ? "+" : "~", rule.name(), rule.places().size()));
+      }
+    }
+    inForce.forEach(
+        (name, rule) -> {
+          end(rule);
+          draft.note("- rule " + name);
+        });
+  }
+
+  private void changePlaces(int index, List<PlaceSpec> stated) {
+    RuleSpec rule = draft.rules.get(index);
+    List<PlaceSpec> places = new ArrayList<>(rule.places());
+    Map<String, Integer> inForce = new LinkedHashMap<>();
+    for (int place = 0; place < places.size(); place++) {
+      if (places.get(place).span().open()) {
+        inForce.put(places.get(place).name(), place);
+      }
+    }
+    for (PlaceSpec place : stated) {
+      Integer held = inForce.remove(place.name());
+      String about = " place " + place.name() + " of " + rule.name();
+      if (held == null) {
+        places.add(added(place));
+        draft.note("+" + about);
+        continue;
+      }
+      PlaceSpec before = places.get(held);
+      boolean moved = !before.shape().equalsExact(place.shape());
+      if (moved || before.limit() != place.limit()) {
+        places.set(held, ended(before));
+        places.add(added(place));
+        draft.note(
+            "~%s: %s"
+                .formatted(about, moved ? "its shape" : before.limit() + " -> " + place.limit()));
+      }
+    }
+    inForce.forEach(
+        (name, place) -> {
+          places.set(place, ended(places.get(place)));
+          draft.note("- place " + name + " of " + rule.name());
+        });
+    draft.rules.set(index, rule.withPlaces(List.copyOf(places)));
+  }
+
+  private void end(int index) {
+    RuleSpec rule = draft.rules.get(index);
+    draft.rules.set(index, rule.withPlaces(rule.places().stream().map(this::ended).toList()));
+  }
+
+  private PlaceSpec added(PlaceSpec place) {
+    return place.during(new Span(draft.current.edition() + 1, fromMs, Mission.NO_END));
+  }
+
+  private PlaceSpec ended(PlaceSpec place) {
+    Span span = place.span();
+    return span.open() ? place.during(new Span(span.edition(), span.fromMs(), fromMs)) : place;
+  }
+
+  private static boolean sameTerms(RuleSpec one, RuleSpec other) {
+    return one.type().equals(other.type())
+        && one.scope() == other.scope()
+        && one.withinMs() == other.withinMs()
+        && Set.copyOf(one.kinds()).equals(Set.copyOf(other.kinds()));
+  }
+}

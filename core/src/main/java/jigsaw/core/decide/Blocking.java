@@ -1,0 +1,53 @@
+package jigsaw.core.decide;
+
+import java.util.List;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Missing;
+
+/** In which windows one agent's unsealed events could matter to a place. */
+record Blocking(Rulebook rulebook) {
+  /** The first window, up to {@code cap}, that it blocks. It blocks all later ones too. */
+  long first(Coverage coverage, Rule rule, int place, long cap) {
+    Mission mission = rulebook.mission();
+    Career career = mission.career(coverage.agent());
+    // After it has left, an agent reaches no further.
+    long byMs = Math.min(mission.startOf(cap), career.service().leavesMs());
+    if (coverage.sealedThroughMs() >= byMs) {
+      return cap;
+    }
+    long firstUnsealed = mission.windowOf(coverage.sealedThroughMs());
+    if (coverage.strayed() || rule.spec().scope() == RuleSpec.Scope.FLEET) {
+      return firstUnsealed;
+    }
+    AgentSpec spec = career.loosestSince(coverage.sealedThroughMs(), coverage.anchor());
+    long earliestMs =
+        rule.concerns(spec)
+            ? rulebook.reach().earliestMs(spec, coverage.anchor(), rule, place, byMs)
+            : Reach.NEVER;
+    // Reach is taken at the window's end, so an arrival on the stroke of it still blocks.
+    return earliestMs == Reach.NEVER
+        ? cap
+        : Math.max(firstUnsealed, mission.windowOf(earliestMs - 1));
+  }
+
+  /** Whether a lost agent leaves the window in doubt, and for how long that answer holds. */
+  Losses ofLost(Coverage coverage, Rule rule, int place, long window) {
+    Mission mission = rulebook.mission();
+    long leavesMs = mission.service(coverage.agent()).leavesMs();
+    long to = mission.windowOf(rule.lastAffectedMs(leavesMs - 1)) + 1;
+    long from = window >= to ? to : first(coverage, rule, place, to);
+    if (from >= to) {
+      return Losses.NONE;
+    }
+    return window < from
+        ? Losses.NONE.until(from)
+        : new Losses(List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)), to);
+  }
+}

@@ -1,0 +1,138 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds one agent's past for the places that a change has added. It owes them exactly the events
+ * that were folded before the change; all later arrivals reach them by the ordinary path.
+ */
+final class Lookback {
+  private static final long UNLOCATED = 0;
+
+  private final Rulebook rulebook;
+  private final int agent;
+  private final int afterEdition;
+  private final int throughEdition;
+  private final RangeSet owed;
+
+  /** The log had no gap up to here. Later events raise their doubts when their gap closes. */
+  private final long wholeThroughSeq;
+
+  private final Whereabouts whereabouts;
+  private long firstSeq = UNLOCATED;
+
+  Lookback(
+      Rulebook rulebook,
+      int agent,
+      int afterEdition,
+      int throughEdition,
+      RangeSet owed,
+      long wholeThroughSeq,
+      FoldSink sink) {
+    this.rulebook = rulebook;
+    this.agent = agent;
+    this.afterEdition = afterEdition;
+    this.throughEdition = throughEdition;
+    this.owed = owed;
+    this.wholeThroughSeq = wholeThroughSeq;
+    this.whereabouts = new Whereabouts(rulebook, agent, sink);
+  }
+
+  /** The latest edition for all of whose places the agent's past is folded. */
+  int afterEdition() {
+    return afterEdition;
+  }
+
+  boolean isDone() {
+    return owed.isEmpty();
+  }
+
+  /** Does some of the work and says how much; 0 if the store cannot be read now. */
+  int advance(int maxEvents, EventSource source, List<Folder> folders, Whereabouts live) {
+    if (firstSeq == UNLOCATED) {
+      locate(source, live);
+      return maxEvents;
+    }
+    long from = owed.first(0);
+    EventBatch batch = source.read(agent, from, Math.min(owed.last(0), from + maxEvents - 1));
+    if (batch == null) {
+      return 0;
+    }
+    owed.remove(from, batch.lastSeq());
+    long countsFromMs = rulebook.mission().countsFromMs(agent);
+    List<Event> counted = new ArrayList<>(batch.events());
+    counted.removeIf(event -> event.timeMs() < countsFromMs);
+    for (Event event : counted) {
+      if (event.seq() <= wholeThroughSeq) {
+        whereabouts.accept(event);
+      }
+    }
+    for (Rule rule : rulebook.rules()) {
+      if (rule.sinceMsOfPlacesAfter(afterEdition) != Mission.NO_END) {
+        folders.get(rule.index()).foldPast(agent, counted, place -> isAdded(rule, place));
+      }
+    }
+    return batch.events().size();
+  }
+
+  private boolean isAdded(Rule rule, int place) {
+    int edition = rule.span(place).edition();
+    return edition > afterEdition && edition <= throughEdition;
+  }
+
+  /** Skips to the last fix before anything that can matter to the added places. */
+  private void locate(EventSource source, Whereabouts live) {
+    long sinceMs = rulebook.sinceMsOfPlacesAfter(afterEdition);
+    long before = 0;
+    for (long after = wholeThroughSeq + 1; after - before > 1; ) {
+      long middle = (before + after) >>> 1;
+      EventBatch probe = source.read(agent, middle, middle);
+      // What cannot be read may be of any age. If it is needed, the reading waits for its repair.
+      if (probe == null || probe.first().timeMs() < sinceMs) {
+        before = middle;
+      } else {
+        after = middle;
+      }
+    }
+    long seq = Math.min(before, live.firstSeqBlindAt(sinceMs));
+    for (long step = 1; seq > 1 && !isAnchor(source.read(agent, seq, seq), sinceMs); step *= 2) {
+      seq -= step;
+    }
+    firstSeq = Math.max(1, seq);
+    owed.remove(0, firstSeq - 1);
+  }
+
+  private static boolean isAnchor(@Nullable EventBatch one, long sinceMs) {
+    return one != null
+        && one.first().hasFix()
+        && one.first().type() != EventType.BLIND
+        && one.first().timeMs() < sinceMs;
+  }
+
+  void write(ByteWriter out) {
+    owed.write(out.varint(afterEdition).varint(throughEdition));
+    whereabouts.write(out.varint(wholeThroughSeq).varint(firstSeq));
+  }
+
+  static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in) {
+    Lookback read =
+        new Lookback(rulebook, agent, in.index(), in.index(), RangeSet.read(in), in.varint(), sink);
+    read.firstSeq = in.varint();
+    read.whereabouts.restore(in);
+    return read;
+  }
+}

@@ -1,0 +1,30 @@
+package jigsaw.core.spec;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a mission has changed while it ran. Nothing is ever taken out of a mission's lists, so an
+ * index means the same in every version.
+ *
+ * @param changesFromMs for each change, the window from which it applies; {@link Mission#NO_END}
+ *     for one that only ends an agent's service, and so alters nothing that is folded
+ * @param services by agent, where it is not {@link Service#WHOLE}
+ */
+public record History(List<Long> changesFromMs, Map<Integer, Service> services) {
+  public static final History NONE = new History(List.of(), Map.of());
+
+  /** The time before which the given edition and this one read every event alike. */
+  public long agreesWithUntilMs(int edition) {
+    long untilMs = Mission.NO_END;
+    for (int later = edition; later < changesFromMs.size(); later++) {
+      untilMs = Math.min(untilMs, changesFromMs.get(later));
+    }
+    return untilMs;
+  }
+
+  /** The window from which the latest change of rules, places or the roster applies, or 0. */
+  public long latestFromMs() {
+    return changesFromMs.stream().filter(ms -> ms != Mission.NO_END).reduce(0L, Math::max);
+  }
+}

@@ -1,0 +1,61 @@
+package jigsaw.mission.control;
+
+import java.util.function.BiFunction;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that make a new version of the mission. */
+public final class MissionChanges {
+  /** Stands for the earliest window that no shard will have looked at when the order commits. */
+  public static final long SOON = -1;
+
+  private static final long LEAD_MS = 3000;
+
+  private MissionChanges() {}
+
+  public static Administration.Change apply(Mission stated, long fromMs) {
+    return amending(
+        (mission, nowMs) -> Amendment.apply(mission, stated, at(fromMs, mission, nowMs)));
+  }
+
+  public static Administration.Change end(String agent, long fromMs, boolean lost) {
+    return amending(
+        (mission, nowMs) -> Amendment.end(mission, agent, fromMs == SOON ? nowMs : fromMs, lost));
+  }
+
+  public static Administration.Change enrolAgain(
+      String agent, String key, @Nullable Fix start, long fromMs) {
+    return amending(
+        (mission, nowMs) ->
+            Amendment.enrolAgain(mission, agent, key, start, at(fromMs, mission, nowMs)));
+  }
+
+  /** Shards judge a window from the middle of the one before. */
+  private static long at(long fromMs, Mission mission, long nowMs) {
+    return fromMs != SOON
+        ? fromMs
+        : Math.max(nowMs + LEAD_MS + mission.windowMs() / 2, mission.history().latestFromMs());
+  }
+
+  private static Administration.Change amending(BiFunction<Mission, Long, Amendment> amend) {
+    return (current, nowMs) -> {
+      try {
+        Amendment amendment = amend.apply(current.mission(), nowMs);
+        Mission next = amendment.mission();
+        // What does not compile must never reach a log, from which it would stop every node.
+        Rulebook _ = new Rulebook(next);
+        return new Outcome(
+            current
+                .withMission(next)
+                .withPlacement(PlacementPlanner.extend(next, current.placement())),
+            amendment.changes());
+      } catch (IllegalArgumentException | MalformedException e) {
+        throw new RefusedChangeException(String.valueOf(e.getMessage()));
+      }
+    };
+  }
+}

@@ -11,8 +11,11 @@ import jigsaw.host.sim.World;
 record Stage(World world, Setup setup, Referee referee, Copies copies, List<SentLog> logs) {
   static Stage of(long seed) {
     World world = new World(seed);
+    return of(world, Setup.draw(new Random(world.random().nextLong())));
+  }
+
+  static Stage of(World world, Setup setup) {
     world.onlyRecordFailures();
-    Setup setup = Setup.draw(new Random(world.random().nextLong()));
     Referee referee = new Referee(world);
     Copies copies = new Copies(setup.mission(), setup.nodeCount());
     List<SentLog> logs =

@@ -44,8 +44,36 @@ class ReportingTest {
   @Test
   void anAgentInAZoneNearItsBudgetIsTold() {
     TestLink link = cluster.connect(0, 0);
-    link.send(cluster.emission(0, 1, 95));
+    link.send(cluster.emission(0, 1, 99));
     cluster.await(() -> link.hotRules == 1, 500);
+  }
+
+  @Test
+  void whileAllAreSteadyOneReplicaReportsWhatIsNotUrgent() {
+    world.runFor(3000);
+    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
+    world.runFor(1000);
+    assertThat(shard.nodesThatSentFacts).containsExactly(0);
+
+    world.runFor(10_000);
+    assertThat(shard.nodesThatSentFacts).containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "disk", "shard", "origin"})
+  void theOthersSpeakUpWhenTheSpeakerFails(String failure) {
+    world.runFor(3000);
+    TestLink link = cluster.connect(0, 1);
+    switch (failure) {
+      case "crash" -> cluster.node(0).crash();
+      case "pause" -> cluster.node(0).pause();
+      case "disk" -> cluster.node(0).disk().holdSyncs(10_000);
+      case "shard" -> world.network().cut(0, 4);
+      default -> world.network().cut(0, 1);
+    }
+    link.send(cluster.emission(0, 1, 100));
+
+    cluster.await(() -> shard.hasViolation(0), 500);
   }
 
   @Test

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -15,6 +17,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
@@ -31,6 +34,7 @@ final class StandInShard {
 
   Decider decider;
   final List<Verdict> feed = new ArrayList<>();
+  final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
   private final World world;
   private final Rulebook rulebook;
@@ -47,11 +51,24 @@ final class StandInShard {
     this.leader = members.getFirst().node();
     for (Machine member : members) {
       Peers peers = member.host().peers();
+      Loop loop = member.host().newLoop("shard");
       peers.listen(
           ToShard.topic(0),
-          member.host().newLoop("shard"),
+          loop,
           (node, incarnation, bytes) -> receive(peers, node, ToShard.read(bytes)));
+      repeatHints(peers, loop);
     }
+  }
+
+  private void repeatHints(Peers peers, Loop loop) {
+    if (peers.self() == leader) {
+      hint(peers);
+    }
+    loop.schedule(100_000, () -> repeatHints(peers, loop));
+  }
+
+  private void hint(Peers peers) {
+    broadcast(peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write)));
   }
 
   /** Makes the member the leader, and tells nobody. */
@@ -116,7 +133,7 @@ final class StandInShard {
       for (Inquiry inquiry : decider.inquiries()) {
         broadcast(peers, new FromShard.Ask(0, 1, encode(inquiry::write)));
       }
-      broadcast(peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write)));
+      hint(peers);
     }
   }
 
@@ -136,7 +153,11 @@ final class StandInShard {
     }
     if (report.number() == held.through + 1) {
       takenOfStream.put(held.stream, ++held.through);
-      decider.accept(held.stream, Report.read(rulebook, new ByteReader(report.report())));
+      Report content = Report.read(rulebook, new ByteReader(report.report()));
+      if (!content.facts().isEmpty()) {
+        nodesThatSentFacts.add(node);
+      }
+      decider.accept(held.stream, content);
     }
     return new FromShard.Ack(0, held.stream, held.through);
   }

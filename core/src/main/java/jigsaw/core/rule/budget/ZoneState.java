@@ -119,7 +119,8 @@ final class ZoneState implements PlaceState {
     long next = nowMs / 1000 + 1;
     long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
     long soon = Amounts.plus(sum(next - lookbackSeconds, next), rate);
-    return Amounts.plus(soon, more) >= budget - budget / BudgetRule.LARGE_SHARE_DIVISOR;
+    return Amounts.plus(soon, more)
+        >= budget - Math.ceilDiv(budget, BudgetRule.LARGE_SHARE_DIVISOR);
   }
 
   @Override

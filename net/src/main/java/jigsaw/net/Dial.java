@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.MalformedException;
@@ -60,7 +61,7 @@ final class Dial implements Link.Handler {
   static Runnable start(
       Terms terms,
       String nodeName,
-      InetSocketAddress address,
+      SocketAddress address,
       NettyLoop loop,
       Consumer<? super Connection> opened,
       Link.Handler handler) {
@@ -69,15 +70,15 @@ final class Dial implements Link.Handler {
     return dial::abandon;
   }
 
-  private void connect(InetSocketAddress address) {
+  private void connect(SocketAddress address) {
     if (abandoned) {
       return;
     }
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop.events())
-            .channelFactory((ChannelFactory<Channel>) Transport::newSocket)
-            .option(ChannelOption.TCP_NODELAY, true)
+            .channelFactory((ChannelFactory<Channel>) () -> Transport.newSocket(address))
+            .option(ChannelOption.TCP_NODELAY, address instanceof InetSocketAddress ? true : null)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, terms.connectTimeoutMs)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);

@@ -1,6 +1,7 @@
 package jigsaw.net;
 
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -16,7 +17,7 @@ public final class TlsDialer implements Dialer {
 
   private final Dial.Terms terms;
   private final List<Placement.Node> nodes;
-  private final IntFunction<InetSocketAddress> addresses;
+  private final IntFunction<SocketAddress> addresses;
   private final IntFunction<byte[]> preambles;
 
   public TlsDialer(ClusterTrust trust, List<Placement.Node> nodes) {
@@ -31,7 +32,7 @@ public final class TlsDialer implements Dialer {
   private TlsDialer(
       Dial.Terms terms,
       List<Placement.Node> nodes,
-      IntFunction<InetSocketAddress> addresses,
+      IntFunction<SocketAddress> addresses,
       IntFunction<byte[]> preambles) {
     this.preambles = preambles;
     this.terms = terms;
@@ -40,13 +41,13 @@ public final class TlsDialer implements Dialer {
   }
 
   /** A cheap copy that reaches each node at another address, such as a proxy's. */
-  public TlsDialer through(IntFunction<InetSocketAddress> otherAddresses) {
+  public TlsDialer through(IntFunction<SocketAddress> otherAddresses) {
     return through(otherAddresses, preambles);
   }
 
   /** The same, for a proxy that is told where to go by some bytes ahead of TLS. */
   public TlsDialer through(
-      IntFunction<InetSocketAddress> otherAddresses, IntFunction<byte[]> otherPreambles) {
+      IntFunction<SocketAddress> otherAddresses, IntFunction<byte[]> otherPreambles) {
     return new TlsDialer(terms, nodes, otherAddresses, otherPreambles);
   }
 

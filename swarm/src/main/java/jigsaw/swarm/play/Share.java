@@ -1,6 +1,7 @@
 package jigsaw.swarm.play;
 
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,7 +64,7 @@ final class Share implements GroupListener {
     this.index = index;
     Loop loop = stage.host().newLoop("agents-" + index);
     FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
-    InetSocketAddress entrance = proxy.listenForTickets();
+    SocketAddress entrance = proxy.listenForTickets(Transport.newLocalAddress());
     List<InetSocketAddress> nodes =
         stage.placement().nodes().stream()
             .map(node -> new InetSocketAddress(node.host(), node.agentPort()))

@@ -15,6 +15,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -56,12 +57,16 @@ public final class FaultProxy implements AutoCloseable {
 
   /** Opens a port, any free one for 0, whose connections go over the link to the target. */
   public InetSocketAddress listen(int port, ProxyLink link, InetSocketAddress target) {
-    return bind(port, caller -> link.add(caller, target));
+    return (InetSocketAddress)
+        bind(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            caller -> link.add(caller, target));
   }
 
-  /** Opens a free port for connections that begin with a {@link #ticket}. */
-  public InetSocketAddress listenForTickets() {
-    return bind(0, caller -> caller.pipeline().addLast(new TicketReader()));
+  /** Listens, on any free port for 0, for connections that begin with a {@link #ticket}. */
+  public SocketAddress listenForTickets(SocketAddress address) {
+    return bind(
+        address, caller -> caller.pipeline().addLast(new TicketReader()));
   }
 
   /** The bytes that send a connection over the link to the target. */
@@ -77,12 +82,14 @@ public final class FaultProxy implements AutoCloseable {
     loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private InetSocketAddress bind(int port, Consumer<Channel> accepted) {
+  private SocketAddress bind(SocketAddress address, Consumer<Channel> accepted) {
     Channel server =
         new ServerBootstrap()
             .group(loop)
-            .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
-            .childOption(ChannelOption.TCP_NODELAY, true)
+            .channelFactory(
+                (ChannelFactory<ServerChannel>) () -> Transport.newServerSocket(address))
+            .childOption(
+                ChannelOption.TCP_NODELAY, address instanceof InetSocketAddress ? true : null)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -90,10 +97,10 @@ public final class FaultProxy implements AutoCloseable {
                     accepted.accept(caller);
                   }
                 })
-            .bind(InetAddress.getLoopbackAddress(), port)
+            .bind(address)
             .syncUninterruptibly()
             .channel();
-    return (InetSocketAddress) server.localAddress();
+    return address instanceof InetSocketAddress ? server.localAddress() : address;
   }
 
   private final class TicketReader extends ByteToMessageDecoder {

@@ -35,6 +35,9 @@ public final class NodeFolder extends SettingsFolder {
       -Xmx1280m
       -XX:MaxDirectMemorySize=384m
       -XX:+UseZGC
+      # Compile rare branches too. Otherwise a window's end or a failover discards the hot code.
+      -XX:PerMethodTrapLimit=0
+      -XX:PerBytecodeTrapLimit=0
       -XX:+UseCompactObjectHeaders
       -XX:+ExitOnOutOfMemoryError
       # Counters in a mapped file would let a busy disk stretch a pause.

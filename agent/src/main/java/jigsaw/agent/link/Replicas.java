@@ -101,11 +101,12 @@ final class Replicas implements Session.Owner {
     if (healthy >= WANTED) {
       standbyFromMs = Long.MAX_VALUE;
       dropSurplus(nowMs, active);
-    } else if (standbyFromMs == Long.MAX_VALUE) {
+    } else if (standbyFromMs == Long.MAX_VALUE || healthy == 0) {
       standbyFromMs = nowMs + random.nextLong(STANDBY_SPREAD_MS / 4, STANDBY_SPREAD_MS);
     }
     boolean resting = healthy > 0 && nowMs < standbyFromMs;
-    int lacking = resting ? 0 : WANTED - healthy;
+    // One call at a time: when a whole fleet returns, its standbys must not delay its first links.
+int lacking = resting || healthy >= WANTED ? 0 : 1;
     return Math.min(
         Math.min(nextMs, resting ? standbyFromMs : Long.MAX_VALUE),
         tendCalls(nowMs, lacking, wantHome));

@@ -34,7 +34,13 @@ public final class Decider {
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long HINT_LEAD_MS = 1000;
 
-  private static final int NOT_OWNED = -1;
+  // Effort is counted, not timed, as all members must stop at the same place. One is about 2 us.
+private static final int DOCKET_EFFORT = 4;
+private static final int OPEN_RECORD_EFFORT = 20;
+private static final int LEAST_EFFORT = 300;
+private static final int EFFORT_PER_MS = 120;
+
+private static final int NOT_OWNED = -1;
 
   private final Rulebook rulebook;
   private final Mission mission;
@@ -49,13 +55,15 @@ public final class Decider {
 
   private long shownTo;
 
-  // Which dockets to look at. Looking at more changes nothing, so none of this is saved.
+  private final Agenda agenda;
+private long keptFrom;
+
   private final BitSet touched = new BitSet();
-  private final BitSet unblocked = new BitSet();
+  
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
   private final BitSet maybeHot = new BitSet();
-  private final BitSet[] blockedBySquad;
+  
 
   public Decider(Rulebook rulebook, Ownership ownership) {
     this.rulebook = rulebook;
@@ -73,8 +81,7 @@ public final class Decider {
         }
       }
     }
-    blockedBySquad = new BitSet[rulebook.roster().squadCount()];
-    Arrays.setAll(blockedBySquad, _ -> new BitSet());
+    agenda = new Agenda(dockets.size(), rulebook.roster().squadCount());
     now = Calendar.at(mission, -1);
     shownTo = now.begun();
   }
@@ -156,48 +163,62 @@ public final class Decider {
   }
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
-  public List<Verdict> decide(long nowMs) {
-    List<Verdict> records = begin(nowMs);
-    Calendar before = now;
-    advanceTo(Math.max(nowMs, before.nowMs()));
-    boolean newWindow = !now.sameWindows(before);
-    if (newWindow) {
-      unblocked.set(0, dockets.size());
-    }
-    for (int squad : coverage.takeChanged()) {
-      unblocked.or(blockedBySquad[squad]);
-      blockedBySquad[squad].clear();
-    }
-    maybeHot.or(touched);
-    touched.or(unblocked);
-    if (now.foreseen() > before.foreseen()) {
-      touched.set(0, dockets.size());
-    }
-    for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
-      Docket docket = dockets.get(i);
-      docket.decide(now.before(fenceWindow), unblocked.get(i), limits, records);
-      gathering.set(i, !docket.findings().gatherings().isEmpty());
-      foreseen.set(i, docket.brokenFrom(now.begun()));
-      if (docket.blockingSquad() != FleetCoverage.NO_SQUAD) {
-        blockedBySquad[docket.blockingSquad()].set(i);
-      }
-    }
-    touched.clear();
-    unblocked.clear();
-    if (coverage.takeLossesChanged()) {
-      dockets.forEach(docket -> docket.review(records));
-    }
-    limits.decide(now.before(fenceWindow), records);
-    if (now.overdue() > before.overdue()) {
-      // Done here, and not as the window begins, to keep it away from that burst of work.
-      long keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
-      for (Docket docket : dockets) {
-        docket.announce(now, records);
-        docket.forgetBefore(keptFrom);
-      }
-    }
-    return records;
-  }
+public List<Verdict> decide(long nowMs) { return decide(nowMs, Long.MAX_VALUE); }
+
+/**
+* The same for all that new facts and testimony prove, but for only about a millisecond's work of
+* the rest. While more is left, {@link #nextDueMs} is at once. The longer since the last call, the
+* more is done, so that a log with long round trips keeps up too.
+*/
+public List<Verdict> decideSome(long nowMs) {
+long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - now.nowMs(), 0, Integer.MAX_VALUE);
+return decide(nowMs, LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
+}
+
+private List<Verdict> decide(long nowMs, long effort) {
+List<Verdict> records = begin(nowMs);
+Calendar before = now;
+advanceTo(Math.max(nowMs, before.nowMs()));
+if (!now.sameWindows(before)) { agenda.windowEnded(); }
+if (now.foreseen() > before.foreseen()) { agenda.addToAll(Agenda.JUDGE); }
+if (now.overdue() > before.overdue()) {
+keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
+agenda.addToAll(Agenda.ANNOUNCE);
+}
+Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
+maybeHot.or(touched);
+for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) { attend(i, records); }
+touched.clear();
+for (long left = effort; left > 0 && !agenda.isEmpty(); ) { left -= attend(agenda.next(), records); }
+if (coverage.takeLossesChanged()) { dockets.forEach(docket -> docket.review(records)); }
+limits.decide(now.before(fenceWindow), records);
+return records;
+}
+
+/** Does all that is due for one docket, and returns the effort. */
+private int attend(int i, List<Verdict> records) {
+Docket docket = dockets.get(i);
+int chores = agenda.take(i);
+int earlier = records.size();
+docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
+if ((chores & Agenda.ANNOUNCE) != 0) {
+docket.announce(now, records);
+docket.forgetBefore(keptFrom);
+}
+index(i);
+int effort = DOCKET_EFFORT;
+for (Verdict record : records.subList(earlier, records.size())) {
+effort += record.settled() ? 1 : OPEN_RECORD_EFFORT;
+}
+return effort;
+}
+
+private void index(int i) {
+Docket docket = dockets.get(i);
+gathering.set(i, !docket.findings().gatherings().isEmpty());
+foreseen.set(i, docket.brokenFrom(now.begun()));
+agenda.setBlockingSquad(i, docket.blockingSquad());
+}
 
   /**
    * The start of the first window from which nothing is decided, so that the mission may change.
@@ -211,12 +232,12 @@ public final class Decider {
   /** Decides nothing from that time on. {@link Mission#NO_END} lifts the fence. */
   public void fence(long fromMs) {
     fenceWindow = mission.windowOf(fromMs - 1) + 1;
-    unblocked.set(0, dockets.size());
+    agenda.addToAll(Agenda.JUDGE | Agenda.SETTLE);
   }
 
   /** When {@link #decide} next has work without new input, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return now.nextChangeMs(mission);
+    return agenda.isEmpty() ? now.nextChangeMs(mission) : now.nowMs() + 1;
   }
 
   /** The report without the facts and breaches that this state already has. */
@@ -295,32 +316,39 @@ public final class Decider {
     out.u8(VERSION)
         .signed(now.nowMs())
         .list(Arrays.asList(docketOf), (places, to) -> to.varint(places.length));
-    coverage.write(out);
+    Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
+out.signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
+coverage.write(out);
     limits.write(out);
-    dockets.forEach(docket -> docket.write(out));
+    for (int i = 0; i < dockets.size(); i++) {
+dockets.get(i).write(out);
+out.u8(agenda.of(i)).bool(touched.get(i));
+}
   }
 
   /**
-   * Loads a snapshot, of this edition of the mission or an earlier one, into a new decider. It has
-   * no fence.
+   * Loads a snapshot into a new decider. If it is of an earlier edition of the mission, call {@link #fence} next.
    */
   public void restore(ByteReader in) {
     in.version(VERSION, "the shard's state");
     advanceTo(in.signed());
     List<Integer> savedPlaces = in.list(ByteReader::index);
     shownTo = now.begun();
-    coverage.restore(in);
+    keptFrom = in.signed();
+agenda.resumeAt(in.index());
+fenceWindow = in.varint();
+coverage.restore(in);
     limits.restore(in);
     for (int rule = 0; rule < savedPlaces.size(); rule++) {
       for (int i : Arrays.copyOf(docketOf[rule], savedPlaces.get(rule))) {
         if (i != NOT_OWNED) {
           dockets.get(i).restore(in);
-          gathering.set(i, !dockets.get(i).findings().gatherings().isEmpty());
-          foreseen.set(i, dockets.get(i).brokenFrom(now.begun()));
+          agenda.add(i, in.u8());
+touched.set(i, in.bool());
+index(i);
         }
       }
     }
-    unblocked.set(0, dockets.size());
     maybeHot.set(0, dockets.size());
   }
 

@@ -81,7 +81,7 @@ final class ShardState implements ShardView {
         }
       }
     }
-    ledger.append(decider.decide(timeMs), timeMs);
+    ledger.append(decider.decideSome(timeMs), timeMs);
   }
 
   private void advanceTo(Edition next) {
@@ -98,9 +98,13 @@ final class ShardState implements ShardView {
   }
 
   private void setFence(long fromMs) {
+noteFence(fromMs);
+decider.fence(fromMs);
+}
+
+private void noteFence(long fromMs) {
     fenceMs = fromMs;
     fencedRevision = fromMs == Mission.NO_END ? 0 : edition.revision();
-    decider.fence(fromMs);
   }
 
   private Decider newDecider() {
@@ -140,7 +144,7 @@ final class ShardState implements ShardView {
     show.run();
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
-    ledger.append(decider.decide(timeMs), timeMs);
+    ledger.append(decider.decideSome(timeMs), timeMs);
     show.run();
   }
 
@@ -182,6 +186,6 @@ final class ShardState implements ShardView {
     long savedFenceMs = in.varint();
     decider = newDecider();
     decider.restore(in);
-    setFence(savedFenceMs);
+    noteFence(savedFenceMs);
   }
 }

@@ -50,9 +50,9 @@ final class TopicLine implements Link.Handler {
     queuedBytes.addAndGet(message.length + OVERHEAD_BYTES);
     queue.add(message);
     if (open != null && loop.events().inEventLoop()) {
-// Not after the task, which may go on to sync a log or apply an entry.
-drain();
-} else if (!drainPending.getAndSet(true)) {
+      // Not after the task, which may go on to sync a log or apply an entry.
+      drain();
+    } else if (!drainPending.getAndSet(true)) {
       loop.execute(this::drain);
     }
     return true;

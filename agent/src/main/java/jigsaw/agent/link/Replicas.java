@@ -106,7 +106,7 @@ final class Replicas implements Session.Owner {
     }
     boolean resting = healthy > 0 && nowMs < standbyFromMs;
     // One call at a time: when a whole fleet returns, its standbys must not delay its first links.
-int lacking = resting || healthy >= WANTED ? 0 : 1;
+    int lacking = resting || healthy >= WANTED ? 0 : 1;
     return Math.min(
         Math.min(nextMs, resting ? standbyFromMs : Long.MAX_VALUE),
         tendCalls(nowMs, lacking, wantHome));

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -35,12 +36,12 @@ public final class Decider {
   private static final long HINT_LEAD_MS = 1000;
 
   // Effort is counted, not timed, as all members must stop at the same place. One is about 2 us.
-private static final int DOCKET_EFFORT = 4;
-private static final int OPEN_RECORD_EFFORT = 20;
-private static final int LEAST_EFFORT = 300;
-private static final int EFFORT_PER_MS = 120;
+  private static final int DOCKET_EFFORT = 4;
+  private static final int OPEN_RECORD_EFFORT = 20;
+  private static final int LEAST_EFFORT = 300;
+  private static final int EFFORT_PER_MS = 120;
 
-private static final int NOT_OWNED = -1;
+  private static final int NOT_OWNED = -1;
 
   private final Rulebook rulebook;
   private final Mission mission;
@@ -56,14 +57,13 @@ private static final int NOT_OWNED = -1;
   private long shownTo;
 
   private final Agenda agenda;
-private long keptFrom;
+  private long keptFrom;
 
   private final BitSet touched = new BitSet();
-  
+
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
   private final BitSet maybeHot = new BitSet();
-  
 
   public Decider(Rulebook rulebook, Ownership ownership) {
     this.rulebook = rulebook;
@@ -163,62 +163,74 @@ private long keptFrom;
   }
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
-public List<Verdict> decide(long nowMs) { return decide(nowMs, Long.MAX_VALUE); }
+  public List<Verdict> decide(long nowMs) {
+    return decide(nowMs, Long.MAX_VALUE);
+  }
 
-/**
-* The same for all that new facts and testimony prove, but for only about a millisecond's work of
-* the rest. While more is left, {@link #nextDueMs} is at once. The longer since the last call, the
-* more is done, so that a log with long round trips keeps up too.
-*/
-public List<Verdict> decideSome(long nowMs) {
-long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - now.nowMs(), 0, Integer.MAX_VALUE);
-return decide(nowMs, LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
-}
+  /**
+   * The same for all that new facts and testimony prove, but for only about a millisecond's work of
+   * the rest. While more is left, {@link #nextDueMs} is at once. The longer since the last call,
+   * the more is done, so that a log with long round trips keeps up too.
+   */
+  public List<Verdict> decideSome(long nowMs) {
+    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - now.nowMs(), 0, Integer.MAX_VALUE);
+    return decide(nowMs, LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
+  }
 
-private List<Verdict> decide(long nowMs, long effort) {
-List<Verdict> records = begin(nowMs);
-Calendar before = now;
-advanceTo(Math.max(nowMs, before.nowMs()));
-if (!now.sameWindows(before)) { agenda.windowEnded(); }
-if (now.foreseen() > before.foreseen()) { agenda.addToAll(Agenda.JUDGE); }
-if (now.overdue() > before.overdue()) {
-keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
-agenda.addToAll(Agenda.ANNOUNCE);
-}
-Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
-maybeHot.or(touched);
-for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) { attend(i, records); }
-touched.clear();
-for (long left = effort; left > 0 && !agenda.isEmpty(); ) { left -= attend(agenda.next(), records); }
-if (coverage.takeLossesChanged()) { dockets.forEach(docket -> docket.review(records)); }
-limits.decide(now.before(fenceWindow), records);
-return records;
-}
+  private List<Verdict> decide(long nowMs, long effort) {
+    List<Verdict> records = begin(nowMs);
+    Calendar before = now;
+    advanceTo(Math.max(nowMs, before.nowMs()));
+    if (!now.sameWindows(before)) {
+      agenda.windowEnded();
+    }
+    if (now.foreseen() > before.foreseen()) {
+      agenda.addToAll(Agenda.JUDGE);
+    }
+    if (now.overdue() > before.overdue()) {
+      keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
+      agenda.addToAll(Agenda.ANNOUNCE);
+    }
+    Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
+    maybeHot.or(touched);
+    for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
+      attend(i, records);
+    }
+    touched.clear();
+    for (long left = effort; left > 0 && !agenda.isEmpty(); ) {
+      left -= attend(agenda.next(), records);
+    }
+    if (coverage.takeLossesChanged()) {
+      dockets.forEach(docket -> docket.review(records));
+    }
+    limits.decide(now.before(fenceWindow), records);
+    return records;
+  }
 
-/** Does all that is due for one docket, and returns the effort. */
-private int attend(int i, List<Verdict> records) {
-Docket docket = dockets.get(i);
-int chores = agenda.take(i);
-int earlier = records.size();
-docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
-if ((chores & Agenda.ANNOUNCE) != 0) {
-docket.announce(now, records);
-docket.forgetBefore(keptFrom);
-}
-index(i);
-int effort = DOCKET_EFFORT;
-for (Verdict record : records.subList(earlier, records.size())) {
-effort += record.settled() ? 1 : OPEN_RECORD_EFFORT;
-}
-return effort;
-}
+  /** Does all that is due for one docket, and returns the effort. */
+  private int attend(int i, List<Verdict> records) {
+    Docket docket = dockets.get(i);
+    int chores = agenda.take(i);
+    int earlier = records.size();
+    docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
+    if ((chores & Agenda.ANNOUNCE) != 0) {
+      docket.announce(now, records);
+      docket.forgetBefore(keptFrom);
+    }
+    index(i);
+    int effort = DOCKET_EFFORT;
+    for (Verdict record : records.subList(earlier, records.size())) {
+      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT;
+    }
+    return effort;
+  }
 
-private void index(int i) {
-Docket docket = dockets.get(i);
-gathering.set(i, !docket.findings().gatherings().isEmpty());
-foreseen.set(i, docket.brokenFrom(now.begun()));
-agenda.setBlockingSquad(i, docket.blockingSquad());
-}
+  private void index(int i) {
+    Docket docket = dockets.get(i);
+    gathering.set(i, !docket.findings().gatherings().isEmpty());
+    foreseen.set(i, docket.brokenFrom(now.begun()));
+    agenda.setBlockingSquad(i, docket.blockingSquad());
+  }
 
   /**
    * The start of the first window from which nothing is decided, so that the mission may change.
@@ -317,17 +329,18 @@ agenda.setBlockingSquad(i, docket.blockingSquad());
         .signed(now.nowMs())
         .list(Arrays.asList(docketOf), (places, to) -> to.varint(places.length));
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
-out.signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
-coverage.write(out);
+    out.signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
+    coverage.write(out);
     limits.write(out);
     for (int i = 0; i < dockets.size(); i++) {
-dockets.get(i).write(out);
-out.u8(agenda.of(i)).bool(touched.get(i));
-}
+      dockets.get(i).write(out);
+      out.u8(agenda.of(i)).bool(touched.get(i));
+    }
   }
 
   /**
-   * Loads a snapshot into a new decider. If it is of an earlier edition of the mission, call {@link #fence} next.
+   * Loads a snapshot into a new decider. If it is of an earlier edition of the mission, call {@link
+   * #fence} next.
    */
   public void restore(ByteReader in) {
     in.version(VERSION, "the shard's state");
@@ -335,17 +348,20 @@ out.u8(agenda.of(i)).bool(touched.get(i));
     List<Integer> savedPlaces = in.list(ByteReader::index);
     shownTo = now.begun();
     keptFrom = in.signed();
-agenda.resumeAt(in.index());
-fenceWindow = in.varint();
-coverage.restore(in);
+    agenda.resumeAt(in.index());
+    fenceWindow = in.varint();
+    coverage.restore(in);
     limits.restore(in);
     for (int rule = 0; rule < savedPlaces.size(); rule++) {
+      if (rule >= docketOf.length || savedPlaces.get(rule) > docketOf[rule].length) {
+        throw new MalformedException("the shard's state has places that the mission lacks");
+      }
       for (int i : Arrays.copyOf(docketOf[rule], savedPlaces.get(rule))) {
         if (i != NOT_OWNED) {
           dockets.get(i).restore(in);
           agenda.add(i, in.u8());
-touched.set(i, in.bool());
-index(i);
+          touched.set(i, in.bool());
+          index(i);
         }
       }
     }

@@ -325,16 +325,16 @@ final class Docket {
   }
 
   void write(ByteWriter out) {
-out.varint(blockingSquad + 1L).varint(likeliestSquad);
+    out.varint(blockingSquad + 1L).varint(likeliestSquad);
     findings.write(
         out.varint(settledTo).varint(announcedTo).list(violations.values(), Proof::write));
     lost.write(out);
   }
 
   void restore(ByteReader in) {
-int squads = rulebook.roster().squadCount();
-blockingSquad = in.index(squads + 1) - 1;
-likeliestSquad = in.index(Math.max(1, squads));
+    int squads = rulebook.roster().squadCount();
+    blockingSquad = in.index(squads + 1) - 1;
+    likeliestSquad = in.index(Math.max(1, squads));
     settledTo = in.varint();
     announcedTo = in.varint();
     in.list(Proof::read).forEach(proof -> violations.put(proof.from(), proof));

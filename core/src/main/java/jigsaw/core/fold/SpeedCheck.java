@@ -102,11 +102,13 @@ final class SpeedCheck {
   }
 
   private double speedMpms(int at, Event fix) {
-  long fromMs = fixes[at + TIME];
-  return fromMs >= amendedMs ? speedMpms : career.loosestDuring(fromMs, fix.timeMs()).maxSpeedMps() / 1000;
-}
+    long fromMs = fixes[at + TIME];
+    return fromMs >= amendedMs
+        ? speedMpms
+        : career.loosestDuring(fromMs, fix.timeMs()).maxSpeedMps() / 1000;
+  }
 
-private void dropWeakest(Event fix) {
+  private void dropWeakest(Event fix) {
     int weakest = 0;
     double weakestM = Double.MAX_VALUE;
     for (int at = 0; at < end; at += FIELDS) {

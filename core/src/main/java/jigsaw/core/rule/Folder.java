@@ -26,6 +26,7 @@ public interface Folder {
    * @param before the event before them, if that is the last one folded
    */
   boolean isNews(EventBatch batch, @Nullable Event before);
+
   /** Folds events, which it has seen before, for places that have been added since. */
   default void foldPast(int agent, List<Event> events, IntPredicate added) {}
 

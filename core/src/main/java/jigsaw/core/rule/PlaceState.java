@@ -38,7 +38,7 @@ public interface PlaceState {
   boolean isPressedBy(List<Fact> unmerged, long nowMs);
 
   /** No window that starts in {@code [fromMs, toMs)} will be judged again. */
-void forget(long fromMs, long toMs);
+  void forget(long fromMs, long toMs);
 
   void write(ByteWriter out);
 

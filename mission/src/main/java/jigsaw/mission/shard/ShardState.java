@@ -98,11 +98,11 @@ final class ShardState implements ShardView {
   }
 
   private void setFence(long fromMs) {
-noteFence(fromMs);
-decider.fence(fromMs);
-}
+    noteFence(fromMs);
+    decider.fence(fromMs);
+  }
 
-private void noteFence(long fromMs) {
+  private void noteFence(long fromMs) {
     fenceMs = fromMs;
     fencedRevision = fromMs == Mission.NO_END ? 0 : edition.revision();
   }

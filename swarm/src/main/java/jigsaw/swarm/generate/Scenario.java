@@ -137,6 +137,12 @@ public final class Scenario {
     if (workload.preset() == Preset.LOSSY) {
       links.add(up(mission.startsMs(), members.stream().map(member -> member.index).toList()));
     }
+    if (workload.preset() == Preset.RECONNECT) {
+      long atMs = workload.liveFromMs() + workload.durationMs() / 4 * 3;
+      links.add(
+          TraceLine.LinkChange.of(
+              atMs, TraceLine.Effect.RESET, members.stream().map(member -> member.index).toList()));
+    }
     for (Outage outage : outages) {
       links.add(TraceLine.LinkChange.of(outage.fromMs(), TraceLine.Effect.JAM, outage.agents()));
       links.add(up(outage.toMs(), outage.agents()));

@@ -19,7 +19,9 @@ final class WorkerCommand {
           "-Dio.netty.leakDetection.level=disabled");
   private static final List<String> BUSY =
       List.of(
-          "-XX:+UseZGC", "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0",
+          "-XX:+UseZGC",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
           "-XX:ConcGCThreads=2",
           "-Xms256m",
           "-XX:SoftMaxHeapSize=512m",

@@ -65,8 +65,7 @@ public final class FaultProxy implements AutoCloseable {
 
   /** Listens, on any free port for 0, for connections that begin with a {@link #ticket}. */
   public SocketAddress listenForTickets(SocketAddress address) {
-    return bind(
-        address, caller -> caller.pipeline().addLast(new TicketReader()));
+    return bind(address, caller -> caller.pipeline().addLast(new TicketReader()));
   }
 
   /** The bytes that send a connection over the link to the target. */

@@ -57,7 +57,9 @@ class FaultProxyTest {
   @Test
   void aCallDuringAJamReachesTheTargetOnlyAfterIt() throws IOException {
     link.set(Conditions.JAM).join();
-    caller.connect((InetSocketAddress) proxy.listenForTickets(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    caller.connect(
+        (InetSocketAddress)
+            proxy.listenForTickets(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
     caller
         .getOutputStream()
         .write(new ByteWriter().raw(proxy.ticket(link, target)).u8(7).toBytes());

@@ -70,18 +70,20 @@ final class EmissionFolder implements Folder {
 
   private void count(int agent, Event emit, int zone) {
     Tallies.Tally tally = tallies.add(zone, agent, emit);
-if (rule.isLarge(emit, zone)) { tally.large = Amounts.plus(tally.large, emit.value()); }
+    if (rule.isLarge(emit, zone)) {
+      tally.large = Amounts.plus(tally.large, emit.value());
+    }
     if (raised.lastIndexOf(tally) < 0) {
       raised.add(tally);
     }
   }
 
   @Override
-public boolean isNews(EventBatch batch, @Nullable Event before) {
-return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
-}
+  public boolean isNews(EventBatch batch, @Nullable Event before) {
+    return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
+  }
 
-@Override
+  @Override
   public Testimony testify(Inquiry inquiry, FoldedEvents folded) {
     if (tallies.knowsEventsFrom(inquiry.fromMs() / 1000)) {
       return tallies.testify(inquiry, squad, folded);

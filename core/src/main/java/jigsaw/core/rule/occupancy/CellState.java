@@ -132,7 +132,9 @@ final class CellState implements PlaceState {
 
   @Override
   public void forget(long fromMs, long toMs) {
-    agents.values().forEach(stays -> stays.removeIf(stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs));
+    agents
+        .values()
+        .forEach(stays -> stays.removeIf(stay -> stay.fromMs() >= fromMs && stay.toMs() < toMs));
     agents.values().removeIf(List::isEmpty);
   }
 

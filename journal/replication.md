@@ -39,9 +39,3 @@ Twelve deliberate faults were put into the squad tier one at a time, among them 
 sync, a receipt before the sync, trusting a restarted peer, no comparison of content, a checkpoint
 without its reports, and reconciling with one peer. Eleven failed a test. The twelfth, answering a
 roll call before the disk is confirmed, did not, and now has its own.
-
-## Open
-
-In the 480-agent run, before the replay, the three replicas together sent the mission tier as many
-bytes as the agents sent them (2.7 MB against 2.6 MB). The target is 2%. Every replica reports every
-change of partial state each 150 ms, whether or not its place is near a limit.

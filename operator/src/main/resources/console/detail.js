@@ -84,9 +84,9 @@ export class Detail {
     );
     return blockers
       .slice(0, MOST_ROWS)
-      .map(({ agent, places, missing: [first] }) =>
+      .map(({ agent, places, missing: [first] }, i) =>
         row(
-          [element("b", {}, agent), ` blocks ${counted(places, "place")}`],
+          [element("b", {}, `${i + 1}. ${agent}`), ` blocks ${counted(places, "place")}`],
           `${causeWords(first.cause)}; sealed through ${clock(first.since)}, ${age(this.board.nowMs - Date.parse(first.since))} ago`,
         ),
       );
@@ -159,9 +159,12 @@ export class Detail {
       ),
       ...section(
         verdict.answer === "violation" ? "Still awaited" : "Whom to chase",
-        blockers.map((blocker) =>
+        blockers.map((blocker, i) =>
           row(
-            [element("b", {}, blocker.agent), ` of ${blocker.squad}, ${causeWords(blocker.cause)}`],
+            [
+              element("b", {}, `${events ? "" : `${i + 1}. `}${blocker.agent}`),
+              ` of ${blocker.squad}, ${causeWords(blocker.cause)}`,
+            ],
             `${blocker.why}. Events ${blocker.first} to ${blocker.last ?? "the end"}`,
           ),
         ),
@@ -227,8 +230,8 @@ function amountOf(pieces) {
   return pieces.reduce((sum, piece) => sum + (piece.event.amount ?? 0), 0);
 }
 
-/** One agent's part in a Violation. @param {Piece[]} pieces */
-function shareRow(pieces) {
+/** One agent's part in a Violation. @param {Piece[]} pieces @param {number} i */
+function shareRow(pieces, i) {
   const [{ squad, event: first }] = pieces;
   const last = pieces[pieces.length - 1].event;
   const kinds = [...new Set(pieces.flatMap((piece) => piece.event.kind ?? []))];
@@ -245,5 +248,8 @@ function shareRow(pieces) {
       : ` to ${clock(last.t, true)}, events ${first.seq} to ${last.seq}`);
   const where =
     first.lat === undefined ? "no fix" : `${first.lat.toFixed(5)}, ${first.lon?.toFixed(5)}`;
-  return row([element("b", {}, first.agent), ` of ${squad} ${what}`], `${when}; ${where}`);
+  return row(
+    [element("b", {}, `${i + 1}. ${first.agent}`), ` of ${squad} ${what}`],
+    `${when}; ${where}`,
+  );
 }

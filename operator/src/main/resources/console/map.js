@@ -6,6 +6,7 @@ import { WORDS, element, part } from "./page.js";
 /** @import { Board } from "./board.js" */
 /** @import { Agent } from "./types.js" */
 
+const MOST_MARKS = 300;
 const AGENT = {
   radius: 1.2,
   stroke: false,
@@ -126,7 +127,7 @@ export class FleetMap {
   }
 
   /**
-   * Moves to a place, with a labelled mark for each of its pieces or blockers.
+   * Moves to a place, with a numbered mark for each of its pieces or blockers.
    * @param {string} key
    * @param {{lat?: number, lon?: number, label: string}[]} points
    */
@@ -135,26 +136,23 @@ export class FleetMap {
     const place = this.places.get(key)?.layer.getBounds();
     const bounds = L.latLngBounds(place ? [place.getSouthWest(), place.getNorthEast()] : []);
     const centre = place?.getCenter();
-    for (const { lat, lon, label } of points) {
+    for (const [i, { lat, lon, label }] of points.slice(0, MOST_MARKS).entries()) {
       if (lat === undefined || lon === undefined) continue;
       if (centre)
         L.polyline([[lat, lon], centre], { color: "#1c2330", weight: 1, interactive: false }).addTo(
           this.marks,
         );
-      L.circleMarker([lat, lon], {
-        radius: 5,
-        color: "#1c2330",
-        fillColor: "white",
-        fillOpacity: 1,
-      })
-        .bindTooltip(element("span", {}, label), {
-          permanent: points.length <= 12,
-          direction: "auto",
-        })
+      const icon = L.divIcon({
+        className: "mark",
+        html: element("span", {}, String(i + 1)),
+        iconSize: [18, 18],
+      });
+      L.marker([lat, lon], { icon })
+        .bindTooltip(element("span", {}, label))
         .addTo(this.marks);
       bounds.extend([lat, lon]);
     }
     if (bounds.isValid())
-      this.map.fitBounds(bounds, { padding: [140, 140], maxZoom: 17, animate: false });
+      this.map.fitBounds(bounds, { padding: [140, 140], maxZoom: 18, animate: false });
   }
 }

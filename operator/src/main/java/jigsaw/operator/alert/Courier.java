@@ -81,9 +81,9 @@ final class Courier {
       refreshedMs = refresh ? nowMs : refreshedMs;
     } catch (IOException e) {
       if (failure.isEmpty()) {
-        LOG.warn("Alerts to {} fail, and are tried again: {}", route.name(), e.toString());
+        LOG.warn("Alerts to {} fail, and are tried again: {}", route.name(), e.getMessage());
       }
-      failure = e.toString();
+      failure = String.valueOf(e.getMessage());
       failedMs = System.currentTimeMillis();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -133,7 +133,8 @@ final class Courier {
       }
     } catch (ExecutionException | TimeoutException e) {
       answer.cancel(true);
-      throw new IOException(String.valueOf(Objects.requireNonNullElse(e.getCause(), e)), e);
+      throw new IOException(
+          Objects.requireNonNullElse(e.getCause(), e).getClass().getSimpleName(), e);
     }
     alerts.forEach(alert -> deliveries.add(keyOf(alert.id(), alert.firing())));
   }

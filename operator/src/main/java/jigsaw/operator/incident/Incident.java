@@ -101,10 +101,9 @@ public record Incident(
       case LIMITS -> "Agent %s broke its own limits from %s".formatted(place, since);
       case CONTRADICTION ->
           "A Clear of %s at %s from %s was proved wrong".formatted(rule, place, since);
-      case BLOCKED ->
-          "Verdicts at risk from %s wait for agents of squad %s".formatted(since, place);
+      case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
       case LOST ->
-          "Verdicts at risk from %s stay Unknown: squad %s lost evidence".formatted(since, place);
+          "Verdicts at risk from %s stay Unknown: %s lost evidence".formatted(since, place);
     };
   }
 

@@ -5,15 +5,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
 import jigsaw.swarm.bench.Bench;
 import jigsaw.swarm.bench.BenchOptions;
 import jigsaw.swarm.bench.BenchReport;
 import jigsaw.swarm.bench.BenchResult;
+import jigsaw.swarm.bench.LoadMachine;
 import jigsaw.swarm.bench.NodeFault;
 import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.play.Portion;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -117,23 +120,56 @@ final class BenchCommand implements Callable<Integer> {
       description = "Lines of 'EPOCH_MS[+LAPSE] WHAT' for faults inflicted on that cluster.")
   private @Nullable Path faultLog;
 
+  @Option(
+      names = "--portion",
+      paramLabel = "I/N",
+      description =
+          "Be load machine I of N for that cluster: play every Nth agent and audit its evidence.")
+  private @Nullable String portion;
+
+  @Option(
+      names = "--reader",
+      description =
+          "Play no agents, which load machines do: time and judge that cluster's verdicts.")
+  private boolean reader;
+
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startedMs = System.currentTimeMillis();
-    BenchResult result =
-        Bench.run(
-            options(),
-            line ->
-                System.err.printf(
-                    "[%4d s] %s%n", (System.currentTimeMillis() - startedMs) / 1000, line));
+    Consumer<String> progress =
+        line ->
+            System.err.printf(
+                "[%4d s] %s%n", (System.currentTimeMillis() - startedMs) / 1000, line);
+    if (portion != null) {
+      return playPortion(portion, progress);
+    }
+    BenchResult result = Bench.run(options(), progress);
     BenchReport report = new BenchReport(result);
     try (Output out = new Output()) {
       (json ? List.of(report.json()) : report.lines()).forEach(out::data);
     }
     return result.passed() ? 0 : 1;
+  }
+
+  private int playPortion(String text, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Portion played;
+    try {
+      played = Portion.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new InputException("--portion", 0, String.valueOf(e.getMessage()));
+    }
+    LoadMachine.Result result = LoadMachine.run(options(), played, progress);
+    try (Output out = new Output()) {
+      result.play().describe().lines().forEach(out::data);
+      result.failures().forEach(failure -> out.data("FAILED: " + failure));
+      out.data(
+          "Portion " + played + (result.failures().isEmpty() ? " passed the audit." : " FAILED."));
+    }
+    return result.failures().isEmpty() ? 0 : 1;
   }
 
   private BenchOptions options() {
@@ -145,6 +181,10 @@ final class BenchCommand implements Callable<Integer> {
       if ((cluster == null) != (workloadFile == null) || (cluster == null && faultLog != null)) {
         throw new IllegalArgumentException(
             "--cluster and --workload go together, and --fault-log needs them");
+      }
+      if (portion != null ? cluster == null || reader || json : reader && cluster == null) {
+        throw new IllegalArgumentException(
+            "--portion and --reader need --cluster, and --portion takes neither --reader nor --json");
       }
       workload = workloadFile == null ? workload : Workload.read(workloadFile);
       return new BenchOptions(
@@ -159,7 +199,7 @@ final class BenchCommand implements Callable<Integer> {
           nodeCpus,
           swarmCpus,
           keep,
-          cluster == null ? null : new BenchOptions.Remote(cluster, faultLog));
+          cluster == null ? null : new BenchOptions.Remote(cluster, faultLog, reader));
     } catch (IllegalArgumentException e) {
       throw new InputException("bench", 0, String.valueOf(e.getMessage()));
     }

@@ -68,7 +68,7 @@ public final class EvidenceAudit {
   }
 
   /** Closes the audit, and returns the findings so far. */
-  Findings finish(Arrivals latest) {
+  public Findings finish(Arrivals latest) {
     if (accounts.stream().allMatch(account -> account.acknowledged.isEmpty())) {
       findings.add(Fault.EMPTY_RUN, "no event was acknowledged");
     }

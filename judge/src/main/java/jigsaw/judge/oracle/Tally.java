@@ -20,16 +20,21 @@ final class Tally {
   private record Step(long atMs, Span span, int direction) {}
 
   private final List<Span> spans = new ArrayList<>();
+  private final Map<Long, Integer> addingUpByStart = new HashMap<>();
 
-  /** Joins the span with the one before where that changes nothing, which keeps the list short. */
+  /** Joins the span with an earlier one where that changes nothing, which keeps the list short. */
   void add(long fromMs, long toMs, int key, long weight) {
     if (toMs <= fromMs) {
       return;
     }
     Span last = spans.isEmpty() || spans.getLast().key != key ? null : spans.getLast();
-    if (last != null && key == ADDS_UP && last.fromMs == fromMs) {
-      spans.set(spans.size() - 1, new Span(fromMs, toMs, key, Math.addExact(last.weight, weight)));
-    } else if (last != null && key != ADDS_UP && last.fromMs <= fromMs && fromMs <= last.toMs) {
+    int twin = key == ADDS_UP ? addingUpByStart.getOrDefault(fromMs, -1) : -1;
+    if (twin >= 0 && spans.get(twin).toMs == toMs) {
+      spans.set(twin, new Span(fromMs, toMs, key, Math.addExact(spans.get(twin).weight, weight)));
+    } else if (key == ADDS_UP) {
+      addingUpByStart.put(fromMs, spans.size());
+      spans.add(new Span(fromMs, toMs, key, weight));
+    } else if (last != null && last.fromMs <= fromMs && fromMs <= last.toMs) {
       spans.set(spans.size() - 1, new Span(last.fromMs, Math.max(last.toMs, toMs), key, weight));
     } else {
       spans.add(new Span(fromMs, toMs, key, weight));

@@ -13,11 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.InputException;
 import jigsaw.swarm.generate.Planted;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
@@ -55,7 +53,7 @@ public final class Bench {
     scenario = new Scenario(workload);
     acks = scratch.folder().resolve("acks.jsonl");
     scenario.writeMission(scratch.folder().resolve("mission"));
-    nodes = remote != null ? join(remote) : create(scratch);
+    nodes = remote != null ? RemoteNodes.join(remote, scenario, progress) : create(scratch);
   }
 
   public static BenchResult run(BenchOptions options, Consumer<String> progress)
@@ -79,19 +77,6 @@ public final class Bench {
     return new Nodes(scratch.create(mission, placement), options, progress);
   }
 
-  private Testbed join(BenchOptions.Remote remote) {
-    ClusterFolder folder = ClusterFolder.open(remote.cluster());
-    if (!folder.runs(scenario.mission())) {
-      throw new InputException(
-          remote.cluster().toString(), 0, "the cluster does not run this workload's mission");
-    }
-    if (workload.liveFromMs() < System.currentTimeMillis()) {
-      throw new InputException("--workload", 0, "its start has passed; generate a later one");
-    }
-    progress.accept("waiting for the nodes of " + remote.cluster());
-    return new RemoteNodes(folder, remote.faultLog());
-  }
-
   private BenchResult run() throws IOException, InterruptedException {
     nodes.up();
     Mission mission = scenario.mission();
@@ -111,8 +96,7 @@ public final class Bench {
       problems.addAll(played.report.problems());
       double reportedShare =
           operator.counter("bytes_to_mission_tier") / operator.counter("bytes_from_agents");
-      Inquest inquest =
-          Inquest.hold(scenario, operator, acks, faults, options.overload(), progress);
+      Inquest inquest = Inquest.hold(scenario, operator, acks, faults, options, progress);
       problems.addAll(inquest.problems());
       operator.close();
       return new BenchResult(
@@ -137,13 +121,13 @@ public final class Bench {
             .formatted(workload.agents(), startsInMs / 1000, workload.durationMs() / 1000));
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
+      SwarmOptions swarm = new SwarmOptions(options.processes(), acks, progress);
       Future<PlayReport> report =
           threads.submit(
               () ->
-                  Swarm.play(
-                      nodes.folder(),
-                      workload,
-                      new SwarmOptions(options.processes(), acks, progress)));
+                  options.onlyReads()
+                      ? PlayReport.NONE
+                      : Swarm.play(nodes.folder(), workload, swarm));
       Future<Usage> usage =
           threads.submit(() -> nodes.measure(workload.liveFromMs(), workload.endsMs()));
       List<Future<Boolean>> chores = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));

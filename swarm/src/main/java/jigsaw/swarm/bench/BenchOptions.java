@@ -34,8 +34,9 @@ public record BenchOptions(
    * A cluster that already runs the workload's mission, whose start then stays as it is.
    *
    * @param faultLog where others note the faults that they inflict
+   * @param playedElsewhere whether {@link LoadMachine}s play the agents and audit their evidence
    */
-  public record Remote(Path cluster, @Nullable Path faultLog) {}
+  public record Remote(Path cluster, @Nullable Path faultLog, boolean playedElsewhere) {}
 
   public BenchOptions {
     for (NodeFault fault : faults) {
@@ -60,5 +61,9 @@ public record BenchOptions(
       throw new InputException(
           "--node-cpus", 0, "give one list of cores for each of the " + nodes + " nodes");
     }
+  }
+
+  boolean onlyReads() {
+    return remote != null && remote.playedElsewhere;
   }
 }

@@ -10,6 +10,7 @@ import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
 import jigsaw.judge.Timing;
 import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.play.PlayReport;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -86,6 +87,11 @@ public final class BenchReport {
         liveEventsPerS / usage.clusterCores(),
         "");
     add(
+        "busiest_to_median",
+        "CPU of the busiest node, against the median",
+        usage.busiestToMedian(),
+        "");
+    add(
         "decided_percent",
         "decided within 2 s, % of the ideal's " + timing.decidable(),
         100.0 * (double) timing.decided() / (double) timing.decidable(),
@@ -124,7 +130,7 @@ public final class BenchReport {
     lines.add(
         String.format(
             Locale.ROOT,
-            "%s, seed %d: %,d agents for %d s, %,d events; verdicts %s",
+            "%s, seed %d: %,d agents for %d s, %,d events played here; verdicts %s",
             workload.preset().label(),
             workload.seed(),
             workload.agents(),
@@ -158,9 +164,11 @@ public final class BenchReport {
               .stripTrailing());
     }
     lines.add(
-        generatorLimited()
-            ? "The generator was a limit: its lateness is part of these waits."
-            : "The generator kept up.");
+        result.play().equals(PlayReport.NONE)
+            ? "Only the verdicts are judged here. The run counts if every load machine passes too."
+            : generatorLimited()
+                ? "The generator was a limit: its lateness is part of these waits."
+                : "The generator kept up.");
     lines.add(
         result.passed()
             ? "The judge passed the run."

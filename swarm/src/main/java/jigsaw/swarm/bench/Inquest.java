@@ -1,18 +1,11 @@
 package jigsaw.swarm.bench;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.AckLine;
-import jigsaw.files.TraceSource;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Judge;
 import jigsaw.judge.Judgement;
@@ -21,6 +14,7 @@ import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.play.Portion;
 
 /**
  * What a finished run is found to have done.
@@ -36,7 +30,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
       Operator operator,
       Path acks,
       Testbed.Faults faults,
-      boolean overload,
+      BenchOptions options,
       Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload = scenario.workload();
@@ -45,24 +39,14 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
     List<List<Run.Seen>> feeds = operator.feeds();
     List<String> problems = new ArrayList<>(operator.awaitFullCopies());
     progress.accept("working out the truth");
-    Truth truth = truthOf(scenario);
-    progress.accept("reading back %,d stored events".formatted(truth.trace().eventCount()));
-    EvidenceAudit audit = new EvidenceAudit(truth.trace(), truth.links().earliest());
+    Truth truth = Truth.of(scenario, Portion.WHOLE);
     Uptake uptake = new Uptake(workload, scenario.outages(), truth.trace());
-    Roster roster = new Roster(scenario.mission());
-    try (Stream<String> lines = Files.lines(acks)) {
-      lines
-          .parallel()
-          .map(AckLine::parse)
-          .forEach(
-              ack -> {
-                int agent = roster.agentNamed(ack.agent());
-                audit.acknowledged(agent, ack.first(), ack.last(), ack.atMs());
-                uptake.acknowledged(agent, ack.first(), ack.last(), ack.atMs());
-              });
-    }
-    operator.audit(audit);
-    if (faults.lapses().isEmpty() && uptake.longestStarvedMs() > STARVED_MS) {
+    EvidenceAudit audit =
+        options.onlyReads()
+            ? null
+            : StoredEvidence.audit(
+                truth, Portion.WHOLE, acks, uptake::acknowledged, operator.client(), progress);
+    if (audit != null && faults.lapses().isEmpty() && uptake.longestStarvedMs() > STARVED_MS) {
       problems.add("a squad got no acknowledgement for " + uptake.longestStarvedMs() + " ms");
     }
 
@@ -81,21 +65,15 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
             earliest,
             latest,
             workload.liveFromMs(),
-            overload ? Long.MAX_VALUE : Run.PROMISED_WAIT_MS,
+            options.overload() ? Long.MAX_VALUE : Run.PROMISED_WAIT_MS,
             feeds,
             operator.polls(),
             finals,
             faults.lapses());
-    return new Inquest(Judge.judge(new Oracle(truth.trace()), run, audit), uptake, problems);
-  }
-
-  private static Truth truthOf(Scenario scenario) {
-    int parts = Math.min(8, Runtime.getRuntime().availableProcessors());
-    return Truth.read(
-        scenario.mission(),
-        IntStream.range(0, parts)
-            .<Supplier<TraceSource>>mapToObj(
-                part -> () -> scenario.trace(agent -> agent % parts == part))
-            .toList());
+    Oracle oracle = new Oracle(truth.trace());
+    return new Inquest(
+        audit == null ? Judge.judgeVerdicts(oracle, run) : Judge.judge(oracle, run, audit),
+        uptake,
+        problems);
   }
 }

@@ -1,7 +1,5 @@
 package jigsaw.swarm.bench;
 
-import java.io.ByteArrayInputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
@@ -17,10 +14,7 @@ import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.TraceLine;
-import jigsaw.files.TraceReader;
 import jigsaw.files.VerdictJson;
-import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Run;
 import jigsaw.wire.Cursor;
 import tools.jackson.databind.JsonNode;
@@ -59,6 +53,10 @@ public final class Operator implements AutoCloseable {
     } catch (UnreachableException e) {
       // Promise 3 is about what readers are shown, not about whether they are.
     }
+  }
+
+  ClusterClient client() {
+    return client;
   }
 
   public List<Run.Poll> polls() {
@@ -138,29 +136,10 @@ public final class Operator implements AutoCloseable {
         .sum();
   }
 
-  /** Downloads every stored event into the audit. */
-  public void audit(EvidenceAudit audit) {
-    ClusterClient latest = client.refreshed();
-    IntStream.range(0, mission.agents().size())
-        .parallel()
-        .forEach(agent -> audit(latest, agent, audit));
-  }
-
   @Override
   public void close() {
     subscription.close();
     stalledFeeds.keySet().forEach(FeedSubscription::close);
-  }
-
-  private void audit(ClusterClient latest, int agent, EvidenceAudit audit) {
-    StringBuilder lines = new StringBuilder();
-    latest.evidence(agent, line -> lines.append(line).append('\n'));
-    var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
-    try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
-      while (reader.next() instanceof TraceLine.Recorded stored) {
-        audit.stored(stored.agent(), stored.event());
-      }
-    }
   }
 
   private FeedSubscription follow(List<Run.Seen> feed) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import jigsaw.client.UnreachableException;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
 import jigsaw.judge.Run;
+import jigsaw.swarm.generate.Scenario;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -30,14 +32,30 @@ final class RemoteNodes implements Testbed {
   private static final Pattern NOTE = Pattern.compile("(\\d{1,15})(?:\\+(\\w+))? +(.+)");
   private static final long SAMPLE_MS = 2000;
 
+  private record Life(int node, long startedMs) {}
+
   private final ClusterFolder folder;
   private final ClusterClient client;
   private final @Nullable Path faultLog;
 
-  RemoteNodes(ClusterFolder folder, @Nullable Path faultLog) {
+  private RemoteNodes(ClusterFolder folder, @Nullable Path faultLog) {
     this.folder = folder;
     this.faultLog = faultLog;
     client = new ClusterClient(folder);
+  }
+
+  static RemoteNodes join(
+      BenchOptions.Remote remote, Scenario scenario, Consumer<String> progress) {
+    ClusterFolder folder = ClusterFolder.open(remote.cluster());
+    if (!folder.runs(scenario.mission())) {
+      throw new InputException(
+          remote.cluster().toString(), 0, "the cluster does not run this workload's mission");
+    }
+    if (scenario.workload().liveFromMs() < System.currentTimeMillis()) {
+      throw new InputException("--workload", 0, "its start has passed; generate a later one");
+    }
+    progress.accept("waiting for the nodes of " + remote.cluster());
+    return new RemoteNodes(folder, remote.faultLog());
   }
 
   @Override
@@ -57,15 +75,15 @@ final class RemoteNodes implements Testbed {
   /** Takes the nodes' own word, since their processes are out of sight. */
   @Override
   public Usage measure(long fromMs, long toMs) throws InterruptedException {
-    Map<String, Long> cpuAtStartMs = new ConcurrentHashMap<>();
-    Map<String, Long> cpuLatestMs = new ConcurrentHashMap<>();
+    Map<Life, Long> cpuAtStartMs = new ConcurrentHashMap<>();
+    Map<Life, Long> cpuLatestMs = new ConcurrentHashMap<>();
     AtomicLong peakBytes = new AtomicLong();
     List<Thread> samplers = new ArrayList<>();
     for (int node = 0; node < folder.placement().nodes().size(); node++) {
       int index = node;
       Consumer<JsonNode> note =
           process -> {
-            String key = index + " " + process.path("started").asLong(0);
+            Life key = new Life(index, process.path("started").asLong(0));
             long cpuMs = process.path("cpu_ms").asLong(0);
             boolean young = process.path("started").asLong(0) > fromMs;
             cpuAtStartMs.putIfAbsent(key, young ? 0 : cpuMs);
@@ -78,11 +96,12 @@ final class RemoteNodes implements Testbed {
     for (Thread sampler : samplers) {
       sampler.join();
     }
-    double cpuMs =
-        cpuLatestMs.entrySet().stream()
-            .mapToDouble(used -> used.getValue() - cpuAtStartMs.getOrDefault(used.getKey(), 0L))
-            .sum();
-    return new Usage(cpuMs / (double) (toMs - fromMs), here.swarmCores(), peakBytes.get());
+    double[] cores = new double[samplers.size()];
+    cpuLatestMs.forEach(
+        (life, cpuMs) ->
+            cores[life.node] +=
+                (double) (cpuMs - cpuAtStartMs.getOrDefault(life, 0L)) / (double) (toMs - fromMs));
+    return new Usage(Arrays.stream(cores).boxed().toList(), here.swarmCores(), peakBytes.get());
   }
 
   @Override

@@ -2,11 +2,14 @@ package jigsaw.swarm.bench;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.TraceLine;
 import jigsaw.files.TraceSource;
 import jigsaw.judge.LinkHistory;
 import jigsaw.judge.oracle.Trace;
+import jigsaw.swarm.generate.Scenario;
+import jigsaw.swarm.play.Portion;
 
 /** What the agents recorded and what their links did, as the judge takes them. */
 public record Truth(Trace trace, LinkHistory links) {
@@ -16,6 +19,21 @@ public record Truth(Trace trace, LinkHistory links) {
     Truth truth = new Truth(new Trace(mission), new LinkHistory(mission.agents().size()));
     sources.parallelStream().forEach(truth::add);
     return truth;
+  }
+
+  /** Generates a portion's lines again. The other agents' logs stay empty. */
+  static Truth of(Scenario scenario, Portion portion) {
+    int parts = Math.min(8, Runtime.getRuntime().availableProcessors());
+    return read(
+        scenario.mission(),
+        IntStream.range(0, parts)
+            .<Supplier<TraceSource>>mapToObj(
+                part ->
+                    () ->
+                        scenario.trace(
+                            agent ->
+                                portion.holds(agent) && agent / portion.count() % parts == part))
+            .toList());
   }
 
   private void add(Supplier<TraceSource> opener) {

@@ -14,11 +14,21 @@ import jigsaw.client.LocalCluster;
 /**
  * What the processes used during the live part, sampled from outside them.
  *
+ * @param nodeCores for each node, or for each process where they are watched from outside
  * @param swarmCores the agents, the fault proxy and the benchmark's own reader
  * @param peakMemoryBytes the largest resident size of any node
  */
-public record Usage(double clusterCores, double swarmCores, long peakMemoryBytes) {
+public record Usage(List<Double> nodeCores, double swarmCores, long peakMemoryBytes) {
   private static final long SAMPLE_MS = 500;
+
+  public double clusterCores() {
+    return nodeCores.stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  double busiestToMedian() {
+    List<Double> sorted = nodeCores.stream().sorted().toList();
+    return sorted.isEmpty() ? Double.NaN : sorted.getLast() / sorted.get(sorted.size() / 2);
+  }
 
   static Usage measure(LocalCluster cluster, long fromMs, long toMs) throws InterruptedException {
     int nodes = cluster.folder().placement().nodes().size();
@@ -60,6 +70,9 @@ public record Usage(double clusterCores, double swarmCores, long peakMemoryBytes
     double clusterMs = nodePids.stream().mapToDouble(pid -> cpuUsedMs.getOrDefault(pid, 0L)).sum();
     double allMs = cpuUsedMs.values().stream().mapToDouble(Long::doubleValue).sum();
     double spanMs = (double) (toMs - fromMs);
-    return new Usage(clusterMs / spanMs, (allMs - clusterMs) / spanMs, peakBytes);
+    return new Usage(
+        nodePids.stream().map(pid -> cpuUsedMs.getOrDefault(pid, 0L) / spanMs).toList(),
+        (allMs - clusterMs) / spanMs,
+        peakBytes);
   }
 }

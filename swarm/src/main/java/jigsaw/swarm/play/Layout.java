@@ -6,8 +6,10 @@ import java.util.stream.IntStream;
 /**
  * How the fleet is dealt out. A share is the agents of one thread and spool; agents go round the
  * shares in turn, so a busy squad or a dark region loads them all alike.
+ *
+ * @param agents those of the portion
  */
-record Layout(int agents, int processes, int shares) {
+record Layout(Portion portion, int agents, int processes, int shares) {
   private static final int AGENTS_PER_SHARE = 750;
 
   /** Each process compiles the same code again, which a small machine feels for a minute. */
@@ -21,7 +23,8 @@ record Layout(int agents, int processes, int shares) {
   /**
    * Uses more processes than asked for if they could not open enough files, and never idle ones.
    */
-  static Layout of(int agents, int wantedProcesses, long maxOpenFiles) {
+  static Layout of(Portion portion, int fleet, int wantedProcesses, long maxOpenFiles) {
+    int agents = portion.sizeIn(fleet);
     long fitting = Math.max(1, (long) ((maxOpenFiles - FILES_RESERVED) / FILES_PER_AGENT));
     long wanted =
         wantedProcesses > 0
@@ -29,15 +32,17 @@ record Layout(int agents, int processes, int shares) {
             : Math.ceilDiv(agents, Math.clamp(fitting * 2 / 3, 1, AGENTS_PER_PROCESS));
     int processes = Math.clamp(wanted, 1, Math.max(1, agents));
     int sharesEach = Math.max(1, Math.ceilDiv(agents, processes * AGENTS_PER_SHARE));
-    return new Layout(agents, processes, processes * sharesEach);
+    return new Layout(portion, agents, processes, processes * sharesEach);
   }
 
+  /** Or -1 for an agent that another machine plays. */
   int shareOf(int agent) {
-    return agent % shares;
+    return portion.holds(agent) ? portion.rankOf(agent) % shares : -1;
   }
 
   List<Integer> agentsOf(int share) {
-    return IntStream.iterate(share, agent -> agent < agents, agent -> agent + shares)
+    return IntStream.iterate(share, rank -> rank < agents, rank -> rank + shares)
+        .map(portion::agent)
         .boxed()
         .toList();
   }

@@ -26,6 +26,10 @@ public record PlayReport(
     long receivedBytes,
     List<String> problems) {
 
+  /** Of a machine that played nothing. */
+  public static final PlayReport NONE =
+      new PlayReport(0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, 0, 0, 0, List.of());
+
   /** Events that the cluster will never acknowledge. */
   public long rejected() {
     return events - acknowledged - heldByJammed;

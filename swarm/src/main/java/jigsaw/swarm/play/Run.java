@@ -26,6 +26,7 @@ record Run(
     return Stream.of(
             cluster,
             folder,
+            layout.portion(),
             layout.agents(),
             layout.processes(),
             layout.shares(),
@@ -42,6 +43,7 @@ record Run(
         Path.of(words.next()),
         Path.of(words.next()),
         new Layout(
+            Portion.parse(words.next()),
             Integer.parseInt(words.next()),
             Integer.parseInt(words.next()),
             Integer.parseInt(words.next())),

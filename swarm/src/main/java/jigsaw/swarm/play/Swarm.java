@@ -34,13 +34,25 @@ public final class Swarm {
 
   /** Reads the whole trace first, so that nothing of a bad one reaches the cluster. */
   public static PlayReport play(ClusterFolder cluster, TraceSource trace, SwarmOptions options) {
-    return run(cluster, options, null, (layout, folder) -> TraceParts.split(trace, layout, folder));
+    return run(
+        cluster,
+        Portion.WHOLE,
+        options,
+        null,
+        (layout, folder) -> TraceParts.split(trace, layout, folder));
   }
 
   /** Has each worker generate its own agents' lines. The cluster runs the workload's mission. */
   public static PlayReport play(ClusterFolder cluster, Workload workload, SwarmOptions options) {
+    return play(cluster, workload, Portion.WHOLE, options);
+  }
+
+  /** The same for one portion of the fleet, whose rest other machines play. */
+  public static PlayReport play(
+      ClusterFolder cluster, Workload workload, Portion portion, SwarmOptions options) {
     return run(
         cluster,
+        portion,
         options,
         workload,
         (_, folder) -> {
@@ -50,12 +62,16 @@ public final class Swarm {
   }
 
   private static PlayReport run(
-      ClusterFolder cluster, SwarmOptions options, @Nullable Workload workload, Preparation lines) {
+      ClusterFolder cluster,
+      Portion portion,
+      SwarmOptions options,
+      @Nullable Workload workload,
+      Preparation lines) {
     long liveFromMs =
         Math.max(System.currentTimeMillis(), workload == null ? 0 : workload.liveFromMs());
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
-    Layout layout = Layout.of(agents, options.processes(), maxOpenFiles());
+    Layout layout = Layout.of(portion, agents, options.processes(), maxOpenFiles());
     if (options.processes() > 0 && layout.processes() > options.processes()) {
       options
           .progress()

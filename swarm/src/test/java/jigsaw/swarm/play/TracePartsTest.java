@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.files.TraceLine;
@@ -27,7 +28,10 @@ class TracePartsTest {
     Iterator<TraceLine> trace = Stream.concat(lines.stream(), Stream.of(slow)).iterator();
 
     long lastEventMs =
-        TraceParts.split(() -> trace.hasNext() ? trace.next() : null, new Layout(4, 2, 2), folder);
+        TraceParts.split(
+            () -> trace.hasNext() ? trace.next() : null,
+            new Layout(Portion.WHOLE, 4, 2, 2),
+            folder);
 
     List<TraceLine> expected = new ArrayList<>(lines);
     expected.removeIf(line -> line.timeMs() % 2 == 0);
@@ -41,10 +45,30 @@ class TracePartsTest {
 
   @Test
   void processesFitTheLimitOnOpenFiles() {
-    assertThat(Layout.of(6000, 0, 20_000)).isEqualTo(new Layout(6000, 3, 9));
-    assertThat(Layout.of(6000, 1, 20_000)).isEqualTo(new Layout(6000, 2, 8));
-    assertThat(Layout.of(6000, 1000, 20_000)).isEqualTo(new Layout(6000, 1000, 1000));
-    assertThat(Layout.of(5, 1000, 20_000)).isEqualTo(new Layout(5, 5, 5));
-    assertThat(Layout.of(600, 0, 1024).processes()).isEqualTo(8);
+    assertThat(Layout.of(Portion.WHOLE, 6000, 0, 20_000))
+        .isEqualTo(new Layout(Portion.WHOLE, 6000, 3, 9));
+    assertThat(Layout.of(Portion.WHOLE, 6000, 1, 20_000))
+        .isEqualTo(new Layout(Portion.WHOLE, 6000, 2, 8));
+    assertThat(Layout.of(Portion.WHOLE, 6000, 1000, 20_000))
+        .isEqualTo(new Layout(Portion.WHOLE, 6000, 1000, 1000));
+    assertThat(Layout.of(Portion.WHOLE, 5, 1000, 20_000))
+        .isEqualTo(new Layout(Portion.WHOLE, 5, 5, 5));
+    assertThat(Layout.of(Portion.WHOLE, 600, 0, 1024).processes()).isEqualTo(8);
+  }
+
+  @Test
+  void loadMachinesTogetherPlayEachAgentOnce() {
+    List<Integer> played = new ArrayList<>();
+    for (String portion : List.of("1/3", "2/3", "3/3")) {
+      Layout layout = Layout.of(Portion.parse(portion), 100, 4, 20_000);
+      for (int share = 0; share < layout.shares(); share++) {
+        int own = share;
+        assertThat(IntStream.range(0, 100).filter(agent -> layout.shareOf(agent) == own))
+            .isEqualTo(layout.agentsOf(share));
+        played.addAll(layout.agentsOf(share));
+      }
+    }
+    assertThat(played)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 100).boxed().toList());
   }
 }

@@ -1,0 +1,71 @@
+package jigsaw.swarm.bench;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.AckLine;
+import jigsaw.files.TraceLine;
+import jigsaw.files.TraceReader;
+import jigsaw.judge.EvidenceAudit;
+import jigsaw.swarm.play.Portion;
+
+/** Holds what agents were told, and what the cluster now gives back, against what they recorded. */
+final class StoredEvidence {
+  /** Also hears each acknowledgement. */
+  interface Listener {
+    void acknowledged(int agent, long firstSeq, long lastSeq, long atMs);
+  }
+
+  private StoredEvidence() {}
+
+  static EvidenceAudit audit(
+      Truth truth,
+      Portion portion,
+      Path acks,
+      Listener listener,
+      ClusterClient client,
+      Consumer<String> progress)
+      throws IOException {
+    progress.accept("reading back %,d stored events".formatted(truth.trace().eventCount()));
+    Mission mission = truth.trace().mission();
+    EvidenceAudit audit = new EvidenceAudit(truth.trace(), truth.links().earliest());
+    Roster roster = new Roster(mission);
+    try (Stream<String> lines = Files.lines(acks)) {
+      lines
+          .parallel()
+          .map(AckLine::parse)
+          .forEach(
+              ack -> {
+                int agent = roster.agentNamed(ack.agent());
+                audit.acknowledged(agent, ack.first(), ack.last(), ack.atMs());
+                listener.acknowledged(agent, ack.first(), ack.last(), ack.atMs());
+              });
+    }
+    ClusterClient latest = client.refreshed();
+    IntStream.range(0, mission.agents().size())
+        .parallel()
+        .filter(portion::holds)
+        .forEach(agent -> download(latest, mission, agent, audit));
+    return audit;
+  }
+
+  private static void download(
+      ClusterClient client, Mission mission, int agent, EvidenceAudit audit) {
+    StringBuilder lines = new StringBuilder();
+    client.evidence(agent, line -> lines.append(line).append('\n'));
+    var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
+    try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
+      while (reader.next() instanceof TraceLine.Recorded stored) {
+        audit.stored(stored.agent(), stored.event());
+      }
+    }
+  }
+}

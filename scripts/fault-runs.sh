@@ -29,7 +29,7 @@ runs=(
   "reader      $fleet 40s --fault stalled-reader:all@2s+35s"
   "replay-flap $fleet 40s --preset flapping"
   "replay-kill $fleet 40s --fault kill:n1@20.2s+8s"
-  "region-replay --preset region-replay --agents $((agents > 1000 ? agents : 1000)) --duration 60s --lead 90s"
+  "region-replay --preset region-replay --agents $((agents > 1000 ? agents : 1000)) --duration 60s --lead 45s"
   "region      --agents $((agents > 1000 ? agents : 1000)) --duration 50s --rate 5 --nodes 6 --fault region:n4,n5,n6@6s+30s"
   "overload    $fleet 60s --rate ${OVERLOAD_RATE:-400} --node-cpus 0/0/0 --overload --preset demo"
 )

@@ -1,5 +1,7 @@
 package jigsaw.server;
 
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.rule.Rulebook;
@@ -83,6 +85,11 @@ public final class Node {
 
   public MissionTier missionTier() {
     return missionTier;
+  }
+
+  /** This node's members of Raft groups. */
+  public List<Group> groups() {
+    return Stream.concat(control.member().stream(), missionTier.groups().stream()).toList();
   }
 
   /** What keeps this node from serving, for a person. It is empty once the node serves. */

@@ -107,6 +107,7 @@ public final class NodeProcess {
             node.squads()::evidence,
             node.squads()::markers,
             node::awaited,
+            node::groups,
             node.administration()));
   }
 

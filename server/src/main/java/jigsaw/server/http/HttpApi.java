@@ -103,6 +103,9 @@ public final class HttpApi implements AutoCloseable {
                     current.get().mission(), current.get().placement(), queries, json.get())
                 ::status);
     get.accept("/v1/configuration", () -> admin::configuration);
+    GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
+    get.accept("/v1/gate", () -> gate::waiting);
+    config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
     get.accept("/v1/audit", () -> admin::audit);
     get.accept("/v1/map", () -> operator::map);
     get.accept("/v1/situation", () -> operator::situation);

@@ -1,5 +1,6 @@
 package jigsaw.server.http;
 
+import jigsaw.consensus.Group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public record NodeServices(
     EvidencePages evidence,
     MarkerPages markers,
     Supplier<List<String>> awaited,
+    Supplier<List<Group>> groups,
     Administration administration) {
   /** Reads an agent's durable events. */
   public interface EvidencePages {

@@ -51,7 +51,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> CompletableFuture.completedFuture(tier),
         this::evidence,
         (_, _) -> CompletableFuture.completedFuture(List.of()),
-        () -> awaited,
+        () -> awaited, List::of,
         this);
   }
 

@@ -10,7 +10,7 @@ set -uo pipefail
 cd "$(dirname "$0")/.."
 logs=${LOGS:-run/fault-runs}
 agents=${AGENTS:-480}
-fleet="--agents $agents --duration"
+fleet="--agents $agents --lead $((30 + agents / 400))s --duration"
 
 # In a run of 40 s, the dark squad returns at 19.7 s.
 runs=(
@@ -30,8 +30,8 @@ runs=(
   "replay-flap $fleet 40s --preset flapping"
   "replay-kill $fleet 40s --fault kill:n1@20.2s+8s"
   "region-replay --preset region-replay --agents $((agents > 1000 ? agents : 1000)) --duration 60s --lead 45s"
-  "region      --agents $((agents > 1000 ? agents : 1000)) --duration 50s --rate 5 --nodes 6 --fault region:n4,n5,n6@6s+30s"
-  "overload    $fleet 60s --rate ${OVERLOAD_RATE:-400} --node-cpus 0/0/0 --overload --preset demo"
+  "region      --agents $((agents > 1000 ? agents : 1000)) --duration 50s --lead 40s --rate 5 --nodes 6 --fault region:n4,n5,n6@6s+30s"
+  "overload    $fleet 60s --preset demo --rate ${OVERLOAD_RATE:-400} --node-cpus 0/0/0 --overload"
 )
 
 for name in "$@"; do

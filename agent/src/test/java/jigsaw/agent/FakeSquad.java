@@ -43,6 +43,11 @@ final class FakeSquad {
   int futureRejections;
   boolean conflicting;
 
+  /** Frames of the replay lane wait here while this is set, as in a node that is far behind. */
+  boolean queueingReplay;
+
+  final List<FromAgent.Events> queuedReplay = new ArrayList<>();
+
   private final World world;
   private final Mission mission;
   private final VerifyingKey key;
@@ -112,7 +117,11 @@ final class FakeSquad {
         case FromAgent.Ping _ -> link.send(new ToAgent.Pong().encode());
         case FromAgent.Events sent -> {
           charge(sent.lane(), frame);
-          take(sent);
+          if (queueingReplay && sent.lane() == Lane.REPLAY) {
+            queuedReplay.add(sent);
+          } else {
+            take(sent);
+          }
         }
         case FromAgent.Markers sent -> {
           charge(sent.lane(), frame);

@@ -111,6 +111,17 @@ class SendingTest {
   }
 
   @Test
+  void aBacklogIsNotSentAgainToReplicasThatAreOnlyBehind() {
+    rig.robot.radio().jam();
+    rig.work(5000);
+    squad.queueingReplay = true;
+    rig.robot.radio().up();
+    rig.work(30_000);
+
+    assertThat(squad.queuedReplay).filteredOn(sent -> sent.batch().firstSeq() == 1).hasSize(1);
+  }
+
+  @Test
   void afterAJamLiveEventsAndTheBacklogsUrgentOnesGoFirst() {
     rig.work(1000);
     rig.robot.radio().jam();

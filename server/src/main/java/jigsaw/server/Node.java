@@ -1,9 +1,9 @@
 package jigsaw.server;
 
-import java.util.stream.Stream;
-import jigsaw.consensus.Group;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;

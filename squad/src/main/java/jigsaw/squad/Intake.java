@@ -18,8 +18,8 @@ import jigsaw.wire.agent.ToAgent;
 
 /**
  * One lane's way from agents' frames to durable evidence. Only so much is under way at once; other
- * frames wait undecoded, in order of arrival, and since every link has the same credit that is a
- * fair share for each.
+ * frames wait undecoded, in order of arrival but the urgent ones first, and since every link has
+ * the same credit that is a fair share for each.
  */
 final class Intake {
   /** How far ahead of this node's clock input may be dated and still count as due. */
@@ -33,6 +33,9 @@ final class Intake {
   /** A log with this many holes takes only events that join what it has. */
   private static final int MOST_RANGES = 16_384;
 
+  /** Urgent frames pass the others, which an agent that calls everything urgent must not starve. */
+  private static final int MOST_URGENT_IN_A_ROW = 64;
+
   private final StripeContext stripe;
   private final Lane lane;
   private final Priority priority;
@@ -42,6 +45,8 @@ final class Intake {
   private final Signatures signatures;
   private final Acknowledgements acknowledgements;
   private final Deque<Delivery> waiting = new ArrayDeque<>();
+  private final Deque<Delivery> waitingUrgent = new ArrayDeque<>();
+  private int urgentInARow;
   private long waitingBytes;
   private long underWayBytes;
   private boolean stepQueued;
@@ -70,19 +75,19 @@ final class Intake {
   /** Takes a frame of events or markers for which the session had credit. */
   void take(Session session, byte[] frame) {
     Delivery delivery = new Delivery(session, frame);
-    if (lane == Lane.LIVE && waiting.isEmpty() && underWayBytes < underWayLimitBytes) {
+    if (lane == Lane.LIVE && waitingBytes == 0 && underWayBytes < underWayLimitBytes) {
       delivery.start();
     } else if (waitingBytes >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
     } else {
-      waiting.add(delivery);
+      (FromAgent.isUrgent(frame) ? waitingUrgent : waiting).add(delivery);
       waitingBytes += delivery.bytes();
       queueStep();
     }
   }
 
   private void queueStep() {
-    if (!stepQueued && !waiting.isEmpty() && underWayBytes < underWayLimitBytes) {
+    if (!stepQueued && waitingBytes > 0 && underWayBytes < underWayLimitBytes) {
       stepQueued = true;
       stripe.scheduler().defer(priority, this::step);
     }
@@ -90,7 +95,10 @@ final class Intake {
 
   private int step() {
     stepQueued = false;
-    Delivery delivery = waiting.removeFirst();
+    boolean urgent =
+        !waitingUrgent.isEmpty() && (waiting.isEmpty() || urgentInARow < MOST_URGENT_IN_A_ROW);
+    urgentInARow = urgent ? Math.min(urgentInARow + 1, MOST_URGENT_IN_A_ROW) : 0;
+    Delivery delivery = (urgent ? waitingUrgent : waiting).removeFirst();
     waitingBytes -= delivery.bytes();
     int entries = delivery.session.isOpen() ? delivery.start() : 0;
     queueStep();

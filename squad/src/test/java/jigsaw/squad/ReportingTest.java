@@ -9,6 +9,8 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.host.sim.World;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +167,18 @@ class ReportingTest {
     world.network().heal();
     cluster.await(() -> shard.hasViolation(0), 20_000);
     assertThat(cluster.counter(0, Counters.Name.REFOLDS)).isEqualTo(1);
+  }
+
+  @Test
+  void aViolationBuriedInABacklogIsReportedBeforeTheRestIsStored() {
+    EventBatch backlog = TestCluster.positions(0, 1, 200_000);
+    TestLink link = cluster.connect(0, 0);
+    link.replay(backlog);
+    cluster.await(() -> link.ackedEvents.contains(10_000), 1000);
+    EventBatch piece = cluster.emission(1, 5000, 100);
+    cluster.connect(1, 0).sendFrame(new FromAgent.Events(Lane.REPLAY, true, piece).encode());
+    cluster.await(() -> shard.hasViolation(0), 100);
+    assertThat(link.hasAck(backlog)).isFalse();
   }
 
   @Test

@@ -3,7 +3,6 @@ package jigsaw.system;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.RobotAgent;
 import jigsaw.client.ClusterFolder;

@@ -1,5 +1,8 @@
 package jigsaw.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,17 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.BufferedReader;
 import jigsaw.agent.RobotAgent;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.VerdictQuery;
 import jigsaw.files.Json;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -154,7 +153,9 @@ class FaultsTest {
   }
 
   private static boolean settled(String verdicts) {
-    return !verdicts.isEmpty() && !verdicts.contains("unknown") && !verdicts.contains("unavailable");
+    return !verdicts.isEmpty()
+        && !verdicts.contains("unknown")
+        && !verdicts.contains("unavailable");
   }
 
   private Path mission(boolean over) throws IOException {

@@ -47,6 +47,7 @@ final class Session implements Link.Handler {
   private boolean welcomed;
   private long helloMs;
   private long heardMs;
+  private long acknowledgedMs = Long.MIN_VALUE;
   private long bytesSinceHeard;
   private long roundTripMs;
   private long hotRules;
@@ -89,6 +90,11 @@ final class Session implements Link.Handler {
   /** How long an answer that is due at once may take. */
   long patienceMs() {
     return Math.max(MIN_PATIENCE_MS, 3 * roundTripMs);
+  }
+
+  /** Whether its node has lately made something durable, so that what it holds is only queued. */
+  boolean working(long nowMs) {
+    return acknowledgedMs > nowMs - StallWatch.STALL_MS;
   }
 
   boolean awaitsPong() {
@@ -159,7 +165,12 @@ final class Session implements Link.Handler {
         roundTripMs = Math.min(heardMs - helloMs, MIN_SUSPICION_MS);
         grant(welcome.credit());
       }
-      case ToAgent.Ack ack -> grant(ack.credit());
+      case ToAgent.Ack ack -> {
+        if (!ack.events().isEmpty() || !ack.windows().isEmpty()) {
+          acknowledgedMs = heardMs;
+        }
+        grant(ack.credit());
+      }
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pong _ -> ponged();
       case ToAgent.Reject _, ToAgent.Refused _ -> {}

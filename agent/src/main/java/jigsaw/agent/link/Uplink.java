@@ -205,10 +205,11 @@ public final class Uplink {
     }
     if (stalled(nowMs)) {
       // If a session that was left earlier holds the items, this one has yet to be tried.
-      if (replicas.open().stream().allMatch(s -> s.equals(session) || s.outstanding.isEmpty())) {
+      if (!session.working(nowMs)
+          && replicas.open().stream().allMatch(s -> s.equals(session) || s.outstanding.isEmpty())) {
         moved = failover.late(nowMs);
       }
-      replicas.open().forEach(this::requeue);
+      replicas.open().stream().filter(s -> !s.working(nowMs)).forEach(this::requeue);
     } else if (!moved && nowMs >= flights.lateAtMs(session, failover)) {
       moved = failover.late(nowMs);
       if (!moved) {

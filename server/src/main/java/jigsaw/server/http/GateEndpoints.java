@@ -1,11 +1,10 @@
 package jigsaw.server.http;
 
+import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-
-import io.javalin.http.Context;
 import jigsaw.consensus.Group;
 import jigsaw.files.Json;
 import jigsaw.wire.Placement;

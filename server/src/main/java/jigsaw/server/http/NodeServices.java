@@ -1,9 +1,9 @@
 package jigsaw.server.http;
 
-import jigsaw.consensus.Group;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import jigsaw.consensus.Group;
 import jigsaw.core.log.Marker;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;

@@ -51,7 +51,8 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> CompletableFuture.completedFuture(tier),
         this::evidence,
         (_, _) -> CompletableFuture.completedFuture(List.of()),
-        () -> awaited, List::of,
+        () -> awaited,
+        List::of,
         this);
   }
 

@@ -23,6 +23,11 @@ public sealed interface FromAgent {
 
   byte[] encode();
 
+  /** Whether the frame holds urgent events, without reading them. */
+  static boolean isUrgent(byte[] frame) {
+    return frame.length > 0 && (frame[0] & ~1) == EVENTS + 2;
+  }
+
   /**
    * Reads a frame.
    *

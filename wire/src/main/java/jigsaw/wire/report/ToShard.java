@@ -27,7 +27,9 @@ public sealed interface ToShard {
   int stripe();
 
   /** The version that it is written for, if that matters. A shard takes any up to its own. */
-default int missionVersion() { return 0; }
+  default int missionVersion() {
+    return 0;
+  }
 
   /**
    * One report of a stream. The shard applies a stream's reports in order and once each. The sender

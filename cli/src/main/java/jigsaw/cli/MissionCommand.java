@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "mission",
     description = "Changes the mission of a running cluster.",
-    subcommands = {MissionApplyCommand.class})
+    subcommands = {MissionExportCommand.class, MissionApplyCommand.class})
 final class MissionCommand {}

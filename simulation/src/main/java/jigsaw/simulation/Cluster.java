@@ -59,6 +59,21 @@ final class Cluster {
         .orElse(null);
   }
 
+  /** The latest configuration that any node has known. */
+  Configuration configuration() {
+    return Arrays.stream(nodes)
+        .filter(Objects::nonNull)
+        .map(node -> node.control().current())
+        .max(Comparator.comparingLong(Configuration::revision))
+        .orElseThrow();
+  }
+
+  /** How many placements have come about without a change of the mission. */
+  long replacements() {
+    Configuration known = configuration();
+    return known.placement().version() - 1 - known.mission().edition();
+  }
+
   /** The latest that any node has known. */
   Placement placement() {
     return Arrays.stream(nodes)

@@ -14,7 +14,7 @@ final class DiskLosses {
   private final Map<Integer, Drive.Image> backups = new HashMap<>();
   private int victim = NOBODY;
   private int losses;
-  private long versionWhenWhole = 1;
+  private long replacementsWhenWhole;
   private boolean overlapped;
 
   /** A flipped bit may lie unnoticed for long, and redundancy is not back before it is found. */
@@ -35,7 +35,7 @@ final class DiskLosses {
     overlapped |=
         victim != NOBODY
             && stage.setup().severity() == Setup.Severity.ANYTHING
-            && cluster.placement().version() > versionWhenWhole;
+            && cluster.replacements() > replacementsWhenWhole;
     return overlapped;
   }
 
@@ -76,7 +76,7 @@ final class DiskLosses {
   private void restored(int loss) {
     if (loss == losses && !overlappedReplacement()) {
       victim = NOBODY;
-      versionWhenWhole = cluster.placement().version();
+      replacementsWhenWhole = cluster.replacements();
     }
   }
 

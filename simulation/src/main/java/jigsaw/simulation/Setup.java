@@ -59,6 +59,10 @@ record Setup(
         severity == 0 ? Severity.NONE : severity < 4 ? Severity.ONE_MACHINE : Severity.ANYTHING);
   }
 
+  Setup with(Mission mission, Trace otherActions, Placement otherPlacement) {
+    return new Setup(new Rulebook(mission), otherActions, otherPlacement, control, store, severity);
+  }
+
   static SigningKey key(int agent) {
     return KEYS.get(agent);
   }

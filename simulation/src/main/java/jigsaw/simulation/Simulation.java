@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long PATIENCE_MS = 20_000;
   private static final long FOR_GOOD_MS = 3_600_000;
-  private static final long LOOK_EVERY_MS = 100;
 
   /**
    * A run that kept every invariant.
@@ -272,14 +271,7 @@ public final class Simulation {
                 : "it is not both rejected and reported");
   }
 
-  /** Runs until nothing is awaited, and breaks the invariant if that takes too long. */
   private void await(Invariant invariant, Supplier<String> awaited) {
-    long deadlineMs = stage.elapsedMs() + PATIENCE_MS;
-    for (String what = awaited.get(); !what.isEmpty(); what = awaited.get()) {
-      if (stage.elapsedMs() > deadlineMs) {
-        stage.referee().broken(invariant, "after %d ms, %s", PATIENCE_MS, what);
-      }
-      world.runFor(LOOK_EVERY_MS);
-    }
+    stage.await(invariant, PATIENCE_MS, awaited);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 public final class Sweep {
   private static final int REPEAT_EVERY = 50;
   private static final Map<String, Long> DEFAULTS =
-      Map.of("--from", 0L, "--count", 1L, "--threads", 4L, "--failures", 100L);
+      Map.of("--from", 0L, "--count", 1L, "--threads", 4L, "--failures", 100L, "--changes", 0L);
 
   private final AtomicLong next;
   private final long endSeed;
@@ -24,7 +25,14 @@ public final class Sweep {
   private long passed;
   private long simulatedMs;
 
+  private final LongFunction<Simulation.Result> scenario;
+
   Sweep(long firstSeed, long count, long mostFailures) {
+    this(Simulation::run, firstSeed, count, mostFailures);
+  }
+
+  Sweep(LongFunction<Simulation.Result> scenario, long firstSeed, long count, long mostFailures) {
+    this.scenario = scenario;
     next = new AtomicLong(firstSeed);
     endSeed = firstSeed + count;
     this.mostFailures = mostFailures;
@@ -48,7 +56,12 @@ public final class Sweep {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", count == 1 ? "info" : "off");
     // The judge's parallel streams stay on the seed's own thread.
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
-    Sweep sweep = new Sweep(option.applyAsLong("--from"), count, option.applyAsLong("--failures"));
+    Sweep sweep =
+        new Sweep(
+            option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
+            option.applyAsLong("--from"),
+            count,
+            option.applyAsLong("--failures"));
     long startNanos = System.nanoTime();
     sweep.run(option.applyAsLong("--threads"));
     sweep.seedsReaching.forEach((kind, seeds) -> System.out.printf("%9d seeds: %s%n", seeds, kind));
@@ -84,8 +97,8 @@ public final class Sweep {
   private void work() {
     for (long seed = next.getAndIncrement(); seed < endSeed; seed = next.getAndIncrement()) {
       try {
-        Simulation.Result result = Simulation.run(seed);
-        if (seed % REPEAT_EVERY == 0 && !result.equals(Simulation.run(seed))) {
+        Simulation.Result result = scenario.apply(seed);
+        if (seed % REPEAT_EVERY == 0 && !result.equals(scenario.apply(seed))) {
           throw new AssertionError("a second run of this seed went differently");
         }
         passed(result);

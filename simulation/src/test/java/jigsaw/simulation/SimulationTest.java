@@ -23,6 +23,17 @@ class SimulationTest {
   }
 
   @Test
+  void missionsThatChangeDuringAStormAreJudgedRight() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::run, 1, 12, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("change", "change refused", "agent joins", "declared lost")
+        .contains("added place ends clear", "added place ends violation");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     Simulation.Result first = Simulation.run(7);
 

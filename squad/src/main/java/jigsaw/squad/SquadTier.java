@@ -55,6 +55,7 @@ public final class SquadTier {
   /**
    * Hellos that went to the first stripe, as their names were unknown then. They may not be now.
    */
+  @SuppressWarnings("UndefinedEquals") // It is the very array that is looked for.
   private final Set<byte[]> strangers =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 

@@ -56,7 +56,6 @@ public final class Rulebook implements Fact.Reader {
         .reduce(Mission.NO_END, Math::min);
   }
 
-  /** Throws {@link MalformedException} if there is no such place. */
   public Shape shape(int rule, int place) {
     return rules.get(rule).places().shape(place);
   }

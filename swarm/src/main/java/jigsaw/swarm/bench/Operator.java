@@ -14,6 +14,9 @@ import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.files.TraceLine;
+import jigsaw.files.TraceReader;
 import jigsaw.files.VerdictJson;
 import jigsaw.judge.Run;
 import jigsaw.wire.Cursor;
@@ -104,7 +107,7 @@ public final class Operator implements AutoCloseable {
               client.start(),
               record -> {
                 resumed.join();
-                feed.add(new Run.Seen(Clock.nowMs(), record.verdict()));
+                note(record.verdict(), feed);
               });
       stalledFeeds.put(reader, feed);
     }
@@ -143,14 +146,31 @@ public final class Operator implements AutoCloseable {
   }
 
   private FeedSubscription follow(List<Run.Seen> feed) {
-    return client.watch(
-        client.start(), record -> feed.add(new Run.Seen(Clock.nowMs(), record.verdict())));
+    return client.watch(client.start(), record -> note(record.verdict(), feed));
+  }
+
+  private void note(Verdict verdict, List<Run.Seen> feed) {
+    if (isJudged(verdict)) {
+      feed.add(new Run.Seen(Clock.nowMs(), verdict));
+    }
+  }
+
+  /** Places that someone adds during the run are outside the oracle's mission. */
+  private boolean isJudged(Verdict verdict) {
+    return verdict.rule() == Verdict.LIMITS
+        || (verdict.rule() < mission.rules().size()
+            && verdict.place() < mission.rules().get(verdict.rule()).places().size());
   }
 
   private Optional<List<Verdict>> query(VerdictQuery query) {
     List<String> lines = new ArrayList<>();
     return client.verdicts(query, lines::add)
-        ? Optional.of(lines.stream().map(line -> json.read(line).verdict()).toList())
+        ? Optional.of(
+            lines.stream()
+                .map(Json.MAPPER::readTree)
+                .filter(record -> record.path("version").asInt(0) <= mission.version())
+                .map(record -> json.read(record).verdict())
+                .toList())
         : Optional.empty();
   }
 }

@@ -1,0 +1,219 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.change.Statement;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Service;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.Trace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a mission that changed. Each window is held against an unchanging mission that had always
+ * been as it was stated for that window, so the oracle needs to know nothing of changes.
+ */
+final class ChangeHearing {
+  private record Cell(int rule, int place, long window) {}
+
+  /** {@code lost} holds the windows that blind spells and lost fixes leave in doubt. */
+  private record Reference(Mission mission, Oracle oracle, List<Verdict> lost) {}
+
+  private final Stage stage;
+  private final Mission mission;
+  private final Map<Long, Reference> references = new HashMap<>();
+
+  ChangeHearing(Stage stage, Mission mission) {
+    this.stage = stage;
+    this.mission = mission;
+  }
+
+  /** Every Violation is true, and every Clear is true or has since been contradicted. */
+  void judgeShown(List<Verdict> shown, List<Verdict> finals) {
+    Map<Cell, Verdict> last = byCell(finals);
+    for (Verdict verdict : shown) {
+      byCell(List.of(verdict)).keySet().forEach(cell -> judge(cell, verdict, last.get(cell)));
+    }
+  }
+
+  /** Each place has a verdict in exactly its own windows, and it is the best there can be. */
+  void judgeFinal(List<Verdict> finals) {
+    judgeShown(finals, finals);
+    Map<Cell, Verdict> last = byCell(finals);
+    boolean anyBreach = finals.stream().anyMatch(verdict -> verdict.rule() == Verdict.LIMITS);
+    for (int rule = 0; rule < mission.rules().size(); rule++) {
+      for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
+        for (long window = mission.firstWindow(); window <= mission.lastWindow(); window++) {
+          Cell cell = new Cell(rule, place, window);
+          if (placeOf(cell).span().holds(mission.startOf(window))) {
+            judgeFinal(cell, last.get(cell), anyBreach);
+          }
+        }
+      }
+    }
+  }
+
+  private void judgeFinal(Cell cell, @Nullable Verdict verdict, boolean anyBreach) {
+    if (verdict == null) {
+      stage.referee().broken(Invariant.UNAVAILABLE_IS_NOT_ABSENT, "%s has no verdict", cell);
+      return;
+    }
+    if (verdict.answer() == Answer.CLEAR
+        && !anyBreach
+        && (verdict.contradicted() || isLost(cell))) {
+      stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "in doubt: %s in %s", cell, verdict);
+    }
+    // A later version of a collection rule cannot place a collect that had no fix.
+    boolean excused =
+        placeOf(cell).span().edition() > 0
+            && mission.rules().get(cell.rule).type().equals("collection");
+    if (verdict.answer() == Answer.UNKNOWN && isBroken(cell) && !excused) {
+      stage.referee().broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
+    }
+    if (placeOf(cell).span().edition() > 0) {
+      stage
+          .referee()
+          .note("added place ends " + verdict.answer().name().toLowerCase(Locale.ROOT), cell);
+    }
+  }
+
+  private void judge(Cell cell, Verdict verdict, @Nullable Verdict last) {
+    if (verdict.answer() == Answer.UNKNOWN) {
+      return;
+    }
+    if (last == null || !placeOf(cell).span().holds(mission.startOf(cell.window))) {
+      stage.referee().broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
+    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell)) {
+      stage.referee().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
+    } else if (verdict.answer() == Answer.CLEAR && isBroken(cell) && !last.contradicted()) {
+      stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
+    }
+  }
+
+  private boolean isBroken(Cell cell) {
+    Reference reference = referenceAt(cell.window);
+    Cell there = within(reference.mission, cell);
+    return reference
+        .oracle
+        .broken(there.rule, there.place)
+        .get((int) (cell.window - mission.firstWindow()));
+  }
+
+  private boolean isLost(Cell cell) {
+    Reference reference = referenceAt(cell.window);
+    Cell there = within(reference.mission, cell);
+    long startMs = mission.startOf(cell.window);
+    return reference.lost.stream()
+        .anyMatch(
+            v ->
+                v.rule() == there.rule
+                    && v.place() == there.place
+                    && v.fromMs() <= startMs
+                    && startMs < v.toMs());
+  }
+
+  private Cell within(Mission stated, Cell cell) {
+    int rule =
+        stated.rules().stream()
+            .map(RuleSpec::name)
+            .toList()
+            .indexOf(mission.rules().get(cell.rule).name());
+    int place =
+        stated.rules().get(rule).places().stream()
+            .map(PlaceSpec::name)
+            .toList()
+            .indexOf(placeOf(cell).name());
+    return new Cell(rule, place, cell.window);
+  }
+
+  private Reference referenceAt(long window) {
+    long sinceMs =
+        mission.history().changesFromMs().stream()
+            .filter(ms -> ms <= mission.startOf(window))
+            .reduce(0L, Math::max);
+    return references.computeIfAbsent(sinceMs, this::reference);
+  }
+
+  private Reference reference(long sinceMs) {
+    List<AgentSpec> firstRows =
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(agent -> mission.career(agent).at(0))
+            .toList();
+    Mission stated =
+        new Mission(
+            mission.name(),
+            1,
+            mission.startsMs(),
+            mission.endsMs(),
+            mission.windowMs(),
+            mission.positionErrorM(),
+            firstRows,
+            mission.areas(),
+            Statement.rulesAt(mission, sinceMs));
+    Trace truth = new Trace(stated);
+    List<Map.Entry<Integer, Event>> inTime = new ArrayList<>();
+    for (int agent = 0; agent < firstRows.size(); agent++) {
+      Service service = mission.service(agent);
+      for (Event event : stage.logs().get(agent).events().values()) {
+        if (event.timeMs() >= service.joinsMs() && !service.isOverBy(event.timeMs())) {
+          // An off proves no presence after its agent has left.
+          long untilMs = Math.min(event.value(), service.leavesMs());
+          truth.add(
+              agent,
+              event.type() == EventType.OFF
+                  ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), untilMs)
+                  : event);
+          inTime.add(Map.entry(agent, event));
+        }
+      }
+      if (service.leaves()) {
+        // From then on it is nowhere.
+        truth.add(agent, Event.position(service.leavesMs(), 0, 0));
+      }
+    }
+    List<Verdict> lost = new ArrayList<>();
+    Checker checker =
+        new Checker(
+            stated,
+            verdict -> {
+              if (verdict.missing().stream()
+                  .anyMatch(gap -> !mission.service(gap.agent()).leaves())) {
+                lost.add(verdict);
+              }
+            });
+    inTime.sort(Comparator.comparingLong(entry -> entry.getValue().timeMs()));
+    inTime.forEach(entry -> checker.accept(entry.getKey(), entry.getValue()));
+    checker.finish();
+    return new Reference(stated, new Oracle(truth), lost);
+  }
+
+  private PlaceSpec placeOf(Cell cell) {
+    return mission.rules().get(cell.rule).places().get(cell.place);
+  }
+
+  private Map<Cell, Verdict> byCell(List<Verdict> verdicts) {
+    Map<Cell, Verdict> cells = new LinkedHashMap<>();
+    for (Verdict verdict : verdicts) {
+      for (long ms = verdict.fromMs();
+          verdict.rule() != Verdict.LIMITS && ms < verdict.toMs();
+          ms += mission.windowMs()) {
+        cells.put(new Cell(verdict.rule(), verdict.place(), mission.windowOf(ms)), verdict);
+      }
+    }
+    return cells;
+  }
+}

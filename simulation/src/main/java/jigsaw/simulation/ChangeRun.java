@@ -1,0 +1,285 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.World;
+import jigsaw.judge.oracle.Trace;
+import jigsaw.judge.sample.RandomLog;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.server.Node;
+import jigsaw.wire.Placement;
+
+/**
+ * One seed's run of a mission that changes during a storm: rules, places and the roster are amended
+ * twice, agents join, and one is lost, given up, and found again.
+ */
+final class ChangeRun {
+  private static final long LENGTH_MS = 30_000;
+  private static final long PATIENCE_MS = 20_000;
+  private static final long RETRY_MS = 300;
+  private static final long FOR_GOOD_MS = 3_600_000;
+
+  private final Stage stage;
+  private final World world;
+  private final Random random;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final List<Robot> robots = new ArrayList<>();
+  private final FeedReader reader;
+  private final Poller poller;
+  private final Robot lost;
+  private final long jammedMs;
+  private final long lostMs;
+  private Mission latest;
+  private int ordersOpen;
+
+  private ChangeRun(long seed) {
+    world = new World(seed);
+    random = new Random(world.random().nextLong());
+    stage = Stage.of(world, lengthened(Setup.draw(random), random));
+    latest = stage.mission();
+    cluster = new Cluster(stage);
+    lostMs = latest.endOf(latest.windowOf(World.START_MS + random.nextLong(3000, 14_000)));
+    jammedMs = random.nextLong(World.START_MS, lostMs);
+    lost = new Robot(stageOfLost(), 0);
+    for (int agent = 1; agent < stage.setup().agentCount(); agent++) {
+      robots.add(new Robot(stage, agent));
+    }
+    faults = new Faults(stage, cluster, new Supervisor(stage));
+    Shown shown = new Shown(stage);
+    reader = new FeedReader(stage, cluster, shown, false);
+    poller = new Poller(stage, cluster, shown);
+    world.network().dropIf((from, to, topic, _) -> faults.drops(from, to, topic));
+  }
+
+  /**
+   * Runs the seed, on this thread.
+   *
+   * @throws BrokenInvariant at the first one
+   */
+  static Simulation.Result run(long seed) {
+    return new ChangeRun(seed).run();
+  }
+
+  private static Setup lengthened(Setup drawn, Random random) {
+    Mission mission = drawn.mission().endingAt(World.START_MS + LENGTH_MS);
+    Trace actions = RandomLog.trace(mission, random, true, random.nextInt(1, 4));
+    return drawn.with(mission, actions, drawn.placement());
+  }
+
+  private Simulation.Result run() {
+    await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
+    Storm storm = new Storm(stage, cluster, robots, faults);
+    storm.begin();
+    query();
+    at(jammedMs, () -> lost.machine().radio().jam());
+    at(lostMs + random.nextInt(5000), () -> order("lose", lose(), () -> {}));
+    at(World.START_MS + random.nextInt(7000), () -> amend(2));
+    world.runFor(random.nextLong(8000, 20_000));
+    storm.end();
+    faults.mend();
+    world.runFor(Math.max(0, faults.stalledUntilMs() - world.wallMs()));
+    if (!storm.costTwoMachines()) {
+      finish();
+    }
+    return new Simulation.Result(world.fingerprint(), stage.elapsedMs(), stage.referee().counts());
+  }
+
+  private void finish() {
+    world.runFor(Math.max(0, latest.endsMs() - world.wallMs()));
+    await(Invariant.NOTHING_IS_DROPPED, () -> ordersOpen > 0 ? "an order is open" : "");
+    await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
+    if (stage.setup().severity() != Setup.Severity.NONE && random.nextBoolean()) {
+      faults.losePower(cluster.machine(random.nextInt(cluster.size())), FOR_GOOD_MS);
+    }
+    List<Verdict> beforeImport = settle(verdict -> !verdict.settled());
+    if (beforeImport.stream().anyMatch(ChangeRun::isDeclaredLost)) {
+      stage.referee().note("declared lost", "");
+    }
+    lost.machine().radio().up();
+    robots.add(lost);
+    List<Verdict> finals = settle(verdict -> !verdict.settled() || isDeclaredLost(verdict));
+    ChangeHearing hearing = new ChangeHearing(stage, latest);
+    hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
+    hearing.judgeShown(beforeImport, finals);
+    hearing.judgeFinal(finals);
+    stage.referee().throwIfBroken();
+  }
+
+  private Administration.Change lose() {
+    return MissionChanges.end(latest.agents().getFirst().name(), lostMs, true);
+  }
+
+  private void amend(int timesLeft) {
+    Mission stated = RandomChange.of(latest, random);
+    // Sometimes too early, so that one shard's fence stands and another's is refused.
+    long fromMs = world.wallMs() + random.nextInt(2500);
+    Runnable next =
+        () -> {
+          if (timesLeft > 1) {
+            world.after(random.nextInt(3000), () -> amend(timesLeft - 1));
+          }
+        };
+    order(
+        "apply " + timesLeft,
+        MissionChanges.apply(stated, fromMs),
+        () -> {
+          if (latest.history().latestFromMs() >= fromMs) {
+            next.run();
+          } else {
+            order(
+                "apply soon " + timesLeft, MissionChanges.apply(stated, MissionChanges.SOON), next);
+          }
+        });
+  }
+
+  /** Puts the order to one node after another, until it is committed or refused. */
+  private void order(String id, Administration.Change change, Runnable then) {
+    ordersOpen++;
+    put(new Order(id, "the simulation", "change", "a test"), change, new ArrayList<>(), then);
+  }
+
+  private void put(
+      Order order,
+      Administration.Change change,
+      List<CompletableFuture<AuditEntry>> tries,
+      Runnable then) {
+    if (tries.stream().anyMatch(ChangeRun::isAnswered)) {
+      learn();
+      stage
+          .referee()
+          .note(
+              tries.stream().anyMatch(t -> t.isDone() && !t.isCompletedExceptionally())
+                  ? "change"
+                  : "change refused",
+              order.id());
+      then.run();
+      ordersOpen--;
+      return;
+    }
+    Node node = cluster.anyNode();
+    if (node != null) {
+      tries.add(node.administration().commit(order, change));
+    }
+    world.after(RETRY_MS, () -> put(order, change, tries, then));
+  }
+
+  private static boolean isAnswered(CompletableFuture<AuditEntry> attempt) {
+    return attempt.isDone()
+        && (!attempt.isCompletedExceptionally()
+            || attempt.exceptionNow() instanceof RefusedChangeException);
+  }
+
+  /** Takes the latest mission that any node knows, and starts the robots that it adds. */
+  private void learn() {
+    Configuration known = cluster.configuration();
+    latest = known.mission();
+    for (int agent = stage.logs().size(); agent < latest.agents().size(); agent++) {
+      stage.logs().add(new SentLog(agent, latest, world, stage.referee(), stage.copies()));
+      robots.add(new Robot(stageFor(latest, known.placement()), agent));
+      stage.referee().note("agent joins", agent);
+    }
+  }
+
+  /** An operator would not declare an agent gone before the end of an off that it had delivered. */
+  private Stage stageOfLost() {
+    Mission mission = latest.endingAt(lostMs);
+    Trace actions = new Trace(mission);
+    for (Event action : stage.setup().actions().log(0).events()) {
+      boolean heardOff = action.type() == EventType.OFF && action.timeMs() <= jammedMs;
+      if (action.timeMs() < lostMs) {
+        actions.add(
+            0,
+            heardOff
+                ? Event.off(
+                    action.timeMs(),
+                    action.latE7(),
+                    action.lonE7(),
+                    Math.min(action.value(), lostMs))
+                : action);
+      }
+    }
+    return stageWith(stage.setup().with(mission, actions, stage.setup().placement()));
+  }
+
+  private Stage stageWith(Setup setup) {
+    return new Stage(world, setup, stage.referee(), stage.copies(), stage.logs());
+  }
+
+  /** A stage on which each robot acts only from its joining to this mission's end. */
+  private Stage stageFor(Mission mission, Placement placement) {
+    long joinsMs = mission.countsFromMs(mission.agents().size() - 1);
+    Mission part =
+        new Mission(
+            mission.name(),
+            1,
+            joinsMs,
+            mission.endsMs(),
+            mission.windowMs(),
+            mission.positionErrorM(),
+            mission.agents(),
+            mission.areas(),
+            stage.mission().rules());
+    return stageWith(
+        stage.setup().with(mission, RandomLog.trace(part, random, true, 3), placement));
+  }
+
+  private List<Verdict> settle(Predicate<Verdict> awaited) {
+    await(
+        Invariant.NOTHING_IS_DROPPED,
+        () -> {
+          learn();
+          return robots.stream()
+              .filter(robot -> !robot.finished())
+              .map(robot -> "agent " + robot.index() + " has not finished")
+              .collect(Collectors.joining(", "));
+        });
+    List<List<Verdict>> answers = new ArrayList<>();
+    Predicate<Verdict> open = verdict -> verdict.rule() != Verdict.LIMITS && awaited.test(verdict);
+    await(
+        Invariant.NOTHING_IS_DROPPED,
+        () -> {
+          poller.poll(answers::add);
+          return answers.isEmpty()
+              ? "no node answers for every shard"
+              : answers.getLast().stream()
+                  .filter(open)
+                  .findFirst()
+                  .map(v -> "still " + v)
+                  .orElse("");
+        });
+    return answers.getLast();
+  }
+
+  private static boolean isDeclaredLost(Verdict verdict) {
+    return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
+  }
+
+  private void query() {
+    poller.poll(_ -> {});
+    world.after(random.nextInt(2000), this::query);
+  }
+
+  private void at(long wallMs, Runnable task) {
+    world.after(Math.max(0, wallMs - world.wallMs()), task);
+  }
+
+  private void await(Invariant invariant, Supplier<String> awaited) {
+    stage.await(invariant, PATIENCE_MS, awaited);
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import jigsaw.core.change.Statement;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.judge.sample.Field;
+import jigsaw.judge.sample.RandomMission;
+
+/** What an operator might state next: other limits, places, rules, squads and agents. */
+final class RandomChange {
+  private RandomChange() {}
+
+  static Mission of(Mission current, Random random) {
+    List<RuleSpec> rules = new ArrayList<>();
+    for (RuleSpec rule : Statement.rulesAt(current, Event.MAX_TIME_MS)) {
+      // Agents name the first sites, and a name means something else once its site has gone.
+      if (rule.type().equals("collection") || random.nextInt(8) > 0) {
+        rules.add(changed(rule, random));
+      }
+    }
+    if (random.nextInt(3) == 0) {
+      RuleSpec drawn = RandomMission.of(random).rules().get(random.nextInt(1, 3));
+      rules.add(
+          new RuleSpec(
+              "rule-" + random.nextInt(1 << 20),
+              drawn.type(),
+              drawn.scope(),
+              drawn.places(),
+              drawn.withinMs(),
+              drawn.kinds()));
+    }
+    List<AgentSpec> agents = new ArrayList<>();
+    current.agents().forEach(agent -> agents.add(changed(agent, agent.name(), random)));
+    if (random.nextBoolean()) {
+      AgentSpec drawn = RandomMission.of(random).agents().getFirst();
+      agents.add(
+          changed(drawn, "agent-" + agents.size(), random)
+              .withKey(Setup.key(agents.size()).publicBase64()));
+    }
+    return new Mission(
+        current.name(),
+        1,
+        current.startsMs(),
+        current.endsMs(),
+        current.windowMs(),
+        current.positionErrorM(),
+        agents,
+        current.areas(),
+        rules);
+  }
+
+  private static RuleSpec changed(RuleSpec rule, Random random) {
+    boolean sites = rule.type().equals("collection");
+    List<PlaceSpec> places = new ArrayList<>();
+    for (PlaceSpec place : rule.places()) {
+      switch (sites ? 2 : random.nextInt(6)) {
+        case 0 -> {}
+        case 1 -> places.add(new PlaceSpec(place.name(), place.shape(), 1 + place.limit() / 2));
+        default -> places.add(place);
+      }
+    }
+    int eastM = 5 * random.nextInt(8);
+    places.add(
+        new PlaceSpec(
+            "added-" + random.nextInt(1 << 20),
+            sites ? Field.point(eastM, 25) : Field.square(eastM, 5, 30),
+            rule.places().getFirst().limit()));
+    long withinMs =
+        rule.withinMs()
+            + (rule.withinMs() > 0 && random.nextInt(4) == 0 ? 1000L * random.nextInt(1, 9) : 0);
+    return new RuleSpec(rule.name(), rule.type(), rule.scope(), places, withinMs, rule.kinds());
+  }
+
+  private static AgentSpec changed(AgentSpec agent, String name, Random random) {
+    return new AgentSpec(
+        name,
+        random.nextInt(3) == 0 ? "squad-" + random.nextInt(5) : agent.squad(),
+        agent.region(),
+        agent.start(),
+        agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
+        agent.kinds(),
+        agent.sensorRangeM(),
+        agent.maxEmit(),
+        agent.area(),
+        agent.key());
+  }
+}

@@ -1,0 +1,37 @@
+# Changing a mission without losing its state
+
+**Problem.** Every tier keys its state by the index of a rule, place or agent. A change must keep that state, give new
+places their lookback, and never let a window be Clear under one version and broken under the next.
+
+**Indexes only grow.** A changed place ends and a new one is appended. So the ledger, the evidence store, reports in
+flight and old agents need no translation. State moves to the next version by the code that restarts use: write it, and
+restore it into a fold or decider of the new mission. The price is that a mission never shrinks.
+
+**Fences without a pending state.** The obvious protocol stores a pending mission, and needs a coordinator to finish or
+abort it. Here a fence names a revision of the configuration, and the change can commit only as the next one. Any next
+revision therefore settles it, and an abandoned fence is lifted by committing an empty one.
+
+**A move changes names, not replicas.** design.md gives an event to the squad that its agent was in at the time. That
+would split one signed log, and its digest chain, between two replica sets. Coverage is per agent here, so a squad is
+only a unit of storage and of roll-ups: the log stays where it began, and roll-ups follow the roster's history. The
+price is that moves do not rebalance storage.
+
+**The lookback, exactly once.** At the change, each agent's folded ranges become a debt to the added places. Later
+arrivals take the ordinary path. The debt is in the checkpoint with the totals, and totals are not dropped while it
+lasts, because a total that started again from nothing would be a false Clear.
+
+**Lost agents.** Holding the shard's horizon for a spool that may never come would grow memory for good. Settling and
+forgetting would make an import useless. So windows that only a lost agent leaves open are settled as `lost` and
+*reserved*: their state, and their squad's totals, are kept while all around them is dropped. In `AmendedMissionTest`
+the state after 600 windows is within 100 bytes of that after 60.
+
+**Known limits.**
+
+- A replica that folds events past a change before it hears of it (two replicas cut off from the control group, or a
+  change dated in the past) folds the squad anew, which prevents a false Clear. What it had already reported stays: a
+  breach of the old limits, or a sighting by a name that the old version did not know.
+- An Unknown that the feed announced for a window from which the place is then removed gets no further record.
+- `jigsaw swarm` plays the roster that the cluster was made with.
+
+**Testing.** `simulation/sweep --changes 1` amends random missions twice during a storm, adds agents, and loses and
+recovers one. Each window is judged against an unchanging mission, so the oracle knows nothing of changes.

@@ -31,6 +31,7 @@ the state after 600 windows is within 100 bytes of that after 60.
   change dated in the past) folds the squad anew, which prevents a false Clear. What it had already reported stays: a
   breach of the old limits, or a sighting by a name that the old version did not know.
 - An Unknown that the feed announced for a window from which the place is then removed gets no further record.
+- A node that has not heard of a change is refused by the shards, and lists as unavailable only the places that it knows.
 - `jigsaw swarm` plays the roster that the cluster was made with.
 
 **Testing.** `simulation/sweep --changes 1` amends random missions twice during a storm, adds agents, and loses and

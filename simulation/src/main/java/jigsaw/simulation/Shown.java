@@ -70,6 +70,10 @@ final class Shown {
       cells(new Verdict.Subject(run.rule(), run.place(), run.fromMs(), Mission.NO_END))
           .forEach(owed::remove);
     }
+    if (!unavailable.isEmpty()) {
+      // The answer says that it is not whole. Its node may not know the names that a change added.
+      owed.keySet().removeIf(this::isAdded);
+    }
     for (Verdict verdict : verdicts) {
       for (Cell cell : cells(verdict.subject())) {
         Verdict before = owed.remove(cell);
@@ -107,6 +111,14 @@ final class Shown {
         .flatMap(subject -> cells(subject).stream())
         .map(decided::get)
         .allMatch(verdict -> verdict != null && verdict.answer() == Answer.CLEAR);
+  }
+
+  private boolean isAdded(Cell cell) {
+    Mission first = stage.mission();
+    return cell.rule == Verdict.LIMITS
+        ? cell.place >= first.agents().size()
+        : cell.rule >= first.rules().size()
+            || cell.place >= first.rules().get(cell.rule).places().size();
   }
 
   private void remember(Verdict verdict) {

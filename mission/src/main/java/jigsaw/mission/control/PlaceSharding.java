@@ -3,7 +3,9 @@ package jigsaw.mission.control;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -32,13 +34,23 @@ final class PlaceSharding {
     return Arrays.stream(shards).map(ofRule -> Arrays.stream(ofRule).boxed().toList()).toList();
   }
 
-  /** Gives each added place the shard of an earlier one near it. */
+  /**
+   * Gives each added place the shard of the one that it replaces, or else of one near it in a rule
+   * of the same name. So a node that has not yet heard of a change still asks every shard that
+   * holds what it was asked for, and is refused, instead of leaving the added places out.
+   */
   static List<List<Integer>> extend(Mission mission, List<List<Integer>> earlier) {
-    KdTree placed = new KdTree();
-    for (int rule = 0; rule < earlier.size(); rule++) {
-      for (int place = 0; place < earlier.get(rule).size(); place++) {
-        placed.insert(
-            centreOf(mission.rules().get(rule).places().get(place)), earlier.get(rule).get(place));
+    KdTree ofAnyRule = new KdTree();
+    Map<String, KdTree> ofRule = new HashMap<>();
+    Map<List<String>, Integer> ofName = new HashMap<>();
+    for (int index = 0; index < earlier.size(); index++) {
+      RuleSpec rule = mission.rules().get(index);
+      for (int place = 0; place < earlier.get(index).size(); place++) {
+        PlaceSpec spec = rule.places().get(place);
+        int shard = earlier.get(index).get(place);
+        ofAnyRule.insert(centreOf(spec), shard);
+        ofRule.computeIfAbsent(rule.name(), _ -> new KdTree()).insert(centreOf(spec), shard);
+        ofName.put(List.of(rule.name(), spec.name()), shard);
       }
     }
     List<List<Integer>> extended = new ArrayList<>();
@@ -47,7 +59,11 @@ final class PlaceSharding {
           new ArrayList<>(
               extended.size() < earlier.size() ? earlier.get(extended.size()) : List.of());
       for (PlaceSpec place : rule.places().subList(shards.size(), rule.places().size())) {
-        shards.add(nearestShard(placed, centreOf(place)));
+        Integer replaced = ofName.get(List.of(rule.name(), place.name()));
+        shards.add(
+            replaced != null
+                ? replaced
+                : nearestShard(ofRule.getOrDefault(rule.name(), ofAnyRule), centreOf(place)));
       }
       extended.add(List.copyOf(shards));
     }

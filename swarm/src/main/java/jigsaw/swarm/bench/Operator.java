@@ -15,8 +15,6 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
-import jigsaw.files.TraceLine;
-import jigsaw.files.TraceReader;
 import jigsaw.files.VerdictJson;
 import jigsaw.judge.Run;
 import jigsaw.wire.Cursor;

@@ -292,11 +292,23 @@ public final class Decider {
       Findings findings = dockets.get(i).findings();
       if (!findings.state().nearLimit(now.nowMs())) {
         maybeHot.clear(i);
-      } else if (!findings.isBroken(hintedWindow) && dockets.get(i).isInForce(hintedWindow)) {
+      } else if (needsHints(dockets.get(i), hintedWindow)) {
         hot.add(dockets.get(i).hotKey());
       }
     }
     return new HotPlaces(hot);
+  }
+
+  /** What squads hold back may break a window that has just ended, even if the next is broken. */
+  private boolean needsHints(Docket docket, long hintedWindow) {
+    long settledTo = mission.windowOf(docket.settledThroughMs());
+    long from = Math.max(settledTo, mission.windowOf(now.nowMs()) - 1);
+    for (long window = Math.min(from, hintedWindow); window <= hintedWindow; window++) {
+      if (docket.isInForce(window) && !docket.findings().isBroken(window)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The present records of an owned place's windows that have begun and are not settled. */

@@ -42,12 +42,12 @@ class ContinuationTest implements FoldSink, EventSource {
   private final Decider decider = new Decider(rulebook, (_, _) -> true);
   private final SquadFold fold = new SquadFold(rulebook, 0, this, this);
   private final Outbox held = new Outbox();
-  private final long[] lastSeq = new long[2];
+  private final long[] lastSeq = new long[3];
 
   private static Mission mission() {
     Geometry square = Field.square(0, -50, 100);
     List<AgentSpec> agents = new ArrayList<>();
-    for (String name : List.of("a", "b")) {
+    for (String name : List.of("a", "b", "c")) {
       Fix start = new Fix(Field.START_MS, Field.lat(0), Field.lon(0));
       agents.add(
           new AgentSpec(
@@ -111,6 +111,19 @@ class ContinuationTest implements FoldSink, EventSource {
     decider.accept(1, held.take(Integer.MAX_VALUE));
     assertThat(decider.decide(Field.START_MS + 6000))
         .anyMatch(v -> v.rule() == CELLS && v.answer() == Answer.VIOLATION);
+  }
+
+  @Test
+  void aBrokenWindowDoesNotEndTheAskingForTheOneBefore() {
+    move(0, 1000, INSIDE_M);
+    move(1, 9000, INSIDE_M);
+    move(1, 9500, OUTSIDE_M);
+    move(1, 10_100, INSIDE_M);
+    move(2, 10_100, INSIDE_M);
+    assertThat(decider.decide(Field.START_MS + 10_200))
+        .anyMatch(v -> v.answer() == Answer.VIOLATION);
+
+    assertThat(isHot(CELLS, 10_300)).isTrue();
   }
 
   @Test

@@ -1,0 +1,41 @@
+# Bugs found by the simulation
+
+[The simulation](../docs/simulation.md) was the first thing to run agents, squads, shards, the control group and readers
+together under faults. Each part had already passed its own seeded tests, and every bug below lies between two parts.
+
+A seed repeats only on the build that it ran on. CI keeps these seeds, but their schedules shift as the code changes, so
+the bugs are also staged by hand where the table names a test.
+
+| # | seed | invariant | what happened | fix | test |
+|---|---|---|---|---|---|
+| 1 | 2 | `ONLY_FAULTS_STOP_A_PROCESS` | One flipped bit in `data/node/identity` made the node call its own data foreign, and never start again | The mark has a checksum; a damaged one is written anew | `FoundBugsTest` |
+| 2 | 429 | `REDUNDANCY_RETURNS` | The placement dropped a node before its shard had removed it as a voter. After a restart it opened no member, and the other two waited at the gate for ever, with every machine up | A node opens a member when that group asks for it, and keeps it while it is a voter | `FoundBugsTest` |
+| 3 | 531 | `REDUNDANCY_RETURNS` | A member fetched its ledger only from placed members, while a dropped voter had it. The shard changed leaders 221 times and did not settle | It also asks the voters | the seed only |
+| 4 | 161 | `VIOLATION_IS_PROMPT` | A member that could hear but not be heard got heartbeats and no entries, and told its reader "nothing new" for as long as the cut lasted | It says so only after a recent linearizable read, which all readers share | `FoundBugsTest` |
+| 5 | 1478 | `UNAVAILABLE_IS_NOT_ABSENT` | A node whose clock was a day behind thought that no window had begun, so an unreachable shard's verdicts were absent and the answer looked whole | Each place is named as unavailable for at least one window. The run still ends at that node's own time | `FoundBugsTest` |
+| 6 | 294 | `ACKNOWLEDGED_SURVIVES` | Two partitions in a row replaced both replicas that held an event, the second before the first newcomer was filled. Acknowledged events were gone, though no disk was lost | The configuration lists unfilled newcomers, and their squads lose no other replica | `PlacementPlannerTest` |
+| 7 | 7700 | `VIOLATION_IS_PROMPT` | A cell that was broken in the present window was not hot, so a held-back stay that broke the window before waited for the next marker: 712 ms, inside promise 4 but outside the design's 250 ms | It stays hot while the last window is unsettled and unbroken | `ContinuationTest` |
+
+Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
+nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The
+founders are now always those of the first placement, and the nodes placed by now must also answer that they hold nothing.
+
+## What remains
+
+Seed 530 lost acknowledged events to an old disk on one machine while another was being replaced. That is two machines
+at once: a replica cannot tell an old disk from a restart, and the replaced machine's copy is not taken back when it
+returns. About 2% of seeds reach this overlap, and are excused from `ACKNOWLEDGED_SURVIVES` and from progress.
+
+## Sabotage
+
+Random faults alone missed things, and the patches showed where. Two of the 23 survived 600 seeds at first. Mixed
+coverage gives a false Clear only when two replicas each lack another part of one total. A report that is acknowledged
+before its commit is made good by the other replicas or by a refold. Both now have an invariant that watches the
+messages instead of the verdicts. Bug 6 also needed a staged sequence of faults: 3,000 seeds without it found nothing, and
+2,500 with it found it five times.
+
+SABOTAGE
+
+## Sweeps
+
+SWEEPS

@@ -33,9 +33,3 @@ coverage gives a false Clear only when two replicas each lack another part of on
 before its commit is made good by the other replicas or by a refold. Both now have an invariant that watches the
 messages instead of the verdicts. Bug 6 also needed a staged sequence of faults: 3,000 seeds without it found nothing, and
 2,500 with it found it five times.
-
-SABOTAGE
-
-## Sweeps
-
-SWEEPS

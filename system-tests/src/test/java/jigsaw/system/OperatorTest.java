@@ -148,6 +148,24 @@ class OperatorTest {
     }
   }
 
+  @Test
+  @Order(3)
+  void theApiAnswersAsItsDescriptionSays() throws Exception {
+    Map<String, String> required =
+        Map.of(
+            "agent",
+            "scout",
+            "rule",
+            "jigsaw",
+            "place",
+            SCRIPT,
+            "at",
+            Long.toString(STARTS_MS + 15_000),
+            "cursor",
+            client.start().text());
+    new DescribedApi(ClusterFolder.open(cluster.dir()), 1).checkEveryRoute(required);
+  }
+
   /** The row "Duplicate pages" of the field faults. */
   @Test
   @Order(4)

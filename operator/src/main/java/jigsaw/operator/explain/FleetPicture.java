@@ -34,7 +34,7 @@ public final class FleetPicture {
     map.put("position_error_m", mission.positionErrorM());
     ArrayNode features = map.putArray("features");
     for (RuleSpec rule : mission.rules()) {
-      for (PlaceSpec place : rule.places()) {
+      for (PlaceSpec place : rule.places().stream().filter(one -> one.span().open()).toList()) {
         ObjectNode feature =
             features.addObject().put("type", "Feature").set("geometry", GeoJson.of(place.shape()));
         feature
@@ -53,7 +53,11 @@ public final class FleetPicture {
         Json.MAPPER.createObjectNode().put("now_ms", nowMs).put("version", mission.version());
     document
         .putArray("agents")
-        .addAll(situation.agents().stream().map(agent -> agent(mission, agent)).toList());
+        .addAll(
+            situation.agents().stream()
+                .filter(agent -> !mission.service(agent.agent()).isOverBy(agent.sealedThroughMs()))
+                .map(agent -> agent(mission, agent))
+                .toList());
     ArrayNode warnings = document.putArray("warnings");
     for (Warning warning : situation.warnings()) {
       ObjectNode entry = warnings.addObject().put("rule", names.rule(warning.rule()));

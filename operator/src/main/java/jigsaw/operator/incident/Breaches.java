@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -48,6 +49,16 @@ final class Breaches {
       open.put(key, part(held, later, nowMs));
     }
     return Optional.of(part(held, held.broken().minus(later), nowMs).incident().resolvedAt(nowMs));
+  }
+
+  List<Incident> endAllBut(Set<List<String>> rulesAndPlaces, long nowMs) {
+    List<Incident> ended =
+        open.entrySet().stream()
+            .filter(entry -> !rulesAndPlaces.contains(entry.getKey()))
+            .map(entry -> entry.getValue().incident().resolvedAt(nowMs))
+            .toList();
+    open.keySet().retainAll(rulesAndPlaces);
+    return ended;
   }
 
   private static Open part(Open whole, RangeSet broken, long nowMs) {

@@ -3,10 +3,12 @@ package jigsaw.operator.incident;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
@@ -78,6 +81,17 @@ public final class IncidentBook {
             }
           });
     }
+  }
+
+  /** Ends the breaches at places that a mission change has removed, where no Clear will come. */
+  public void endRemoved(Mission mission, long nowMs) {
+    Set<List<String>> inForce = new HashSet<>();
+    for (RuleSpec rule : mission.rules()) {
+      rule.places().stream()
+          .filter(place -> place.span().toMs() > nowMs)
+          .forEach(place -> inForce.add(List.of(rule.name(), place.name())));
+    }
+    breaches.endAllBut(inForce, nowMs).forEach(this::keep);
   }
 
   /** Newest first. */

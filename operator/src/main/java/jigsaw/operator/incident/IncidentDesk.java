@@ -64,7 +64,7 @@ public final class IncidentDesk {
         currentAtMs = nowMs;
       }
       if (nowMs - savedAtMs > SAVE_EVERY_MS) {
-        saved.save(snapshot());
+        saved.save(tidyAndSnapshot());
         savedAtMs = nowMs;
       }
       if (recent && page.items().size() < BACKLOG_RECORDS) {
@@ -80,7 +80,8 @@ public final class IncidentDesk {
     cursor = page.cursor();
   }
 
-  private synchronized ByteWriter snapshot() {
+  private synchronized ByteWriter tidyAndSnapshot() {
+    book.endRemoved(mission.get(), currentAtMs);
     ByteWriter out = new ByteWriter();
     book.write(out);
     return out.text(cursor.text());

@@ -23,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AdminEndpoints {
   private static final int MAX_TEXT_CHARS = 500;
   private static final int MAX_AUDITED_CHANGES = 40;
-  private static final List<String> COMMON_FIELDS = List.of("id", "who", "reason", "dry_run");
+  static final List<String> COMMON_FIELDS = List.of("id", "who", "reason", "dry_run");
 
   private final Administration administration;
 

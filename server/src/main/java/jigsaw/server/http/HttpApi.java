@@ -83,9 +83,12 @@ public final class HttpApi implements AutoCloseable {
             now ->
                 new NodeEndpoints(node.name(), now.mission(), new Roster(now.mission()), services));
     AdminEndpoints admin = new AdminEndpoints(administration);
+    ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
-        (path, endpoint) ->
-            config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
+        (path, endpoint) -> {
+          description.require(path);
+          config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
+        };
     get.accept("/v1/health", () -> self.get()::health);
     get.accept("/v1/node", () -> self.get()::node);
     get.accept("/v1/cursor", () -> feed::cursor);
@@ -117,6 +120,8 @@ public final class HttpApi implements AutoCloseable {
     config.routes.get("/console/{file}", OperatorEndpoints::console);
     Map<String, AdminEndpoints.Action> actions = AdminActions.all();
     actions.put("acknowledge", operator.acknowledge());
+    actions.forEach(description::addOrder);
+    get.accept("/v1/openapi", () -> description::serve);
     actions.forEach(
         (name, action) ->
             config.routes.post(

@@ -1,0 +1,46 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** The OpenAPI description. No route can be served without an entry in it. */
+final class ApiDescription {
+  private final ObjectNode document =
+      (ObjectNode)
+          new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
+
+  void require(String path) {
+    if (!document.path("paths").has(path)) {
+      throw new IllegalStateException("openapi.yaml does not describe " + path);
+    }
+  }
+
+  void addOrder(String name, AdminEndpoints.Action action) {
+    ObjectNode post =
+        document.withObjectProperty("paths").putObject("/v1/admin/" + name).putObject("post");
+    post.put(
+        "summary",
+        "The order "
+            + name
+            + ". It needs the admin token, and who and reason unless it is a dry run");
+    ObjectNode body =
+        post.putObject("requestBody")
+            .putObject("content")
+            .putObject("application/json")
+            .putObject("schema");
+    ObjectNode fields =
+        body.put("type", "object").put("additionalProperties", false).putObject("properties");
+    Stream.concat(action.fields().stream(), AdminEndpoints.COMMON_FIELDS.stream())
+        .forEach(fields::putObject);
+    ObjectNode responses = post.putObject("responses");
+    responses.putObject("200").put("description", "The audit entry or, for a dry run, the changes");
+    responses.putObject("default").put("$ref", "#/components/responses/Error");
+  }
+
+  void serve(Context request, Reply reply) throws IOException {
+    reply.document(document);
+  }
+}

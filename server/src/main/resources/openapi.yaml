@@ -1,0 +1,293 @@
+openapi: 3.1.0
+info:
+  title: Swarm Jigsaw Monitor
+  version: "1"
+  description: >-
+    Every node serves this API. A stream is JSON Lines, and its schema is that of one record; it also has
+    heartbeat lines, and is whole only if its last line is an end line. A document may start with blank
+    lines, and is an Error if it failed after them. The node adds a path under /v1/admin/ for each order.
+security: [{token: []}]
+paths:
+  /v1/health:
+    get:
+      summary: 200 once the node serves, else 503 with what it awaits
+      responses:
+        "200": {description: Serving, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node:
+    get:
+      summary: What this node says of itself
+      responses:
+        "200": {description: The node, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: Each rule's roll-up, the blockers and the shards
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cluster:
+    get:
+      summary: The status, with every node's health and the agents' problems
+      responses:
+        "200":
+          description: What jigsaw status --json prints
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Status"}]
+                required: [nodes, problems, short_of_copies]
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cursor:
+    get:
+      summary: A place in the feed
+      parameters:
+        - {name: at, in: query, schema: {enum: [start, now]}, example: start}
+      responses:
+        "200":
+          description: The cursor
+          content: {application/json: {schema: {type: object, required: [cursor], properties: {cursor: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feed:
+    get:
+      summary: Verdict records as they are decided, without end
+      parameters:
+        - {name: cursor, in: query, description: By default now, schema: {type: string}}
+      responses:
+        "200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/verdicts:
+    get:
+      summary: The present verdicts of the windows that overlap [from, to)
+      parameters:
+        - {name: rule, in: query, schema: {type: string}}
+        - {name: place, in: query, schema: {type: string}}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: rollup, in: query, schema: {enum: [rule, mission, region, squad, agent]}}
+      responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}, default: {$ref: "#/components/responses/Error"}}
+  /v1/evidence:
+    get:
+      summary: An agent's durable events, from a replica of its squad
+      parameters:
+        - {name: agent, in: query, required: true, schema: {type: string}}
+        - {name: from_seq, in: query, schema: {type: integer, minimum: 1}, example: 1}
+        - {name: to_seq, in: query, schema: {type: integer}, example: 100}
+      responses:
+        "200": {description: Events, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/log:
+    get:
+      summary: An agent's log as it was signed, through its first marker from a window on
+      parameters:
+        - {name: agent, in: query, required: true, schema: {type: string}}
+        - {name: window, in: query, description: Counted from the epoch, schema: {type: integer}, example: 0}
+      responses:
+        "200":
+          description: Batches and markers in base64, as in a proof
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [agent]
+                properties: {agent: {type: integer}, events: {type: string}, marker: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/explain:
+    get:
+      summary: Why one verdict is what it is
+      parameters:
+        - {name: rule, in: query, required: true, schema: {type: string}}
+        - {name: place, in: query, required: true, schema: {type: string}}
+        - {name: at, in: query, required: true, schema: {$ref: "#/components/schemas/TimeInput"}}
+        - {name: all_events, in: query, description: Also events that are no piece, schema: {type: boolean}, example: true}
+        - {name: offset, in: query, description: The last page's next_offset, schema: {type: integer}, example: 0}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}, example: 10}
+      responses:
+        "200":
+          description: A page of a Violation's events or a Clear's agents. It may hold fewer than limit
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                required: [verdict, blockers]
+                properties:
+                  verdict: {$ref: "#/components/schemas/Verdict"}
+                  blockers: {type: array, items: {allOf: [{$ref: "#/components/schemas/Missing"}], required: [why, squad]}}
+                  events:
+                    type: array
+                    items: {type: object, required: [squad, event], properties: {event: {$ref: "#/components/schemas/Event"}}}
+                  agents: {type: array, items: {allOf: [{$ref: "#/components/schemas/Agent"}], required: [excused, why]}}
+                  sealed: {type: integer}
+                  excused: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents:
+    get:
+      summary: Incidents, newest first
+      parameters:
+        - {name: id, in: query, schema: {type: string}}
+        - {name: kind, in: query, description: Kinds with commas between, schema: {type: string}, example: "breach,blocked"}
+        - {name: offset, in: query, description: The last page's next_offset, schema: {type: integer}, example: 0}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}, example: 10}
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                required: [incidents]
+                properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts:
+    get:
+      summary: The alert routes, and for other nodes what this one knows to be delivered
+      parameters:
+        - {name: after, in: query, description: The last answer's through, schema: {type: integer}, example: 0}
+      responses:
+        "200":
+          description: Routes and deliveries
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [routes, delivered, through, more]
+                properties:
+                  routes: {type: array, items: {type: object, required: [name, format, host, rules, regions, failure, able]}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/map:
+    get:
+      summary: The places in force, as GeoJSON
+      responses:
+        "200":
+          description: A FeatureCollection
+          content: {application/json: {schema: {type: object, required: [type, features, mission, version, window_ms, starts_ms, ends_ms]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/situation:
+    get:
+      summary: Each agent's last sealed fix, and the places near their limit
+      responses:
+        "200":
+          description: The situation
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [now_ms, agents, warnings]
+                properties:
+                  agents: {type: array, items: {$ref: "#/components/schemas/Agent"}}
+                  warnings: {type: array, items: {type: object, required: [rule, place, used, breaks_at]}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/configuration:
+    get:
+      summary: The mission and the placement in binary form, if later than a known revision
+      parameters:
+        - {name: known, in: query, schema: {type: integer}, example: 0}
+      responses:
+        "200":
+          description: The configuration
+          content: {application/json: {schema: {type: object, required: [revision, mission_version]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      summary: Every order, oldest first
+      responses:
+        "200": {description: Entries, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AuditEntry"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/openapi:
+    get:
+      summary: This description
+      responses:
+        "200": {description: OpenAPI 3.1, content: {application/json: {schema: {type: object, required: [openapi, paths]}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The read-only token may only GET}
+  responses:
+    Error:
+      description: 400 bad request, 401 or 403 token, 404 unknown name, 409 refused order, 503 ask another node
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties: {error: {type: object, required: [status, message]}}
+  schemas:
+    Time: {type: string, format: date-time}
+    TimeInput: {type: string, description: RFC 3339 or epoch milliseconds}
+    Answer: {enum: [violation, clear, unknown, unavailable]}
+    Page:
+      type: object
+      required: [total, next_offset]
+      properties: {total: {type: integer}, next_offset: {type: [integer, "null"]}}
+    Verdict:
+      type: object
+      required: [rule, place, from, to, answer, events, missing]
+      properties:
+        rule: {type: [string, "null"]}
+        place: {type: [string, "null"], description: Null in a roll-up}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        answer: {$ref: "#/components/schemas/Answer"}
+        evidence: {enum: [incomplete, complete, lost]}
+        scope: {enum: [reach, fleet]}
+        at_risk: {type: boolean}
+        contradicted: {type: boolean}
+        broke: {type: string}
+        contradicts: {type: array, items: {type: object, required: [rule, place, from, to]}}
+        events:
+          type: array
+          items:
+            type: object
+            required: [agent, first, last]
+            properties: {agent: {type: string}, first: {type: integer}, last: {type: integer}}
+        missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
+        cursor: {type: string}
+    Missing:
+      type: object
+      required: [agent, first, last, since, cause]
+      properties:
+        agent: {type: string}
+        first: {type: integer}
+        last: {type: [integer, "null"]}
+        since: {type: string, format: date-time}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost]}
+    Event:
+      type: object
+      required: [agent, seq, t, type]
+      properties:
+        agent: {type: string}
+        seq: {type: integer}
+        t: {type: integer}
+        type: {type: string}
+        lat: {type: number}
+        lon: {type: number}
+    Agent:
+      type: object
+      required: [agent, squad, max_speed, sealed_ms]
+      properties: {lat: {type: number}, lon: {type: number}, fix_ms: {type: integer}, sealed_ms: {type: integer}}
+    Incident:
+      type: object
+      required: [id, kind, regions, from, to, found, resolved, summary]
+      properties:
+        kind: {enum: [breach, limits, contradiction, blocked, lost]}
+        found: {type: string, format: date-time}
+        resolved: {type: [string, "null"], format: date-time}
+        acknowledged: {type: object, required: [who, at, note]}
+    Node:
+      type: object
+      required: [node, state]
+      properties: {node: {type: string}, state: {enum: [serving, waiting, unreachable]}}
+    Status:
+      type: object
+      required: [mission, answer, rules, blockers, shards]
+      properties:
+        answer: {$ref: "#/components/schemas/Answer"}
+        rules: {type: array, items: {type: object, required: [rule, answer, clear, violation, unknown, lost, contradicted, unavailable]}}
+        blockers: {type: array, items: {type: object, required: [agent, squad, places, missing]}}
+        shards: {type: array, items: {type: object, required: [shard, available]}}
+    AuditEntry:
+      type: object
+      required: [revision, at, who, action, reason, changes]
+      properties: {revision: {type: integer}, at: {type: string, format: date-time}, changes: {type: array, items: {type: string}}}

@@ -195,6 +195,18 @@ paths:
       responses:
         "200": {description: Entries, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AuditEntry"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/gate:
+    get:
+      summary: The Raft groups that wait at this node's start-up gate
+      responses:
+        "200": {description: The groups, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/gate/override:
+    post:
+      summary: Ends this node's wait at the gate, which may lose committed state. It needs the admin token
+      responses:
+        "200": {description: What was overridden}
+        default: {$ref: "#/components/responses/Error"}
   /v1/openapi:
     get:
       summary: This description

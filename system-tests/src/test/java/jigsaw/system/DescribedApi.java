@@ -41,7 +41,7 @@ final class DescribedApi {
         Json.MAPPER.readTree(get("/v1/openapi").body().collect(Collectors.joining()));
     List<String> paths =
         description.path("paths").propertyNames().stream()
-            .filter(path -> !path.startsWith("/v1/admin/"))
+            .filter(path -> !description.path("paths").path(path).has("post"))
             .toList();
     assertThat(paths).contains("/v1/feed", "/v1/explain");
     for (String path : paths) {

@@ -6,16 +6,15 @@ import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** The OpenAPI description. No route can be served without an entry in it. */
+/** The OpenAPI description. */
 final class ApiDescription {
   private final ObjectNode document =
       (ObjectNode)
           new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
 
-  void require(String path) {
-    if (!document.path("paths").has(path)) {
-      throw new IllegalStateException("openapi.yaml does not describe " + path);
-    }
+  /** A route that the file lacks is listed with no content, which fails the test of the description. */
+  void list(String path) {
+    document.withObjectProperty("paths").withObjectProperty(path);
   }
 
   void addOrder(String name, AdminEndpoints.Action action) {

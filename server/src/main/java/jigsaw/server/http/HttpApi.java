@@ -86,7 +86,7 @@ public final class HttpApi implements AutoCloseable {
     ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
         (path, endpoint) -> {
-          description.require(path);
+          description.list(path);
           config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
         };
     get.accept("/v1/health", () -> self.get()::health);

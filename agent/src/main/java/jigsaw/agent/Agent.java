@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
 public final class Agent {
   /** The fleet's markers fall due together, so each agent sends its own this much later at most. */
-  private static final long MARKER_SPREAD_MS = 850;
+  private static final long MARKER_SPREAD_MS = 600;
+
+  /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
+  private static final long MARKER_LEAST_DELAY_MS = 100;
 
   /** How often to look again at a window that has ended and that the feed has not vouched for. */
   private static final long MARKER_RETRY_MS = 50;
@@ -52,7 +55,7 @@ public final class Agent {
     recorder = new Recorder(group, log, monitor, batcher::add);
     notary = new Notary(group, log, member.key(), name, batcher::add);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
-    markerDelayMs = group.random().nextLong(MARKER_SPREAD_MS);
+    markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
     log.forEachHeld(
         event -> {
           if (monitor.observe(event) == Urgency.NOW) {

@@ -27,7 +27,7 @@ class RecordingTest {
 
     assertThat(squad.markers).hasSize(5);
     squad.markerArrivalsMs.forEach(
-        (window, atMs) -> assertThat(atMs - Rig.MISSION.endOf(window)).isBetween(0L, 900L));
+        (window, atMs) -> assertThat(atMs - Rig.MISSION.endOf(window)).isBetween(0L, 650L));
     assertThat(squad.blinds()).allMatch(blind -> blind.value() < World.START_MS + 10);
     squad.assertSealed();
   }

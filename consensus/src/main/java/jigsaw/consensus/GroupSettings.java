@@ -8,7 +8,7 @@ package jigsaw.consensus;
  * @param entriesPerSnapshot how many entries pass between snapshots
  */
 public record GroupSettings(int heartbeatMs, int entriesPerSnapshot) {
-  public static final GroupSettings DEFAULT = new GroupSettings(50, 20_000);
+  public static final GroupSettings DEFAULT = new GroupSettings(50, 10_000);
 
   public GroupSettings {
     if (heartbeatMs < 1 || entriesPerSnapshot < 1) {

@@ -95,7 +95,12 @@ final class Stopwatch {
     if (blockers.ideallyAwaited(place, window, subject.earliest(), promptMs).findAny().isEmpty()) {
       return promptMs;
     }
-    long freedMs = lastBlockerReturnsMs(window, promptMs);
+    // As for a Violation: a marker that was due just before a jam can be caught by it.
+    long certainMs = lastBlockerReturnsMs(window, subject.latest(), promptMs);
+    long freedMs =
+        (double) certainMs <= seenMs
+            ? certainMs
+            : lastBlockerReturnsMs(window, subject.earliest(), promptMs);
     if (freedMs >= subject.run().liveFromMs()
         && (double) freedMs <= seenMs
         && Double.isFinite(seenMs)) {
@@ -105,8 +110,7 @@ final class Stopwatch {
   }
 
   /** With rounding, or a long jam just beyond exact reach would pass for a slow replay. */
-  private long lastBlockerReturnsMs(long window, long fromMs) {
-    Seals seals = subject.earliest();
+  private long lastBlockerReturnsMs(long window, Seals seals, long fromMs) {
     long nextMs =
         blockers
             .awaitedAfterRounding(subject.place(), window, seals, fromMs)
@@ -115,7 +119,7 @@ final class Stopwatch {
             .orElse(fromMs);
     return nextMs == fromMs || nextMs == Arrivals.NEVER
         ? nextMs
-        : lastBlockerReturnsMs(window, nextMs);
+        : lastBlockerReturnsMs(window, seals, nextMs);
   }
 
   private boolean followsJam(long window, Seals seals, long atMs) {

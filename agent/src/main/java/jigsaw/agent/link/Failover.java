@@ -8,6 +8,9 @@ final class Failover {
   /** A replica that was left gets its agents back gradually, and only after it has had time. */
   private static final long AWAY_MS = 10_000;
 
+  /** A node that has just started is busy with repair and with compiling, and slow to answer. */
+  private static final long WARM_UP_MS = 15_000;
+
   /** When every replica is slow, resending adds to their load, so patience doubles up to this. */
   private static final int MAX_DOUBLINGS = 5;
 
@@ -15,6 +18,7 @@ final class Failover {
   private final RandomGenerator random;
   private @Nullable Session active;
   private long awayUntilMs = Long.MIN_VALUE;
+  private long warmUpMs;
   private int doublings;
 
   Failover(Replicas replicas, RandomGenerator random) {
@@ -47,7 +51,10 @@ final class Failover {
   boolean review(long nowMs) {
     if (active != null && active.healthy(nowMs) && replicas.open().contains(active)) {
       Session home = replicas.home();
-      if (home != null && !home.awaitsPong() && wantsHome(nowMs)) {
+      if (home != null
+          && !home.awaitsPong()
+          && wantsHome(nowMs)
+          && nowMs >= home.dialledMs + warmUpMs) {
         active = home;
       }
       return false;
@@ -82,6 +89,7 @@ final class Failover {
   private void moveTo(@Nullable Session next, long nowMs) {
     if (active != null) {
       awayUntilMs = nowMs + AWAY_MS + random.nextLong(AWAY_MS);
+      warmUpMs = WARM_UP_MS + random.nextLong(WARM_UP_MS);
     }
     active = next;
   }

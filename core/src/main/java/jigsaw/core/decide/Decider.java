@@ -41,6 +41,9 @@ public final class Decider {
   private static final int LEAST_EFFORT = 300;
   private static final int EFFORT_PER_MS = 120;
 
+  /** The start of a window is left to the Violations that carry on into it. */
+  private static final long QUIET_MS = 100;
+
   private static final int NOT_OWNED = -1;
 
   private final Rulebook rulebook;
@@ -173,8 +176,14 @@ public final class Decider {
    * the more is done, so that a log with long round trips keeps up too.
    */
   public List<Verdict> decideSome(long nowMs) {
-    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - now.nowMs(), 0, Integer.MAX_VALUE);
-    return decide(nowMs, LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
+    long fromMs = Math.max(now.nowMs(), choresResumeMs(nowMs));
+    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - fromMs, 0, Integer.MAX_VALUE);
+    return decide(
+        nowMs, nowMs < choresResumeMs(nowMs) ? 0 : LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
+  }
+
+  private long choresResumeMs(long nowMs) {
+    return mission.startOf(mission.windowOf(nowMs)) + QUIET_MS;
   }
 
   private List<Verdict> decide(long nowMs, long effort) {
@@ -249,7 +258,9 @@ public final class Decider {
 
   /** When {@link #decide} next has work without new input, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return agenda.isEmpty() ? now.nextChangeMs(mission) : now.nowMs() + 1;
+    return agenda.isEmpty()
+        ? now.nextChangeMs(mission)
+        : Math.max(now.nowMs() + 1, choresResumeMs(now.nowMs()));
   }
 
   /** The report without the facts and breaches that this state already has. */

@@ -114,6 +114,10 @@ final class ChangeRun {
     lost.machine().radio().up();
     robots.add(lost);
     List<Verdict> finals = settle(verdict -> !verdict.settled() || isDeclaredLost(verdict));
+    cluster
+        .configuration()
+        .audit()
+        .forEach(entry -> stage.referee().note("audit: " + entry.order().action(), entry));
     ChangeHearing hearing = new ChangeHearing(stage, latest);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);

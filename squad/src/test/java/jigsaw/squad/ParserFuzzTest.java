@@ -158,7 +158,7 @@ class ParserFuzzTest {
           byte[] sealed = new ByteWriter().raw(content).int32((int) crc.getValue()).toBytes();
           for (byte[] squad : Checkpoint.read(sealed, cluster.rulebook).squads().values()) {
             ByteReader in = new ByteReader(squad);
-            cluster.rulebook.roster().members(0).forEach(_ -> Holdings.read(in));
+            in.list(Holdings::read);
             new SquadFold(cluster.rulebook, 0, new NothingStored(), new Outbox()).restore(in);
           }
         });

@@ -1,7 +1,14 @@
 # The agent's spool and links, and the swarm
 
 The figures come from a 32-core machine shared with other work, at a load average of 50 to 60. Byte counts hold; times
-are upper bounds. The options were weighed on paper, and only the chosen ones were built.
+are upper bounds. The options were weighed on paper, and only the chosen ones were built, but for the fixed interval.
+
+## Urgent events, or one interval
+
+A fixed interval was built as [an experiment](../experiments/fixed-interval/README.md). At 100 ms it passed the judge and
+took 24.2 radio bytes an event against 16.8. The runs at 20 and 250 ms were short of CPU, and their generators fell 45 s
+or more behind, so they gave no waits. Urgent sending stays on arithmetic: an interval that fits a p99 of 25 ms means a
+frame for every event.
 
 ## The spool
 

@@ -32,7 +32,10 @@ files and never rewrites evidence.
 in step. Recovery reads all the indexes instead: 0.95 s at six hours from the page cache. That part grows with age, so a
 mission of weeks needs retention, or a summary in each index.
 
-RocksDB has not been measured against this store.
+**RocksDB** was built as [an experiment](../experiments/rocksdb-evidence/README.md), with one record for each batch and
+this store's group commit. On 18 million events it took 1.52 µs of CPU an event against 0.55, and 74 µs against 8.5 to
+read the latest events. It was expected to lose on disk too, and won: 6.1 bytes against 7.7, because it compresses. So
+compressing the blocks is worth trying if disk ever matters. In a cluster of 1,500 agents the two used the same CPU.
 
 ## What failed
 

@@ -4,8 +4,23 @@
 
 An event may be acknowledged and folded only when the same content is synced on two machines. Any
 replica may receive any batch, an agent may give two accounts of one number, and any disk may come
-back empty or old. A Raft log for each group of squads is the other candidate; it has not been built,
-so this entry compares only variants of the leaderless design.
+back empty or old. A Raft log for each group of squads is the other candidate; it was built as
+[an experiment](../experiments/raft-evidence/README.md).
+
+## Against Raft
+
+One 60 s run each at the standard load, with a node killed, and both passed by the judge:
+
+| | leaderless | Raft |
+|---|---|---|
+| median wait for a breach, by rule, ms | 8.4 to 11.8 | 8.8 to 12.7 |
+| p99 of the worst rule, ms | 84 | 98 |
+| CPU of the cluster, cores | 5.18 | 5.46 |
+
+Raft was expected to cost clearly more, and did not. It syncs once where this design syncs twice in a
+row, which offsets its hop to the leader. The killed node led no evidence group, and the lossy runs
+were too short of CPU to rank the two. So leaderless stays for availability and not for speed: behind
+the start-up gate, a Raft member that restarts while another is down takes no evidence.
 
 ## Choices
 

@@ -45,5 +45,6 @@ Of the first 300 seeds, three showed the limit on stale nodes above; the check n
 | a back-dated week: 9 agents in shifts, two changes, a move, one agent lost on day 4 and recovered at the end | all 25,924 verdicts equal those of `jigsaw check` on each version; 550 were `lost` until the recovery |
 | live engine objects on one node in that week | 6,800 on day 2; 29,251 on day 5 with the agent silent; 8,227 and 11,454 on days 6 and 7 with it declared lost. The heap stayed between 29 and 46 MB |
 | 1,500 agents at the standard rate; a tenth of all places copied, and 30 agents moved | the judge passed, all 258 verdicts of the copies equal their originals', and no live wait around the change reached 180 ms |
+| 900 back-dated agents with 396 battery swaps a minute, each without a link while it is off; 274 end that way | no Unknown; every verdict equals that of `jigsaw check` |
 
 A change at the full standard load, and a lookback of hours at that load, have not been measured.

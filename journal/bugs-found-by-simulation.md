@@ -33,3 +33,41 @@ coverage gives a false Clear only when two replicas each lack another part of on
 before its commit is made good by the other replicas or by a refold. Both now have an invariant that watches the
 messages instead of the verdicts. Bug 6 also needed a staged sequence of faults: 3,000 seeds without it found nothing, and
 2,500 with it found it five times.
+
+All 23 are caught. The seed is the lowest that failed. *Early* is a build from before bug 7, and *late* one from after it.
+
+| patch | caught by | seed | build |
+|---|---|---|---|
+| acknowledge-one-copy | `ACKNOWLEDGED_IS_DURABLE` | 42 | late |
+| acknowledge-report-before-commit | `ACKNOWLEDGED_REPORT_IS_KEPT` | 0 | late |
+| answer-unreconciled | `ACKNOWLEDGED_SURVIVES` | 0 | late |
+| confirm-before-sync | `EVENT_COUNTS_ONCE` | 0 | late |
+| coverage-overtakes-facts | `CLEAR_IS_COMPLETE` | 159 | late |
+| fold-twice | `EVENT_COUNTS_ONCE` | 1 | late |
+| forget-uncommitted-reports | `VIOLATION_IS_PROMPT` | 2 | late |
+| hold-reports | `VIOLATION_IS_PROMPT` | 39 | late |
+| ignore-failed-sync | `ACKNOWLEDGED_SURVIVES` | 1422 | late |
+| mix-coverage | `ONE_REPLICA_COMPLETES` | 89 | late |
+| no-blind-after-restart | `ACTION_IS_LOGGED_OR_BLIND` | 3 | late |
+| no-repair | `REDUNDANCY_RETURNS` | 0 | late |
+| no-time-floor | `NOTHING_BEHIND_A_MARKER` | 4 | late |
+| offer-before-sync | `ACKNOWLEDGED_IS_DURABLE` | 0 | late |
+| seal-over-a-gap | `COVERAGE_IS_DURABLE` | 1 | early |
+| second-account-is-a-duplicate | `SECOND_ACCOUNT_IS_REFUSED` | 1 | early |
+| send-before-spool-sync | `NO_NUMBER_IS_REUSED` | 18 | early |
+| show-before-commit | `VERDICT_IS_FINAL` | 9 | early |
+| skip-after-checkpoint | `NOTHING_IS_DROPPED` | 3 | early |
+| skip-folder-sync | `ACKNOWLEDGED_SURVIVES` | 2 | early |
+| skip-the-gate | `VERDICT_IS_FINAL` | 49 | early |
+| stale-query | `VERDICT_IS_FINAL` | 1 | early |
+| unavailable-is-absent | `VERDICT_IS_FINAL` | 1 | early |
+
+## Sweeps
+
+| commit | seeds | result | simulated time |
+|---|---|---|---|
+| `84f054f` | 0 to 4,999 | all pass | 12 hours |
+| `a5e29cf` | 5,000 to 24,999 | one fails: bug 7. It passes on that build with the fix added | 50 hours |
+
+A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
+is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

@@ -32,6 +32,7 @@ runs=(
   "region-replay --preset region-replay --agents $((agents > 1000 ? agents : 1000)) --duration 60s --lead 45s"
   "region      --agents $((agents > 1000 ? agents : 1000)) --duration 50s --lead 40s --rate 5 --nodes 6 --fault region:n4,n5,n6@6s+30s"
   "overload    $fleet 60s --preset demo --rate ${OVERLOAD_RATE:-400} --node-cpus 0/0/0 --overload"
+  "scripted"
 )
 
 for name in "$@"; do
@@ -41,13 +42,24 @@ for name in "$@"; do
   fi
 done
 
+play() {
+  if [ "$1" = scripted ]; then
+    source scripts/find-jdk.sh
+    require_jdk
+    mvn -B -q -pl system-tests -am test -Dtest=jigsaw.system.FaultsTest -DallFaults=true \
+      -Dsurefire.failIfNoSpecifiedTests=false
+  else
+    # shellcheck disable=SC2086 # The options are separate words.
+    ./jigsaw bench $2 ${BENCH_OPTIONS:-}
+  fi
+}
+
 mkdir -p "$logs"
 failed=0
 for run in "${runs[@]}"; do
   read -r name options <<<"$run"
   [[ $# -eq 0 || " $* " == *" $name "* ]] || continue
-  # shellcheck disable=SC2086 # The options are separate words.
-  if ./jigsaw bench $options ${BENCH_OPTIONS:-} >"$logs/$name.txt" 2>&1; then
+  if play "$name" "$options" >"$logs/$name.txt" 2>&1; then
     echo "passed  $name"
   else
     echo "FAILED  $name, see $logs/$name.txt"

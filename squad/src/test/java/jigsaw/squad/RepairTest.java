@@ -21,6 +21,16 @@ class RepairTest {
   }
 
   @Test
+  void aPeerWhoseDiskHangsDropsOffersBeyondItsBudgetAndCatchesUpLater() {
+    cluster.node(2).disk().holdSyncs(20_000);
+    cluster.store(0, TestCluster.positions(0, 1, 600_000));
+    assertThat(cluster.counter(2, Counters.Name.OFFERS_DROPPED)).isPositive();
+
+    cluster.world.runFor(30_000);
+    assertThat(cluster.counter(2, Counters.Name.EVENTS_DURABLE)).isEqualTo(600_000);
+  }
+
+  @Test
   void anEmptyDiskIsFilledAndSealsAgain() {
     cluster.store(0, log);
     world.runFor(TestCluster.WINDOW_MS);

@@ -20,10 +20,11 @@ import jigsaw.client.LocalCluster;
 import jigsaw.client.VerdictQuery;
 import jigsaw.files.Json;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The few faults that fit the default suite. scripts/fault-runs.sh has the rest. */
+/** One judged run fits the default suite. scripts/fault-runs.sh runs the others here, and more. */
 class FaultsTest {
   private static final Duration WINDOW = Duration.ofSeconds(10);
 
@@ -40,6 +41,7 @@ class FaultsTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "allFaults", matches = "true")
   void aShardThatLostItsHistoryDecidesTheSameAgainAfterTheGateIsOverridden() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(true))) {
       cluster.up();
@@ -80,6 +82,7 @@ class FaultsTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "allFaults", matches = "true")
   void aRobotKilledWhileWritingLosesNothingAcknowledgedAndOwnsUpToTheRest() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(false))) {
       cluster.up();

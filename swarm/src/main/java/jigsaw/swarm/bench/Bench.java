@@ -42,14 +42,15 @@ public final class Bench {
 
   private record Played(PlayReport report, Usage usage) {}
 
-  private Bench(BenchOptions options, ScratchCluster scratch, Consumer<String> progress) {
+  private Bench(
+      BenchOptions options, long leadMs, ScratchCluster scratch, Consumer<String> progress) {
     this.options = options;
     this.progress = progress;
     BenchOptions.Remote remote = options.remote();
     workload =
         remote != null
             ? options.workload()
-            : options.workload().withLiveFromMs(System.currentTimeMillis() + options.leadMs());
+            : options.workload().withLiveFromMs(System.currentTimeMillis() + leadMs);
     scenario = new Scenario(workload);
     acks = scratch.folder().resolve("acks.jsonl");
     scenario.writeMission(scratch.folder().resolve("mission"));
@@ -59,7 +60,18 @@ public final class Bench {
   public static BenchResult run(BenchOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     try (ScratchCluster scratch = new ScratchCluster(options.keptFolder())) {
-      return new Bench(options, scratch, progress).run();
+      for (long leadMs = options.leadMs(); ; leadMs = Math.max(2 * leadMs, 10_000)) {
+        Bench bench = new Bench(options, leadMs, scratch, progress);
+        bench.nodes.up();
+        long leftMs = bench.workload.liveFromMs() - System.currentTimeMillis();
+        if (options.remote() != null || leftMs >= options.leadMs() / 3) {
+          return bench.run();
+        }
+        // Nothing has been played yet, and agents that start late would spoil every wait.
+        progress.accept("the nodes used up the lead; starting over with more");
+        bench.nodes.finish();
+        Folders.delete(bench.nodes.folder().path());
+      }
     }
   }
 
@@ -78,7 +90,6 @@ public final class Bench {
   }
 
   private BenchResult run() throws IOException, InterruptedException {
-    nodes.up();
     Mission mission = scenario.mission();
     try (Operator operator = new Operator(mission, new ClusterClient(nodes.folder()))) {
       long self = ProcessHandle.current().pid();

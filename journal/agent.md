@@ -5,10 +5,10 @@ are upper bounds. The options were weighed on paper, and only the chosen ones we
 
 ## Urgent events, or one interval
 
-A fixed interval was built as [an experiment](../experiments/fixed-interval/README.md). At 100 ms it passed the judge and
-took 24.2 radio bytes an event against 16.8. The runs at 20 and 250 ms were short of CPU, and their generators fell 45 s
-or more behind, so they gave no waits. Urgent sending stays on arithmetic: an interval that fits a p99 of 25 ms means a
-frame for every event.
+A fixed interval was built as [an experiment](../experiments/fixed-interval/README.md). With 750 agents, urgent sending
+had median waits of 8 to 14 ms and 18.2 radio bytes an event. An interval of 250 ms had 60 to 222 ms and 22.3 bytes, for the
+same CPU. One of 20 ms took 43.7 bytes and 21% more CPU, and its generator fell seconds behind, so it gave no waits. The
+lossy runs were too short of CPU to count. Urgent sending stays.
 
 ## The spool
 

@@ -18,7 +18,7 @@ One 60 s run each at the standard load, with a node killed, and both passed by t
 | CPU of the cluster, cores | 5.18 | 5.46 |
 
 Raft was expected to cost clearly more, and did not. It syncs once where this design syncs twice in a
-row, which offsets its hop to the leader. The killed node led no evidence group, and the lossy runs
+row, which may offset its hop to the leader. The killed node led no evidence group, and the lossy runs
 were too short of CPU to rank the two. So leaderless stays for availability and not for speed: behind
 the start-up gate, a Raft member that restarts while another is down takes no evidence.
 

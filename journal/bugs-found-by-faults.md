@@ -43,12 +43,16 @@ there when the shard is back. It shares that path with the fix above.
 ## Not bugs
 
 - Peers' offers on a slow disk were already bounded until their sync. `RepairTest` now holds that.
-- On a machine with a load average of 85, three runs and then a fourth failed promise 4 with the agents' own lines 8 to
-  34 s late. One run on separate machines started 17 s before its live part, with lines 13 s late, and also had two
-  acknowledgements inside jams that the player had begun late. The script now leaves more time to connect.
+- On a machine with a load average of 60 to 100, nine runs failed on time alone, with the agents' own lines 8 to 123 s
+  late, and one never finished. They were run again when the load had fallen. One run on separate machines started 17 s
+  before its live part, with lines 13 s late, and also had two acknowledgements inside jams, probably because the player
+  began those late. `bench` now starts over if its nodes use up the lead.
 
 ## Open
 
 - While all nodes restart into 12,000 handshakes, their Raft loops miss the 250 ms timeout, and the shard changes leader
   several times in the first 15 s.
+- The second fix is not shown to be enough. With 3,000 agents on a busy machine and all nodes down for 15 s, there were 46
+  late Violations before it and 4 after, but the machine's load differed and the radio bytes did not fall.
+- In a region's replay, the median buried Violation came out only when 99.7% of the backlog was in.
 - With three nodes of 4 cores, a partition cost 2 to 4 s, against a target of 1 s. The cause has not been looked for.

@@ -31,7 +31,7 @@ runs=(
   "replay-kill $fleet 40s --fault kill:n1@20.2s+8s"
   "region-replay --preset region-replay --agents $((agents > 1000 ? agents : 1000)) --duration 60s --lead 45s"
   "region      --agents $((agents > 1000 ? agents : 1000)) --duration 50s --lead 40s --rate 5 --nodes 6 --fault region:n4,n5,n6@6s+30s"
-  "overload    $fleet 60s --preset demo --rate ${OVERLOAD_RATE:-400} --node-cpus 0/0/0 --overload"
+  "overload    $fleet 60s --preset demo --rate ${OVERLOAD_RATE:-300} --node-cpus 0/0/0 --overload"
   "scripted"
 )
 

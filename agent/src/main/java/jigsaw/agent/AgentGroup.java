@@ -49,7 +49,7 @@ public final class AgentGroup {
             setup.settings(),
             setup.clockMs(),
             loop,
-            host.newWorker(folder + "-sign"),
+            host.newBackgroundWorker(folder + "-sign"),
             host.newRandom(),
             spool,
             listener);

@@ -35,6 +35,15 @@ public final class NodeFolder extends SettingsFolder {
       -Xmx1280m
       -XX:MaxDirectMemorySize=384m
       -XX:+UseZGC
+      # Collect early and by the clock. Left alone, each window's markers set off a late collection.
+      -XX:SoftMaxHeapSize=960m
+      -XX:ZCollectionIntervalMinor=4.3
+      # Signature checks and the compiler give way to the threads that carry evidence.
+      -XX:ThreadPriorityPolicy=1
+      -XX:JavaPriority1_To_OSPriority=8
+      -XX:JavaPriority9_To_OSPriority=1
+      -XX:CompilerThreadPriority=5
+      -XX:-PrintWarnings
       # Compile rare branches too. Otherwise a window's end or a failover discards the hot code.
       -XX:PerMethodTrapLimit=0
       -XX:PerBytecodeTrapLimit=0

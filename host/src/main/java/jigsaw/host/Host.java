@@ -10,6 +10,11 @@ public interface Host {
   /** A loop for tasks that block or run long: syncs, compaction, signature checks. */
   Loop newWorker(String name);
 
+  /** A worker that no Violation waits for. It gives way when the cores are short. */
+  default Loop newBackgroundWorker(String name) {
+    return newWorker(name);
+  }
+
   /** The named folder under this machine's data folder, created if absent. */
   Disk disk(String folder);
 

@@ -47,6 +47,14 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only the waits depend on it.
+  public Loop newBackgroundWorker(String name) {
+    Loop worker = newWorker(name);
+    worker.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
+    return worker;
+  }
+
+  @Override
   public Disk disk(String folder) {
     return new FileDisk(dataFolder.resolve(folder), onFailure);
   }

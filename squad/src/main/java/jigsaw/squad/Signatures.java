@@ -27,8 +27,8 @@ final class Signatures {
 
   Signatures(StripeContext stripe, Host host) {
     this.stripe = stripe;
-    this.liveWorker = host.newWorker("signatures-" + stripe.index());
-    this.replayWorker = host.newWorker("replay-signatures-" + stripe.index());
+    this.liveWorker = host.newBackgroundWorker("signatures-" + stripe.index());
+    this.replayWorker = host.newBackgroundWorker("replay-signatures-" + stripe.index());
   }
 
   void check(int agent, FromAgent.Hello hello, byte[] binding, Consumer<Boolean> authentic) {

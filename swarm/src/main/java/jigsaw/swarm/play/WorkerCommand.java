@@ -20,6 +20,11 @@ final class WorkerCommand {
   private static final List<String> BUSY =
       List.of(
           "-XX:+UseZGC",
+          "-XX:ZCollectionIntervalMinor=4.3",
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=8",
+          "-XX:JavaPriority9_To_OSPriority=1",
+          "-XX:-PrintWarnings",
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:ConcGCThreads=2",

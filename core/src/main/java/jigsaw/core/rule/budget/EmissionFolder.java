@@ -23,6 +23,7 @@ final class EmissionFolder implements Folder {
   private static final long MOST_LOOKBACK_SECONDS = 300;
 
   private static final long LATENESS_SECONDS = 30;
+  private static final long MOST_BACKLOG_SECONDS = 600;
 
   private final BudgetRule rule;
   private final int squad;
@@ -105,7 +106,10 @@ final class EmissionFolder implements Folder {
   @Override
   public void forgetBefore(long timeMs, RangeSet owedSeconds) {
     long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
-    tallies.forgetEventsBefore(latestSecond - keptSeconds);
+    // A backlog may still break any window that is not sealed, and reading it back stalls the
+    // stripe.
+    long openSecond = Math.clamp(timeMs / 1000, latestSecond - MOST_BACKLOG_SECONDS, latestSecond);
+    tallies.forgetEventsBefore(openSecond - keptSeconds);
     tallies.forgetBefore(timeMs / 1000, owedSeconds);
   }
 

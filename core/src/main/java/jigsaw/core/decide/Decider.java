@@ -35,11 +35,11 @@ public final class Decider {
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long HINT_LEAD_MS = 1000;
 
-  // Effort is counted, not timed, as all members must stop at the same place. One is about 2 us.
+  // Effort is counted, not timed, as all members must stop at the same place. One is about 5 us.
   private static final int DOCKET_EFFORT = 4;
   private static final int OPEN_RECORD_EFFORT = 20;
-  private static final int LEAST_EFFORT = 300;
-  private static final int EFFORT_PER_MS = 120;
+  private static final int LEAST_EFFORT = 150;
+  private static final int EFFORT_PER_MS = 45;
 
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;

@@ -1,60 +1,0 @@
-# The waits
-
-The target is a p99 live wait of 25 ms for the worst rule. A wait crosses three syncs of evidence, a Raft commit and the
-feed, and that takes 6 to 8 ms. Everything else here is about what got in its way.
-
-All runs were `./jigsaw bench --node-cpus 16-18/19-21/22-24 --swarm-cpus 25-31` with a new seed, and the judge passed
-each. So a node had three cores, not four. The machine was a virtual one with 32 cores and one disk; the other 16 cores
-ran builds and tests at a load average of 20 to 120. In a 60 s run a rule has about 70 first windows, so its p99 is its
-worst, and compilation takes half the run.
-
-| run | after | length | p50, first windows | p99, worst rule | replay |
-|---|---|---|---|---|---|
-| 1 | nothing (`baseline`, three generator processes) | 60 s | 15 to 35 | 339 | 9.6 s |
-| 2 | proofs ahead of the window, the packed feed, ZGC | 60 s | 11 to 22 | 477 | 1.9 s |
-| 3 | Shenandoah with huge pages, markers over 850 ms | 60 s | 11 to 17 | 560 | 2.4 s |
-| 4 | ZGC again, hints for any possible crowd, a Unix socket to the proxy | 50 s | 9 to 14 | 131 | 1.9 s |
-| 5 | routine work in slices, fewer urgent entries | 60 s | 7 to 11 | 132 | 2.5 s |
-| 6 | rare branches compiled; a kill and a pause | 100 s | 10 to 15 | 414 | 1.0 s |
-| 8 | a quiet first 100 ms, markers over 100 to 600 ms | 300 s | 7 to 10 | 58 | 1.4 s |
-@ROW9@
-
-Each run changed several things, and [the work on CPU](cpu.md) went on between them, so no row measures one change.
-Causes come from a scratch build that logged every task, sync and timer that took or was late by over 5 ms.
-
-## What was in the way
-
-| cause | seen as | remedy |
-|---|---|---|
-| Each window's start judged every place, gathered testimony for every broken zone, and wrote each Violation's blockers as JSON | later windows of a budget at 130 ms (p50), 339 ms (p99) | Judge from the middle of the window before, find blockers ahead, send the feed packed. Now 12 ms and 22 ms, with 400 Violations at once |
-| A brief overlap left its cell cold, so its proof waited for lazy batches | a fifth of crowdings at 240 to 480 ms | A cell is hot whenever those last seen inside would make a crowd |
-| Clears and Unknowns by the thousand on the Raft loop | stalls of 20 to 120 ms, several in each window | `Agenda`: a counted millisecond of them in each entry |
-| A crowd that stays is proved anew just as all markers and Clears begin | 40 to 130 ms | Both wait 100 ms. Now 19 ms at worst |
-| G1 | pauses of up to 29 ms, and 0.6 cores for refinement | ZGC |
-| ZGC began at 92% of the heap, set off by the markers | allocation stalls of 40 to 165 ms | A soft limit and a timer |
-| A budget broken in a backlog was proved from disk, on the stripe | stalls of 140 to 180 ms in a replay | Keep the events' numbers while their windows are unsealed, for up to ten minutes |
-| A restarted node got its agents back while it was repairing and compiling | 814 ms, 7 s after its return | Agents give it 15 to 30 s |
-| A loop that was behind gave up calls that had been answered, and called two replicas at once | a generator on 4 busy cores linked 1,062 of 6,000 agents in 60 s | One more look at the sockets, one call at a time, three processes for eight |
-
-## Choices
-
-**A Violation's `missing` stays whole.** As a window begins, every agent in reach blocks it. Listing only overdue agents
-would have made the records small, but changed what the field means. The packed form writes each blocker once.
-
-**Markers cannot be spread further.** A jam that begins before a marker has left costs a verdict that an ideal monitor
-has. Within 2 s, 99.6% were decided with a spread of 400 ms, 99.0 to 99.8% with 850 ms, and 99.3% with 100 to 600 ms.
-
-## Wrong guesses
-
-- Shenandoah with huge pages and compressed pointers would save cache misses. The cluster took 6.7 cores against 6.4. That
-  run's 560 ms were not its fault, though: the shared disk held all syncs for 300 ms, and the generator fell behind.
-- The proxy on the agents' own thread would be much cheaper. The generator went from 5.8 cores to 5.6. Half its time was
-  the kernel's TCP; a Unix socket and fewer urgent frames took it to 4.6, and it takes 3.4 once compiled.
-- Fewer snapshots cost nothing. With one for each 20,000 entries a restarted member replayed its log for 12 s.
-- Run 6 showed a late wait of 29.7 s among 6,603 of about 1.0 s. The likely cause is a marker caught by a second jam,
-  which the stopwatch allowed for in Violations only. It now does in Clears too, and no later run has shown one.
-
-The JIT options and the threads' priorities were not measured alone. With the first, the generator's lag at the second
-window's end fell from 1.9 s to 0.4 s, summed over its loops.
-
-@OPEN@

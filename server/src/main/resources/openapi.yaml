@@ -14,9 +14,31 @@ paths:
       responses:
         "200": {description: Serving, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ready:
+    get:
+      summary: 200 once the node has caught up, so that another may stop, else 503 with what it lacks
+      responses:
+        "200":
+          description: Ready
+          content: {application/json: {schema: {type: object, required: [state, placement_version]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/metrics:
+    get:
+      summary: This node's metrics, for Prometheus
+      responses:
+        "200": {description: Samples, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/metrics/mission:
+    get:
+      summary: The whole mission's metrics, for Prometheus
+      responses:
+        "200": {description: Samples, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node:
     get:
       summary: What this node says of itself
+      parameters:
+        - {name: clocks, in: query, description: Add clock_offsets_ms, schema: {type: boolean}}
       responses:
         "200": {description: The node, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import java.util.List;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;
@@ -10,6 +11,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class Agent {
     monitor = new AgentMonitor(group.rulebook(), log.agent());
     Route route =
         new Route(
+            group.placement().version(),
             Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
@@ -191,7 +194,8 @@ public final class Agent {
     @Override
     public void refused(int node, ToAgent.Refused refusal) {
       if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
-        String nodeName = group.placement().nodes().get(node).name();
+        List<Placement.Node> known = group.placement().nodes();
+        String nodeName = node < known.size() ? known.get(node).name() : "a new node";
         report(
             Trouble.Kind.REFUSED,
             "%s refused the link (%s): %s".formatted(nodeName, refusal.cause(), refusal.detail()));

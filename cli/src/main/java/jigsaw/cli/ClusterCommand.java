@@ -4,11 +4,17 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Makes, starts and stops a cluster.",
+    description = "Makes, starts, stops, changes and backs up a cluster.",
     subcommands = {
       ClusterUpCommand.class,
       ClusterDownCommand.class,
       ClusterInitCommand.class,
-      OverrideGateCommand.class
+      OverrideGateCommand.class,
+      ClusterNodeCommands.Add.class,
+      ClusterNodeCommands.Drain.class,
+      ClusterNodeCommands.Ready.class,
+      ClusterNodeCommands.Restart.class,
+      ClusterNodeCommands.Backup.class,
+      ClusterNodeCommands.Restore.class
     })
 final class ClusterCommand {}

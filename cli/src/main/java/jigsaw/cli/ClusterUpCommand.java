@@ -48,10 +48,11 @@ final class ClusterUpCommand implements Callable<Integer> {
     ClusterFolder folder = ClusterFolder.exists(dir) ? openUnchanged() : create();
     LocalCluster cluster = new LocalCluster(folder);
     cluster.up();
-    List<Placement.Node> placed = folder.placement().nodes();
+    List<Placement.Node> placed = folder.latestPlacement().nodes();
+    List<Integer> running = cluster.running();
     System.err.printf(
-        "Mission %s is served by %d nodes:%n", folder.mission().name(), placed.size());
-    for (int index = 0; index < placed.size(); index++) {
+        "Mission %s is served by %d nodes:%n", folder.mission().name(), running.size());
+    for (int index : running) {
       Placement.Node node = placed.get(index);
       System.err.printf(
           "  %s  pid %d  agents %s:%d  https://%s:%d%n",

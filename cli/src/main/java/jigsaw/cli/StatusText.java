@@ -1,14 +1,17 @@
 package jigsaw.cli;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** The status document, for a person. */
 final class StatusText {
@@ -36,6 +39,8 @@ final class StatusText {
         status.path("blockers"),
         this::blocker);
     shortSection(lines, "Agents' problems", status.path("problems"), StatusText::problem);
+    shortSection(
+        lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
     section(lines, "Nodes", status.path("nodes"), StatusText::node);
     section(lines, "Shards", status.path("shards"), StatusText::shard);
     shortSection(lines, "Short of copies", status.path("short_of_copies"), StatusText::shortage);
@@ -95,8 +100,23 @@ final class StatusText {
             problem.path("detail").asString());
   }
 
+  private static JsonNode badClocks(JsonNode status) {
+    ArrayNode bad = Json.MAPPER.createArrayNode();
+    status
+        .path("clock_offsets_ms")
+        .propertyStream()
+        .filter(clock -> Math.abs(clock.getValue().asLong()) >= 1000)
+        .sorted(Comparator.comparingLong(clock -> -Math.abs(clock.getValue().asLong())))
+        .forEach(
+            clock -> bad.add("%s: %+d ms".formatted(clock.getKey(), clock.getValue().asLong())));
+    return bad;
+  }
+
   private static String node(JsonNode node) {
     List<String> notes = new ArrayList<>();
+    if (node.path("drained").asBoolean(false)) {
+      notes.add("drained");
+    }
     if (node.has("reason")) {
       notes.add(node.get("reason").asString());
     }
@@ -106,6 +126,9 @@ final class StatusText {
     }
     if (node.has("agents_connected")) {
       notes.add(node.get("agents_connected").asInt() + " agents connected");
+    }
+    if (node.has("days_left")) {
+      notes.add("disk for " + node.get("days_left").asDouble() + " more days");
     }
     return "%-4s  %-11s  %s"
         .formatted(

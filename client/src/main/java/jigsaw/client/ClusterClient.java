@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -33,7 +35,11 @@ public final class ClusterClient {
 
   /** A client that knows only the mission and placement that the cluster was made with. */
   public ClusterClient(ClusterFolder folder) {
-    this(folder.mission(), folder.placement(), folder.trust().sslContext(), folder.readToken());
+    this(
+        folder.mission(),
+        folder.latestPlacement(),
+        folder.trust().sslContext(),
+        folder.readToken());
   }
 
   public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
@@ -204,17 +210,17 @@ public final class ClusterClient {
 
   /** Waits for every node to serve, and returns what is still awaited when patience runs out. */
   public List<String> awaitServing(Duration patience) {
-    return awaitServing(patience, () -> {});
+    return awaitServing(patience, _ -> true, () -> {});
   }
 
-  List<String> awaitServing(Duration patience, Runnable beforeEachLook) {
+  List<String> awaitServing(Duration patience, IntPredicate wanted, Runnable beforeEachLook) {
     List<String> awaited = new ArrayList<>();
     Polling.until(
         patience,
         () -> {
           beforeEachLook.run();
           awaited.clear();
-          for (int node = 0; node < placement.nodes().size(); node++) {
+          for (int node : IntStream.range(0, placement.nodes().size()).filter(wanted).toArray()) {
             try {
               requests.get(node, NodeRequests.target("health"));
             } catch (IOException e) {

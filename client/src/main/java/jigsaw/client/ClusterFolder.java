@@ -3,6 +3,7 @@ package jigsaw.client;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -15,6 +16,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.InputException;
 import jigsaw.net.Authority;
+import jigsaw.net.Pem;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 
@@ -126,13 +128,39 @@ public final class ClusterFolder extends SettingsFolder {
         MissionCodec.encode(stated.withAgents(agents)), MissionCodec.encode(mission()));
   }
 
+  public Authority authority() {
+    return new Authority(trust(), readText(AUTHORITY_KEY, Pem::privateKey));
+  }
+
+  /** Writes the folder of a node that an order has added. */
+  public NodeFolder addNode(String name, Authority authority) {
+    // The node that is asked may hear of the order a moment after the one that took it.
+    Polling.until(
+        Duration.ofSeconds(10),
+        () -> {
+          remember(ClusterClient.connect(this).placement());
+          return latestPlacement().indexOf(name) >= 0;
+        });
+    Placement latest = latestPlacement();
+    if (latest.indexOf(name) < 0) {
+      throw new UnreachableException("the nodes that answer do not know of " + name);
+    }
+    Placement.Node node = latest.nodes().get(latest.indexOf(name));
+    NodeFolder folder = NodeFolder.create(pathOf(node), node, authority);
+    for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
+      folder.write(file, this.<byte[]>read(file, bytes -> bytes));
+    }
+    folder.remember(latest);
+    return folder;
+  }
+
   public NodeFolder node(int node) {
-    return NodeFolder.open(pathOf(placement().nodes().get(node)));
+    return NodeFolder.open(pathOf(latestPlacement().nodes().get(node)));
   }
 
   /** False if the node's folder was removed, or moved to its own machine. */
   boolean holdsNode(int node) {
-    return Files.isDirectory(pathOf(placement().nodes().get(node)));
+    return Files.isDirectory(pathOf(latestPlacement().nodes().get(node)));
   }
 
   private Path pathOf(Placement.Node node) {

@@ -47,6 +47,8 @@ final class ClusterStatus {
     List<ObjectNode> nodes = asked.stream().map(CompletableFuture::join).toList();
     status.set("problems", takeProblems(nodes));
     status.set("short_of_copies", takeShortages(nodes));
+    status.set("clock_offsets_ms", takeClocks(nodes));
+    markDrained(nodes);
     status.putArray("nodes").addAll(nodes);
     return status;
   }
@@ -62,7 +64,7 @@ final class ClusterStatus {
 
   private ObjectNode node(int node) {
     try {
-      return requests.get(node, NodeRequests.target("node"));
+      return requests.get(node, NodeRequests.target("node", "clocks", "true"));
     } catch (IOException | RefusedException e) {
       return Json.MAPPER
           .createObjectNode()
@@ -107,6 +109,25 @@ final class ClusterStatus {
       }
     }
     return shortages;
+  }
+
+  /** Transit makes a clock look slow, so the largest offset is the truest. */
+  private static ObjectNode takeClocks(List<ObjectNode> nodes) {
+    Map<String, Long> offsets = new TreeMap<>();
+    for (ObjectNode node : nodes) {
+      node.path("clock_offsets_ms")
+          .forEachEntry((agent, ms) -> offsets.merge(agent, ms.asLong(), Math::max));
+      node.remove("clock_offsets_ms");
+    }
+    ObjectNode clocks = Json.MAPPER.createObjectNode();
+    offsets.forEach(clocks::put);
+    return clocks;
+  }
+
+  private static void markDrained(List<ObjectNode> nodes) {
+    List<JsonNode> drained =
+        nodes.stream().flatMap(node -> node.path("drained").valueStream()).toList();
+    nodes.forEach(node -> node.put("drained", drained.contains(node.path("node"))));
   }
 
   private static long timeOf(JsonNode problem) {

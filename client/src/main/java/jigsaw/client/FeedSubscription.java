@@ -22,7 +22,9 @@ public final class FeedSubscription implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FeedSubscription.class);
   private static final int MAX_READERS = 3;
 
-  private final NodeRequests requests;
+  private static final int PAUSES_BETWEEN_LOOKS = 25;
+
+  private volatile NodeRequests requests;
   private ClusterState known;
   private volatile VerdictJson json;
   private final Consumer<FeedRecord> listener;
@@ -42,6 +44,7 @@ public final class FeedSubscription implements AutoCloseable {
   }
 
   void start() {
+    Thread.ofVirtual().name("feed-placement").start(this::followPlacement);
     for (int i = 0; i < readers; i++) {
       int reader = i;
       Thread.ofPlatform().daemon().name("feed-" + reader).start(() -> follow(reader));
@@ -77,6 +80,21 @@ public final class FeedSubscription implements AutoCloseable {
       }
       node = node + readers < requests.nodes().size() ? node + readers : reader;
     } while (!ended.isDone() && Failover.pause());
+  }
+
+  /** The nodes that this began with may all be replaced while it runs. */
+  private void followPlacement() {
+    for (int pauses = 1; !ended.isDone() && Failover.pause(); pauses++) {
+      if (pauses % PAUSES_BETWEEN_LOOKS == 0) {
+        try {
+          adopt(
+              knownState()
+                  .orLater(requests, pauses / PAUSES_BETWEEN_LOOKS % requests.nodes().size()));
+        } catch (IOException | RefusedException e) {
+          LOG.debug("a node did not tell its placement", e);
+        }
+      }
+    }
   }
 
   private void read(int reader, int node) throws IOException {
@@ -123,6 +141,9 @@ public final class FeedSubscription implements AutoCloseable {
     if (latest.revision() > known.revision()) {
       known = latest;
       json = new VerdictJson(latest.mission());
+      if (latest.placement().nodes().size() > requests.nodes().size()) {
+        requests = requests.to(latest.placement().nodes());
+      }
     }
   }
 

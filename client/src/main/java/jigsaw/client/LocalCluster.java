@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
@@ -44,13 +45,16 @@ public final class LocalCluster {
    * @throws UnreachableException if one stops, or naming what is awaited after 60 s
    */
   public void up() {
-    List<LocalNode> nodes = indexes().mapToObj(this::node).toList();
+    Placement latest = folder.latestPlacement();
+    // A drained node's folder may have been deleted.
+    IntPredicate wanted = node -> latest.holdsAnything(node) || folder.holdsNode(node);
+    List<LocalNode> nodes = indexes().filter(wanted).mapToObj(this::node).toList();
     nodes.forEach(LocalNode::forgetLaunch);
     nodes.forEach(LocalNode::ensureLaunched);
     // Launched again each time: a node killed just before this call may only now have gone.
     List<String> awaited =
         new ClusterClient(folder)
-            .awaitServing(UP_PATIENCE, () -> nodes.forEach(LocalNode::ensureLaunched));
+            .awaitServing(UP_PATIENCE, wanted, () -> nodes.forEach(LocalNode::ensureLaunched));
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
           "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"
@@ -78,8 +82,15 @@ public final class LocalCluster {
     return node(node).pid();
   }
 
+  public List<Integer> running() {
+    return indexes()
+        .filter(node -> folder.holdsNode(node) && pid(node).isPresent())
+        .boxed()
+        .toList();
+  }
+
   private IntStream indexes() {
-    return IntStream.range(0, folder.placement().nodes().size());
+    return IntStream.range(0, folder.latestPlacement().nodes().size());
   }
 
   private LocalNode node(int index) {

@@ -103,7 +103,7 @@ public final class NodeFolder extends SettingsFolder {
 
   /** This node's index in the placement. */
   public int index() {
-    int index = placement().nodes().stream().map(Placement.Node::name).toList().indexOf(name());
+    int index = latestPlacement().indexOf(name());
     if (index < 0) {
       throw badSetting("the cluster has no node named " + name());
     }

@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.function.Function;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   static final String MISSION = "mission.bin";
   static final String PLACEMENT = "placement.bin";
+  static final String LATEST_PLACEMENT = "latest-placement.bin";
   static final String AUTHORITY = "ca.pem";
   static final String ADMIN_TOKEN = "secrets/admin.token";
   static final String READ_TOKEN = "secrets/read.token";
@@ -55,6 +57,22 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     return placement;
   }
 
+  /** The last placement that was written here: where to find the nodes. */
+  public Placement latestPlacement() {
+    return Files.exists(path.resolve(LATEST_PLACEMENT))
+        ? read(LATEST_PLACEMENT, bytes -> Placement.read(new ByteReader(bytes)))
+        : placement();
+  }
+
+  /** Keeps a placement, if it is later than the one here. */
+  public void remember(Placement later) {
+    if (later.version() > latestPlacement().version()) {
+      ByteWriter out = new ByteWriter();
+      later.write(out);
+      write(LATEST_PLACEMENT, out.toBytes());
+    }
+  }
+
   public ClusterTrust trust() {
     return readText(AUTHORITY, ClusterTrust::fromPem);
   }
@@ -71,7 +89,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
     return read(name, bytes -> parse.apply(new String(bytes, StandardCharsets.UTF_8)));
   }
 
-  private <T> T read(String name, Function<byte[], T> parse) {
+  final <T> T read(String name, Function<byte[], T> parse) {
     Path file = path.resolve(name);
     try {
       return parse.apply(Files.readAllBytes(file));

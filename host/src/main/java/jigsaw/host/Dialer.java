@@ -11,4 +11,7 @@ public interface Dialer {
    * @return gives up the attempt or closes the link, after which nothing more is called
    */
   Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler);
+
+  /** Hears where a node is. A dialer that finds nodes by their index alone needs no telling. */
+  default void learn(int node, String name, String host, int port) {}
 }

@@ -3,36 +3,45 @@ package jigsaw.net;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import jigsaw.host.Dialer;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches a cluster's nodes for agents. Any number of agents and loops may share one. */
 public final class TlsDialer implements Dialer {
   // Agents give up sooner, by their own measure of the link.
   private static final int DEADLINE_MS = 60_000;
 
+  private record Known(String name, InetSocketAddress address) {}
+
   private final Dial.Terms terms;
-  private final List<Placement.Node> nodes;
-  private final IntFunction<SocketAddress> addresses;
+  private final Map<Integer, Known> nodes;
+  private final @Nullable IntFunction<SocketAddress> addresses;
   private final IntFunction<byte[]> preambles;
 
   public TlsDialer(ClusterTrust trust, List<Placement.Node> nodes) {
     this(
         new Dial.Terms(Tls.toNodes(trust), Link.MAX_FRAME_BYTES, DEADLINE_MS, DEADLINE_MS),
-        nodes,
-        node ->
-            InetSocketAddress.createUnresolved(nodes.get(node).host(), nodes.get(node).agentPort()),
+        new ConcurrentHashMap<>(),
+        null,
         _ -> new byte[0]);
+    for (int node = 0; node < nodes.size(); node++) {
+      Placement.Node at = nodes.get(node);
+      learn(node, at.name(), at.host(), at.agentPort());
+    }
   }
 
   private TlsDialer(
       Dial.Terms terms,
-      List<Placement.Node> nodes,
-      IntFunction<SocketAddress> addresses,
+      Map<Integer, Known> nodes,
+      @Nullable IntFunction<SocketAddress> addresses,
       IntFunction<byte[]> preambles) {
     this.preambles = preambles;
     this.terms = terms;
@@ -56,10 +65,26 @@ public final class TlsDialer implements Dialer {
   public Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler) {
     return Dial.start(
         terms.after(preambles.apply(node)),
-        nodes.get(node).name(),
-        addresses.apply(node),
+        known(node).name,
+        addresses == null ? addressOf(node) : addresses.apply(node),
         NettyLoop.requireSockets(loop),
         opened,
         handler);
+  }
+
+  /** Every copy of this dialer learns it. A node never changes its address. */
+  @Override
+  public void learn(int node, String name, String host, int port) {
+    nodes.computeIfAbsent(
+        node, _ -> new Known(name, InetSocketAddress.createUnresolved(host, port)));
+  }
+
+  /** The node's own address, unresolved. */
+  public InetSocketAddress addressOf(int node) {
+    return known(node).address;
+  }
+
+  private Known known(int node) {
+    return Objects.requireNonNull(nodes.get(node));
   }
 }

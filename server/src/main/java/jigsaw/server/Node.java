@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -17,6 +18,7 @@ import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.shard.Edition;
 import jigsaw.squad.SquadTier;
 import jigsaw.store.StoreSettings;
+import jigsaw.wire.Placement;
 
 /**
  * A node's roles, put together: control group, squad tier and mission tier. It touches the world
@@ -45,7 +47,11 @@ public final class Node {
       Configuration first,
       ControlSettings settings,
       StoreSettings storeSettings) {
-    String name = first.placement().nodes().get(peers.self()).name();
+    List<Placement.Node> founders = first.placement().nodes();
+    String name =
+        peers.self() < founders.size()
+            ? founders.get(peers.self()).name()
+            : peers.nameOf(peers.self());
     new DataIdentity(clusterId, name).claim(host.disk("node"));
 
     control = new Control(host, peers, first, settings);
@@ -99,6 +105,10 @@ public final class Node {
       awaited.add("the squad tier is reading its disk");
     }
     return awaited;
+  }
+
+  public List<GroupStatus> groupStatuses() {
+    return groups().stream().map(Group::status).toList();
   }
 
   private void follow(Configuration latest) {

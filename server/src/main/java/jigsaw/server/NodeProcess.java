@@ -42,7 +42,7 @@ public final class NodeProcess {
   private NodeProcess(NodeFolder folder, NettyHost host, Host forRoles) {
     this.folder = folder;
     this.host = host;
-    List<Placement.Node> nodes = folder.placement().nodes();
+    List<Placement.Node> nodes = folder.latestPlacement().nodes();
     self = nodes.get(folder.index());
     identity = folder.identity();
     Map<String, InetSocketAddress> detours = folder.peerDetours();
@@ -108,6 +108,7 @@ public final class NodeProcess {
             node.squads()::markers,
             node::awaited,
             node::groups,
+            node::groupStatuses,
             node.administration()));
   }
 

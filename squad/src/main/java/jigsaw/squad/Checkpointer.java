@@ -101,7 +101,7 @@ final class Checkpointer {
   private void write(Checkpoint checkpoint) {
     byte[] file = checkpoint.toBytes(stripe.mission());
     // On a full disk the last checkpoint stands; a restart then only has more to read.
-    boolean fits = disk.freeBytes() > 2L * file.length + StoredLogs.RESERVE_BYTES / 4;
+    boolean fits = disk.freeBytes() > 2L * file.length + TierStatus.RESERVE_BYTES / 4;
     if (fits) {
       disk.replace(FILE, file);
     }

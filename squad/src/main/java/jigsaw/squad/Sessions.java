@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
@@ -31,6 +33,7 @@ final class Sessions {
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
 
   private int uncheckedHellos;
+  private Placement placement;
 
   Sessions(
       StripeContext stripe,
@@ -38,7 +41,9 @@ final class Sessions {
       Replicas replicas,
       Reports reports,
       Offers offers,
-      Signatures signatures) {
+      Signatures signatures,
+      Placement placement) {
+    this.placement = placement;
     this.stripe = stripe;
     this.logs = logs;
     this.replicas = replicas;
@@ -63,9 +68,30 @@ final class Sessions {
     } else if (index < 0) {
       caller.refuse(Refused.Cause.UNKNOWN_AGENT, "the roster has no agent of that name");
     } else {
+      whereIs(index).ifPresent(moved -> link.send(moved.encode()));
       caller.refuse(Refused.Cause.WRONG_NODE, "this node holds no replica of the agent's squad");
     }
     return caller;
+  }
+
+  /** Tells the agents whose squads have moved. */
+  void follow(Placement next) {
+    Placement before = placement;
+    placement = next;
+    byAgent.forEach(
+        (agent, sessions) -> {
+          int squad = agent.squad.index;
+          if (!next.squadReplicas().get(squad).equals(before.squadReplicas().get(squad))) {
+            sessions.forEach(session -> session.send(ToAgent.Moved.of(next, squad)));
+          }
+        });
+  }
+
+  /** Every agent knows the first placement. */
+  private Optional<ToAgent.Moved> whereIs(int agent) {
+    return placement.version() == 1
+        ? Optional.empty()
+        : Optional.of(ToAgent.Moved.of(placement, stripe.rulebook().roster().squadOf(agent)));
   }
 
   boolean isConnected(AgentReplica agent) {
@@ -191,6 +217,7 @@ final class Sessions {
       }
       sessions.add(opened);
       opened.welcome();
+      whereIs(opened.agent.index).ifPresent(opened::send);
     }
 
     void refuse(Refused.Cause cause, String detail) {

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The evidence store, seen as two logs of parcels for each agent. */
 final class StoredLogs {
-  /** Left free for checkpoints, compaction and the mission tier's logs. */
-  static final long RESERVE_BYTES = 256L << 20;
 
   private static final RangeSet NO_DIFFERENCE = new RangeSet();
 
@@ -37,7 +35,7 @@ final class StoredLogs {
   }
 
   boolean isFull() {
-    return store.freeBytes() < RESERVE_BYTES;
+    return store.freeBytes() < TierStatus.RESERVE_BYTES;
   }
 
   /** Live sets: do not change them. */

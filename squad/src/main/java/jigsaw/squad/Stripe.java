@@ -77,7 +77,7 @@ final class Stripe implements PeerChannels.Listener {
     summaries = new Summaries(context, replicas, channels, List.of(liveRepair, bulkRepair));
     reconciler = new Reconciler(context, replicas, channels, summaries);
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
-    sessions = new Sessions(context, logs, replicas, reports, offers, signatures);
+    sessions = new Sessions(context, logs, replicas, reports, offers, signatures, placement);
     checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
   }
 
@@ -100,6 +100,7 @@ final class Stripe implements PeerChannels.Listener {
       replicas.followMission();
     }
     place(placement, Checkpoint.NONE);
+    sessions.follow(placement);
     sessions.sweep();
   }
 

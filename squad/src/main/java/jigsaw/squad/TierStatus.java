@@ -17,6 +17,9 @@ public record TierStatus(
     List<SquadStatus> squads,
     boolean diskFull,
     Map<String, Long> counters) {
+  /** Left free for checkpoints, compaction and the mission tier's logs. */
+  public static final long RESERVE_BYTES = 256L << 20;
+
   TierStatus plus(TierStatus other) {
     Map<String, Long> sums = new TreeMap<>(counters);
     other.counters.forEach((name, total) -> sums.merge(name, total, Long::sum));

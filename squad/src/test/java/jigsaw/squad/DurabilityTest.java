@@ -84,7 +84,7 @@ class DurabilityTest {
 
   @Test
   void aNearlyFullDiskRefusesEvidenceAndTheOthersCarryOn() {
-    cluster.node(0).disk().leaveFree(StoredLogs.RESERVE_BYTES / 2);
+    cluster.node(0).disk().leaveFree(TierStatus.RESERVE_BYTES / 2);
     world.runFor(3000);
     EventBatch batch = cluster.emission(0, 1, 1);
     link.sendUrgent(batch);

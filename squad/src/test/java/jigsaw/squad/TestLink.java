@@ -104,7 +104,7 @@ final class TestLink implements Link.Handler {
       }
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
-      case ToAgent.Pong _ -> {}
+      case ToAgent.Pong _, ToAgent.Moved _ -> {}
     }
     sendBacklog();
   }

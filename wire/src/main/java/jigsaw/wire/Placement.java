@@ -3,6 +3,7 @@ package jigsaw.wire;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
@@ -39,6 +40,18 @@ public record Placement(
     static Node read(ByteReader in) {
       return new Node(in.text(), in.text(), in.text(), in.index(), in.index(), in.index());
     }
+  }
+
+  /** The node of that name, or -1. */
+  public int indexOf(String name) {
+    return nodes.stream().map(Node::name).toList().indexOf(name);
+  }
+
+  /** False for a spare, and for a node whose work has moved away. */
+  public boolean holdsAnything(int node) {
+    return Stream.of(squadReplicas, shardMembers, List.of(controlMembers))
+        .flatMap(List::stream)
+        .anyMatch(set -> set.contains(node));
   }
 
   public int stripeOf(int squad) {

@@ -44,7 +44,8 @@ final class Replicas implements Session.Owner {
   private final RandomGenerator random;
   private final Function<byte[], FromAgent.Hello> hello;
   private final Listener listener;
-  private final List<Redialer> redialers;
+  private List<Redialer> redialers;
+  private long placementVersion;
   private final List<Session> open = new ArrayList<>();
   private long standbyFromMs = Long.MIN_VALUE;
 
@@ -54,6 +55,7 @@ final class Replicas implements Session.Owner {
     this.random = random;
     this.hello = route.hello();
     this.listener = listener;
+    placementVersion = route.placementVersion();
     redialers = route.nodes().stream().map(node -> new Redialer(node, random)).toList();
   }
 
@@ -134,6 +136,9 @@ final class Replicas implements Session.Owner {
         drop(replaced);
       }
     }
+    if (message instanceof ToAgent.Moved moved) {
+      follow(moved);
+    }
     listener.heard(session, message);
     if (message instanceof ToAgent.Refused refused) {
       end(session, refused.cause() == ToAgent.Refused.Cause.BUSY ? retryMs() : REFUSED_RETRY_MS);
@@ -143,6 +148,29 @@ final class Replicas implements Session.Owner {
   @Override
   public void broke(Session session) {
     end(session, retryMs());
+  }
+
+  /** A newcomer takes the rank of the node that it replaces, so the squad stays evenly spread. */
+  private void follow(ToAgent.Moved moved) {
+    List<Integer> placed = moved.replicas().stream().map(ToAgent.Moved.Replica::node).toList();
+    if (moved.placementVersion() <= placementVersion || placed.size() != redialers.size()) {
+      return;
+    }
+    placementVersion = moved.placementVersion();
+    moved.replicas().forEach(at -> dialer.learn(at.node(), at.name(), at.host(), at.port()));
+    List<Integer> newcomers = new ArrayList<>(placed);
+    redialers.forEach(redialer -> newcomers.remove(Integer.valueOf(redialer.node)));
+    List<Redialer> next = new ArrayList<>();
+    for (Redialer redialer : redialers) {
+      if (placed.contains(redialer.node)) {
+        next.add(redialer);
+      } else {
+        redialer.hangUp();
+        next.add(new Redialer(newcomers.removeFirst(), random));
+      }
+    }
+    redialers = next;
+    open.stream().filter(session -> !placed.contains(session.node)).toList().forEach(this::drop);
   }
 
   private long retryMs() {

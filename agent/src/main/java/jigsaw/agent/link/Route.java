@@ -15,7 +15,11 @@ import jigsaw.wire.agent.FromAgent;
  * @param nodes the replicas, the most preferred first
  * @param hello signs a Hello for a link's binding
  */
-public record Route(List<Integer> nodes, Dialer dialer, Function<byte[], FromAgent.Hello> hello) {
+public record Route(
+    long placementVersion,
+    List<Integer> nodes,
+    Dialer dialer,
+    Function<byte[], FromAgent.Hello> hello) {
   /**
    * Orders an agent's replicas so that a squad spreads evenly over them, and the agents of a dead
    * one spread evenly over the rest.

@@ -153,7 +153,9 @@ final class Session implements Link.Handler {
   @Override
   public void onFrame(byte[] frame) {
     ToAgent message = ToAgent.decode(frame);
-    if (welcomed == (message instanceof ToAgent.Welcome) && !(message instanceof ToAgent.Refused)) {
+    if (welcomed == (message instanceof ToAgent.Welcome)
+        && !(message instanceof ToAgent.Refused)
+        && !(message instanceof ToAgent.Moved)) {
       throw new MalformedException("node " + node + " sent " + message + " out of turn");
     }
     heardMs = Alarm.nowMs(loop);
@@ -173,7 +175,7 @@ final class Session implements Link.Handler {
       }
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pong _ -> ponged();
-      case ToAgent.Reject _, ToAgent.Refused _ -> {}
+      case ToAgent.Reject _, ToAgent.Moved _, ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);
   }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
-  private static final String NAME = "control";
+  public static final String NAME = "control";
   private static final String FILE = "configuration";
   private static final int FORMAT = 1;
 
@@ -124,25 +124,25 @@ public final class Control implements Administration {
 
     Group group = member;
     liveness.tick(group != null && group.leading());
-    if (group != null) {
-      replaceOneDeadNode();
+    if (group != null && group.leading()) {
+      replaceOneNode();
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
   }
 
-  private void replaceOneDeadNode() {
+  private void replaceOneNode() {
     Placement placement = current.placement();
-    for (int dead : liveness.dead(placement.nodes().size())) {
+    List<Integer> drained = NodeChanges.drained(current);
+    List<Integer> leaving = new ArrayList<>(liveness.dead(placement.nodes().size()));
+    leaving.addAll(drained);
+    for (int dead : leaving) {
       Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
       if (next.isPresent()) {
         String name = placement.nodes().get(dead).name();
-        LOG.warn("Node {} stays silent; replacing it", name);
+        String why = name + (drained.contains(dead) ? " is drained" : " stays silent");
+        LOG.warn("Node {}; replacing it", why);
         Order order =
-            new Order(
-                "placement " + next.get().version(),
-                "the cluster",
-                "node-replace",
-                name + " stays silent");
+            new Order("placement " + next.get().version(), "the cluster", "node-replace", why);
         // Should this not commit, the next tick proposes it again.
         propose(
             current.withPlacement(next.get()).audited(loop.wallMs(), order, List.of()).changes());
@@ -169,8 +169,12 @@ public final class Control implements Administration {
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
       case ALIVE -> {
-        if (in.varint() < current.revision()) {
+        long revision = in.varint();
+        if (revision < current.revision()) {
           sendCurrent(node);
+        } else if (revision > current.revision()) {
+          // A new node may know of no node that still runs, so it asks whoever calls.
+          peers.send(node, NAME, message(Kind.ALIVE).varint(current.revision()).toBytes());
         }
       }
       case CONFIGURATION -> learn(current.orLater(in));

@@ -51,7 +51,8 @@ final class NodeLoads {
       IntUnaryOperator weightOf,
       IntPredicate movable,
       int dead,
-      Set<Integer> live) {
+      Set<Integer> live,
+      Set<Integer> spares) {
     for (int i = 0; i < sets.size(); i++) {
       count(sets.get(i), weightOf.applyAsInt(i));
     }
@@ -59,7 +60,7 @@ final class NodeLoads {
     for (int i = 0; i < sets.size(); i++) {
       List<Integer> set = new ArrayList<>(sets.get(i));
       List<Integer> kept = set.stream().filter(node -> node != dead).toList();
-      Optional<Integer> spare = best(kept, node -> node != dead && live.contains(node));
+      Optional<Integer> spare = best(kept, node -> node != dead && spares.contains(node));
       if (kept.size() < set.size()
           && live.containsAll(kept)
           && movable.test(i)

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
@@ -81,6 +82,8 @@ public final class PlacementPlanner {
   public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) {
     Placement placement = current.placement();
     Roster roster = new Roster(current.mission());
+    Set<Integer> spares = new TreeSet<>(live);
+    NodeChanges.drained(current).forEach(spares::remove);
     NodeLoads agentLoads = new NodeLoads(placement.nodes());
     List<List<Integer>> squads =
         agentLoads.replace(
@@ -88,12 +91,14 @@ public final class PlacementPlanner {
             squad -> roster.members(squad).size(),
             squad -> current.canDoWithout(squad, dead),
             dead,
-            live);
+            live,
+            spares);
 
     List<List<Integer>> groups = new ArrayList<>(placement.shardMembers());
     groups.add(placement.controlMembers());
     List<List<Integer>> moved =
-        new NodeLoads(placement.nodes()).replace(groups, group -> 1, group -> true, dead, live);
+        new NodeLoads(placement.nodes())
+            .replace(groups, group -> 1, group -> true, dead, live, spares);
     if (squads.equals(placement.squadReplicas()) && moved.equals(groups)) {
       return Optional.empty();
     }

@@ -15,10 +15,14 @@ final class AdminActions {
 
   static Map<String, AdminEndpoints.Action> all() {
     Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
-    actions.put("note", of(_ -> (current, _) -> new Outcome(current, List.of())));
+    // These only go on record.
+    for (String name : List.of("note", "restart", "backup")) {
+      actions.put(name, of(_ -> (current, _) -> new Outcome(current, List.of())));
+    }
     actions.put("alerts-add", of(Route::adding, Route.FIELDS.toArray(String[]::new)));
     actions.put("alerts-remove", of(Route::removing, "name"));
     MissionActions.addTo(actions);
+    NodeActions.addTo(actions);
     return actions;
   }
 

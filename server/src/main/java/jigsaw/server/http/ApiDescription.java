@@ -12,7 +12,9 @@ final class ApiDescription {
       (ObjectNode)
           new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
 
-  /** A route that the file lacks is listed with no content, which fails the test of the description. */
+  /**
+   * A route that the file lacks is listed with no content, which fails the test of the description.
+   */
   void list(String path) {
     document.withObjectProperty("paths").withObjectProperty(path);
   }

@@ -32,6 +32,7 @@ public final class HttpApi implements AutoCloseable {
   private static final long MAX_BODY_BYTES = 16 << 20;
 
   private final Javalin javalin;
+  private final Thread diskSampler;
   private final OperatorEndpoints operator;
 
   /** Binds the node's HTTP port and starts to serve. */
@@ -41,6 +42,7 @@ public final class HttpApi implements AutoCloseable {
     operator =
         new OperatorEndpoints(
             node, services, selections, new FileDisk(node.data().resolve("operator")));
+    DiskForecast disk = DiskForecast.of(node.data());
     javalin =
         Javalin.create(
             config -> {
@@ -52,16 +54,18 @@ public final class HttpApi implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before("/v1/*", new Tokens(node.adminToken(), node.readToken())::admit);
-              route(config, node, services, selections, operator);
+              route(config, node, services, selections, operator, disk);
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);
             });
     javalin.start();
     operator.start();
+    diskSampler = Thread.ofVirtual().name("disk-forecast").start(disk::keepSampling);
   }
 
   @Override
   public void close() {
+    diskSampler.interrupt();
     operator.close();
     javalin.stop();
   }
@@ -71,7 +75,8 @@ public final class HttpApi implements AutoCloseable {
       NodeFolder node,
       NodeServices services,
       Supplier<Selections> selections,
-      OperatorEndpoints operator) {
+      OperatorEndpoints operator,
+      DiskForecast disk) {
     MissionQueries queries = services.queries();
     Administration administration = services.administration();
     Supplier<Configuration> current = administration::current;
@@ -81,7 +86,8 @@ public final class HttpApi implements AutoCloseable {
         new Derived<>(
             current,
             now ->
-                new NodeEndpoints(node.name(), now.mission(), new Roster(now.mission()), services));
+                new NodeEndpoints(
+                    node.name(), now.mission(), new Roster(now.mission()), services, disk));
     AdminEndpoints admin = new AdminEndpoints(administration);
     ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
@@ -90,6 +96,10 @@ public final class HttpApi implements AutoCloseable {
           config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
         };
     get.accept("/v1/health", () -> self.get()::health);
+    MonitoringEndpoints monitoring = new MonitoringEndpoints(node.index(), services, disk);
+    get.accept("/v1/ready", () -> monitoring::ready);
+    get.accept("/v1/metrics", () -> monitoring::node);
+    get.accept("/v1/metrics/mission", () -> monitoring::mission);
     get.accept("/v1/node", () -> self.get()::node);
     get.accept("/v1/cursor", () -> feed::cursor);
     get.accept("/v1/feed", () -> feed::feed);
@@ -148,7 +158,7 @@ public final class HttpApi implements AutoCloseable {
             new SslConnectionFactory(tls, "http/1.1"),
             new HttpConnectionFactory(http));
     connector.setHost(node.bindHost());
-    connector.setPort(node.placement().nodes().get(node.index()).httpPort());
+    connector.setPort(node.latestPlacement().nodes().get(node.index()).httpPort());
     connector.setAcceptedTcpNoDelay(true);
     connector.setIdleTimeout(IDLE_TIMEOUT_MS);
     return connector;

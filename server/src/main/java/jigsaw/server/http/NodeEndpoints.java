@@ -8,6 +8,8 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.squad.AgentStatus;
 import jigsaw.squad.Problem;
 import jigsaw.squad.SquadStatus;
@@ -21,8 +23,11 @@ final class NodeEndpoints {
   private final Mission mission;
   private final Roster roster;
   private final NodeServices services;
+  private final DiskForecast disk;
 
-  NodeEndpoints(String name, Mission mission, Roster roster, NodeServices services) {
+  NodeEndpoints(
+      String name, Mission mission, Roster roster, NodeServices services, DiskForecast disk) {
+    this.disk = disk;
     this.name = name;
     this.mission = mission;
     this.roster = roster;
@@ -47,7 +52,16 @@ final class NodeEndpoints {
       return;
     }
     document.put("disk_full", tier.diskFull());
-    tier.counters().forEach(document.putObject("counters")::put);
+    document.put("disk_free_bytes", disk.freeBytes());
+    disk.daysLeft().ifPresent(days -> document.put("days_left", Math.floor(days * 10) / 10));
+    if (new Parameters(request, "clocks").parse("clocks", Boolean::parseBoolean, false)) {
+      ObjectNode clocks = document.putObject("clock_offsets_ms");
+      tier.agents().stream()
+          .filter(agent -> agent.lastHeardMs() > 0)
+          .forEach(
+              agent ->
+                  clocks.put(mission.agents().get(agent.agent()).name(), agent.clockOffsetMs()));
+    }
     document.put("agents_connected", tier.agents().stream().filter(AgentStatus::connected).count());
     ArrayNode squads = document.putArray("squads");
     for (SquadStatus squad : tier.squads()) {
@@ -74,6 +88,10 @@ final class NodeEndpoints {
     ObjectNode document = Json.MAPPER.createObjectNode().put("node", name);
     document.put("state", awaited.isEmpty() ? "serving" : "waiting");
     awaited.forEach(document.putArray("awaited")::add);
+    Configuration known = services.administration().current();
+    NodeChanges.drained(known).stream()
+        .map(node -> known.placement().nodes().get(node).name())
+        .forEach(document.putArray("drained")::add);
     document.set("process", ProcessFigures.now());
     return document;
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Marker;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
@@ -22,6 +23,7 @@ public record NodeServices(
     MarkerPages markers,
     Supplier<List<String>> awaited,
     Supplier<List<Group>> groups,
+    Supplier<List<GroupStatus>> groupStatuses,
     Administration administration) {
   /** Reads an agent's durable events. */
   public interface EvidencePages {

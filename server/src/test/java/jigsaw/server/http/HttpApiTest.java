@@ -8,7 +8,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.client.ControlLine;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.shard.ShardMember;
+import jigsaw.squad.AgentStatus;
+import jigsaw.squad.SquadStatus;
+import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
@@ -63,6 +71,43 @@ class HttpApiTest {
       assertThat(send(cluster, "GET", "verdicts", token).body().lines())
           .noneMatch(ControlLine.END::matches)
           .endsWith("{\"error\":{\"status\":503,\"message\":\"shard 1 cannot be reached\"}}");
+    }
+  }
+
+  @Test
+  void aNodeThatServesIsNotReadyUntilItHasCaughtUp(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      ScriptedNode node = cluster.nodes.getFirst();
+      String token = cluster.folder.readToken();
+      assertFails(cluster, "ready", 503, "control lacks a leader");
+      node.groups =
+          Stream.of(Control.NAME, ShardMember.groupName(0))
+              .map(name -> new GroupStatus(name, true, 1, 7, 9, List.of(0, 1, 2), List.of(), ""))
+              .toList();
+      node.tier = new TierStatus(List.of(), List.of(new SquadStatus(0, false, 2)), false, Map.of());
+      assertFails(cluster, "ready", 503, "evidence");
+      assertThat(send(cluster, "GET", "health", token).statusCode()).isEqualTo(200);
+      node.tier = new TierStatus(List.of(), List.of(new SquadStatus(0, true, 3)), false, Map.of());
+      assertThat(send(cluster, "GET", "ready", token).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void metricsNameNoAgentAndStatusGivesItsClock(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      for (int node = 0; node < 2; node++) {
+        AgentStatus agent = new AgentStatus(0, true, 1, -2500 + 100 * node, List.of());
+        cluster.nodes.get(node).tier =
+            new TierStatus(List.of(agent), List.of(), false, Map.of("reports", 3L));
+      }
+      String name = ScriptedCluster.MISSION.agents().getFirst().name();
+      assertThat(send(cluster, "GET", "metrics", cluster.folder.readToken()).body())
+          .contains(
+              "# TYPE jigsaw_reports_total counter\njigsaw_reports_total 3\n",
+              "jigsaw_largest_clock_offset_seconds 2.5\n")
+          .doesNotContain(name);
+      assertThat(cluster.client.status().path("clock_offsets_ms").path(name).asLong())
+          .isEqualTo(-2400);
     }
   }
 

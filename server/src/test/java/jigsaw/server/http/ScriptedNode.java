@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Administration;
@@ -37,6 +38,7 @@ final class ScriptedNode implements MissionQueries, Administration {
   final List<Event> events = new ArrayList<>();
   volatile List<String> awaited = List.of();
   volatile boolean failsAfterOnePage;
+  volatile List<GroupStatus> groups = List.of();
   volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
   volatile MissionStatus status = new MissionStatus(List.of(), List.of(), List.of());
   private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
@@ -53,6 +55,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         (_, _) -> CompletableFuture.completedFuture(List.of()),
         () -> awaited,
         List::of,
+        () -> groups,
         this);
   }
 

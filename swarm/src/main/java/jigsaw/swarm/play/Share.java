@@ -65,10 +65,7 @@ final class Share implements GroupListener {
     Loop loop = stage.host().newLoop("agents-" + index);
     FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
     SocketAddress entrance = proxy.listenForTickets(Transport.newLocalAddress());
-    List<InetSocketAddress> nodes =
-        stage.placement().nodes().stream()
-            .map(node -> new InetSocketAddress(node.host(), node.agentPort()))
-            .toList();
+
     List<Member> members = new ArrayList<>();
     List<ProxyLink> links = new ArrayList<>();
     for (int agent : stage.run().layout().agentsOf(index)) {
@@ -79,7 +76,7 @@ final class Share implements GroupListener {
               .dialer()
               .through(
                   _ -> entrance,
-                  node -> tickets.computeIfAbsent(node, _ -> proxy.ticket(link, nodes.get(node))));
+                  node -> tickets.computeIfAbsent(node, _ -> proxy.ticket(link, resolved(node))));
       links.add(link);
       members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
     }
@@ -163,5 +160,10 @@ final class Share implements GroupListener {
       tally.receivedBytes += unit.link().inwardBytes();
     }
     return tally.encode();
+  }
+
+  private InetSocketAddress resolved(int node) {
+    InetSocketAddress address = stage.dialer().addressOf(node);
+    return new InetSocketAddress(address.getHostString(), address.getPort());
   }
 }

@@ -67,8 +67,8 @@ public final class Worker {
         run,
         new NettyHost(run.folder()),
         new Rulebook(played),
-        cluster.placement(),
-        new TlsDialer(cluster.trust(), cluster.placement().nodes()),
+        cluster.latestPlacement(),
+        new TlsDialer(cluster.trust(), cluster.latestPlacement().nodes()),
         cluster.agentSecrets(),
         output);
   }

@@ -1,9 +1,11 @@
 package jigsaw.wire.agent;
 
+import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Placement;
 
 /** A frame that a node sends to an agent. */
 public sealed interface ToAgent {
@@ -13,6 +15,7 @@ public sealed interface ToAgent {
   int REJECT = 0x14;
   int HINT = 0x15;
   int PONG = 0x16;
+  int MOVED = 0x17;
 
   byte[] encode();
 
@@ -36,6 +39,12 @@ public sealed interface ToAgent {
                   in.varint());
           case HINT -> new Hint(in.varint());
           case PONG -> new Pong();
+          case MOVED ->
+              new Moved(
+                  in.varint(),
+                  in.list(
+                      from ->
+                          new Moved.Replica(from.index(), from.text(), from.text(), from.index())));
           default -> throw new MalformedException("a node's frame has the unknown tag " + tag);
         };
     if (in.remaining() > 0) {
@@ -145,6 +154,35 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new byte[] {PONG};
+    }
+  }
+
+  /** Says where the agent's squad is, before or after Welcome. The highest version counts. */
+  record Moved(long placementVersion, List<Moved.Replica> replicas) implements ToAgent {
+    /** A node, and where agents reach it. */
+    public record Replica(int node, String name, String host, int port) {}
+
+    public static Moved of(Placement placement, int squad) {
+      return new Moved(
+          placement.version(),
+          placement.squadReplicas().get(squad).stream()
+              .map(
+                  node -> {
+                    Placement.Node at = placement.nodes().get(node);
+                    return new Replica(node, at.name(), at.host(), at.agentPort());
+                  })
+              .toList());
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(MOVED)
+          .varint(placementVersion)
+          .list(
+              replicas,
+              (at, out) -> out.varint(at.node).text(at.name).text(at.host).varint(at.port))
+          .toBytes();
     }
   }
 }

@@ -1,0 +1,175 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.LocalCluster;
+import jigsaw.client.NodeBackup;
+import jigsaw.client.NodeFolder;
+import jigsaw.client.Settling;
+import jigsaw.files.Json;
+import jigsaw.net.Authority;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The commands that change which nodes a running cluster has. */
+final class ClusterNodeCommands {
+  private ClusterNodeCommands() {}
+
+  @Command(name = "add", description = "Adds a spare node, and writes its folder.")
+  static final class Add implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME", description = "A name that no node has had, such as n4.")
+    private String name = "";
+
+    @Option(names = "--host", paramLabel = "HOST", required = true, description = "Its address.")
+    private String host = "";
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Default: a site of its own.")
+    private @Nullable String site;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "P",
+        description = "The first of its three ports. Default: 7400.")
+    private int port = 7400;
+
+    @Override
+    public Integer call() {
+      ClusterFolder folder = order.folder();
+      // Read first, so that no node is added whose folder cannot be written.
+      Authority authority = folder.authority();
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name).put("host", host);
+      order.send("node-add", fields.put("port", port).put("site", site == null ? host : site));
+      if (!order.dryRun()) {
+        System.err.printf(
+            "Its folder is %s. Start it with 'jigsaw node', or here with 'jigsaw cluster up'.%n",
+            folder.addNode(name, authority).path());
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all that a node holds to others, and returns when it may be stopped.")
+  static final class Drain implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Parameters(paramLabel = "NAME", description = "The node, which may be dead.")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      order.send("node-drain", Json.MAPPER.createObjectNode().put("name", name));
+      if (!order.dryRun()) {
+        order.folder().remember(Settling.await(order.folder(), patience.length(), List.of(name)));
+        System.err.println(name + " holds nothing, and its successors have caught up.");
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "ready",
+      description = "Waits until any one node may be stopped, and updates the folder's node list.")
+  static final class Ready implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin private Patience patience = new Patience();
+
+    @Override
+    public Integer call() {
+      cluster.folder().remember(Settling.await(cluster.folder(), patience.length(), List.of()));
+      System.err.println("Every node has caught up.");
+      return 0;
+    }
+  }
+
+  @Command(name = "restart", description = "Restarts this machine's nodes, one at a time.")
+  static final class Restart implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Option(
+        names = "--backup-to",
+        paramLabel = "DIR",
+        description = "Back each node up into DIR/NAME while it is down.")
+    private @Nullable Path backups;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFolder folder = order.folder();
+      order.send(backups == null ? "restart" : "backup", Json.MAPPER.createObjectNode());
+      if (order.dryRun()) {
+        return 0;
+      }
+      folder.remember(Settling.await(folder, patience.length(), List.of()));
+      LocalCluster local = new LocalCluster(folder);
+      for (int node : local.running()) {
+        NodeFolder own = folder.node(node);
+        local.kill(node);
+        try {
+          if (backups != null) {
+            NodeBackup.take(own, backups.resolve(own.name()));
+          }
+        } finally {
+          local.start(node);
+        }
+        Settling.await(folder, patience.length(), List.of());
+        System.err.println(own.name() + " is back.");
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "backup", description = "Copies a stopped node's data, with checksums.")
+  static final class Backup implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "NODE_DIR")
+    private Path node = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "BACKUP", description = "A new folder.")
+    private Path backup = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      NodeBackup.take(NodeFolder.open(node), backup);
+      return 0;
+    }
+  }
+
+  @Command(name = "restore", description = "Checks a backup, and makes it a stopped node's data.")
+  static final class Restore implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "BACKUP")
+    private Path backup = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "NODE_DIR", description = "It must have no data/.")
+    private Path node = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      NodeBackup.restore(backup, NodeFolder.open(node));
+      return 0;
+    }
+  }
+
+  static final class Patience {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for nodes to catch up. Default: 600.")
+    private int seconds = 600;
+
+    Duration length() {
+      return Duration.ofSeconds(seconds);
+    }
+  }
+}

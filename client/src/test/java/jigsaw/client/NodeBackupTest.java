@@ -1,0 +1,34 @@
+package jigsaw.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import jigsaw.net.Authority;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeBackupTest {
+  @Test
+  void onlyAnUndamagedBackupIsRestoredAndNeverOverData(@TempDir Path temp) throws IOException {
+    Placement.Node at = new Placement.Node("n1", "", "localhost", 1, 2, 3);
+    NodeFolder node = NodeFolder.create(temp.resolve("n1"), at, Authority.create());
+    Files.writeString(Files.createDirectories(node.data().resolve("shard")).resolve("log"), "x");
+    Path backup = temp.resolve("backup");
+    NodeBackup.take(node, backup);
+    assertThatThrownBy(() -> NodeBackup.take(node, backup)).hasMessageContaining("new folder");
+    assertThatThrownBy(() -> NodeBackup.restore(backup, node)).hasMessageContaining("in the way");
+
+    Files.move(node.data(), temp.resolve("aside"));
+    Files.writeString(backup.resolve("data/shard/log"), "y");
+    assertThatThrownBy(() -> NodeBackup.restore(backup, node)).hasMessageContaining("differs");
+    assertThat(node.data()).doesNotExist();
+
+    Files.writeString(backup.resolve("data/shard/log"), "x");
+    NodeBackup.restore(backup, node);
+    assertThat(node.data().resolve("shard/log")).hasContent("x");
+  }
+}

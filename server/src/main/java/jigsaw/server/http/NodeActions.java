@@ -1,0 +1,36 @@
+package jigsaw.server.http;
+
+import java.util.Map;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the orders that add and drain nodes. */
+final class NodeActions {
+  private static final int LAST_BASE_PORT = 65_533;
+
+  private NodeActions() {}
+
+  static void addTo(Map<String, AdminEndpoints.Action> actions) {
+    actions.put("node-add", AdminActions.of(NodeActions::add, "name", "host", "site", "port"));
+    actions.put(
+        "node-drain",
+        AdminActions.of(body -> NodeChanges.drain(AdminEndpoints.text(body, "name")), "name"));
+  }
+
+  private static Administration.Change add(JsonNode body) {
+    String name = AdminEndpoints.text(body, "name");
+    String host = AdminEndpoints.text(body, "host");
+    int port = body.path("port").asInt(0);
+    if (!name.matches("[a-z][a-z0-9-]{0,31}")) {
+      throw new IllegalArgumentException("'name' must be lower-case letters, digits and hyphens");
+    } else if (!host.matches("[\\w.:-]+")) {
+      throw new IllegalArgumentException("'host' must be a host name or an address");
+    } else if (port < 1 || port > LAST_BASE_PORT) {
+      throw new IllegalArgumentException("'port' must lie between 1 and " + LAST_BASE_PORT);
+    }
+    String site = body.has("site") ? AdminEndpoints.text(body, "site") : host;
+    return NodeChanges.add(new Placement.Node(name, site, host, port, port + 1, port + 2));
+  }
+}

@@ -1,0 +1,65 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.verdict.Answer;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.query.MissionStatus;
+import org.junit.jupiter.api.Test;
+
+class NodeReplacementTest {
+  @Test
+  void agentsFollowTheirSquadsUntilNoFirstNodeIsLeft() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 2); seed++) {
+      SimulatedOperations cluster = new SimulatedOperations(seed);
+      for (int added = 3; added < 6; added++) {
+        cluster.order(0, NodeChanges.add(SimulatedOperations.at(added)));
+        cluster.boot(added);
+      }
+      for (int drained = 0; drained < 3; drained++) {
+        cluster.order(2, NodeChanges.drain("n" + drained));
+      }
+      cluster.await(() -> IntStream.range(3, 6).allMatch(node -> hasTakenOver(cluster, node)));
+      IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).crash());
+
+      MissionStatus status = cluster.statusAfterWindow(3);
+      assertThat(status.blockers()).as("seed %d", seed).isEmpty();
+      assertThat(status.rules()).allMatch(rule -> rule.answer() == Answer.CLEAR);
+      for (int agent = 0; agent < Posts.CREW; agent++) {
+        RangeSet acknowledged = cluster.acknowledgedOf(agent).copy();
+        assertThat(acknowledged.size()).isGreaterThan(50);
+        assertThat(cluster.stored(5, agent).containsAll(acknowledged)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void ordersThatWouldLeaveTooFewNodesOrReuseANameAreRefused() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    assertThatThrownBy(() -> cluster.order(0, NodeChanges.drain("n1")))
+        .hasMessageContaining("fewer than three");
+    assertThatThrownBy(() -> cluster.order(0, NodeChanges.drain("n9")))
+        .hasMessageContaining("no node named n9");
+    assertThatThrownBy(() -> cluster.order(0, NodeChanges.add(SimulatedOperations.at(1))))
+        .hasMessageContaining("has been used");
+  }
+
+  private static boolean hasTakenOver(SimulatedOperations cluster, int node) {
+    if (!cluster.nodes.containsKey(node)) {
+      return false;
+    }
+    Configuration known = cluster.node(node).control().current();
+    List<GroupStatus> groups = cluster.node(node).groupStatuses();
+    return IntStream.range(0, 3).noneMatch(known.placement()::holdsAnything)
+        && known.unfilled().isEmpty()
+        && groups.size() == 2
+        && groups.stream().allMatch(group -> Set.copyOf(group.voters()).equals(Set.of(3, 4, 5)));
+  }
+}

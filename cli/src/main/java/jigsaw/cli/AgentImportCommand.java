@@ -62,7 +62,7 @@ final class AgentImportCommand implements Callable<Integer> {
     try (RobotAgent robot =
         RobotAgent.recovered(
             new RobotAgent.Enrolment(
-                client.mission(),
+                client.keys().withNewestKeys(client.mission()),
                 client.placement(),
                 cluster.trust(),
                 name,
@@ -92,7 +92,10 @@ final class AgentImportCommand implements Callable<Integer> {
     return SigningKey.fromBase64(
         keyFile != null
             ? Files.readString(keyFile).strip()
-            : cluster.agentSecrets(List.of(client.mission().agents().get(agent))).getFirst());
+            : cluster
+                .agentSecrets(
+                    List.of(client.keys().withNewestKeys(client.mission()).agents().get(agent)))
+                .getFirst());
   }
 
   /** The latest log of that name whose service has ended. */

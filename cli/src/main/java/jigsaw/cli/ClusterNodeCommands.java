@@ -48,11 +48,12 @@ final class ClusterNodeCommands {
       // Read first, so that no node is added whose folder cannot be written.
       Authority authority = folder.authority();
       ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name).put("host", host);
-      order.send("node-add", fields.put("port", port).put("site", site == null ? host : site));
+      ObjectNode entry =
+          order.send("node-add", fields.put("port", port).put("site", site == null ? host : site));
       if (!order.dryRun()) {
         System.err.printf(
             "Its folder is %s. Start it with 'jigsaw node', or here with 'jigsaw cluster up'.%n",
-            folder.addNode(name, authority).path());
+            folder.addNode(name, entry.path("revision").asLong(), authority).path());
       }
       return 0;
     }

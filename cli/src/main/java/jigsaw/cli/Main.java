@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       VerifyCommand.class,
       MissionCommand.class,
       AgentCommand.class,
+      KeyCommand.class,
       AuditCommand.class,
       CommandLine.HelpCommand.class,
     })

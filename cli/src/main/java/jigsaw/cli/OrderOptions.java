@@ -39,6 +39,10 @@ final class OrderOptions {
     return cluster.folder();
   }
 
+  boolean json() {
+    return json;
+  }
+
   boolean dryRun() {
     return dryRun;
   }

@@ -16,6 +16,7 @@ import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import jigsaw.wire.keys.KeyRing;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -44,7 +45,8 @@ public final class ClusterClient {
 
   public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
     this(
-        new ClusterState(1, mission, placement), new NodeRequests(placement.nodes(), trust, token));
+        new ClusterState(1, mission, placement, KeyRing.NONE),
+        new NodeRequests(placement.nodes(), trust, token));
   }
 
   private ClusterClient(ClusterState state, NodeRequests requests) {
@@ -61,6 +63,22 @@ public final class ClusterClient {
     return new ClusterClient(folder).refreshed();
   }
 
+  /**
+   * The same, once it knows of a revision. The node that it asks may hear of that a moment late.
+   */
+  public static ClusterClient connect(ClusterFolder folder, long revision) {
+    ClusterClient[] client = {new ClusterClient(folder)};
+    if (!Polling.until(
+        Duration.ofSeconds(10),
+        () -> {
+          client[0] = client[0].refreshed();
+          return client[0].state.revision() >= revision;
+        })) {
+      throw new UnreachableException("the node that answers does not know revision " + revision);
+    }
+    return client[0];
+  }
+
   /** This client, or one that knows of the changes since. */
   public ClusterClient refreshed() {
     ClusterState latest = failover.ask(List.of(), node -> state.orLater(requests, node));
@@ -71,6 +89,10 @@ public final class ClusterClient {
 
   public Mission mission() {
     return mission;
+  }
+
+  public KeyRing keys() {
+    return state.keys();
   }
 
   public Placement placement() {

@@ -3,10 +3,8 @@ package jigsaw.client;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +14,10 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.InputException;
 import jigsaw.net.Authority;
+import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
 import jigsaw.wire.Placement;
+import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.SigningKey;
 
 /**
@@ -27,7 +27,7 @@ import jigsaw.wire.keys.SigningKey;
 public final class ClusterFolder extends SettingsFolder {
   private static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String AGENT_KEYS = "secrets/agents.keys";
-  private static final int TOKEN_BYTES = 32;
+  private static final String KEY_RING = "key-ring.bin";
 
   private ClusterFolder(Path path) {
     super(path);
@@ -63,8 +63,8 @@ public final class ClusterFolder extends SettingsFolder {
       folders.add(NodeFolder.create(cluster.pathOf(node), node, authority));
     }
     folders.add(cluster);
-    String adminToken = newToken(random);
-    String readToken = newToken(random);
+    String adminToken = OperatorTokens.newToken() + "\n";
+    String readToken = OperatorTokens.newToken() + "\n";
     for (SettingsFolder folder : folders) {
       folder.write(AUTHORITY, authority.trust().pem());
       folder.write(ADMIN_TOKEN, adminToken);
@@ -78,7 +78,7 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Each agent's private key, by index, for {@link SigningKey#fromBase64}. */
   public List<String> agentSecrets() {
-    return agentSecrets(mission().agents());
+    return agentSecrets(enrolledMission().agents());
   }
 
   /** The private keys that go with these agents' public ones. */
@@ -128,23 +128,36 @@ public final class ClusterFolder extends SettingsFolder {
         MissionCodec.encode(stated.withAgents(agents)), MissionCodec.encode(mission()));
   }
 
+  /** The first mission, with the newest keys that this folder has heard of. */
+  public Mission enrolledMission() {
+    return Files.exists(path().resolve(KEY_RING))
+        ? read(KEY_RING, KeyRing::decode).withNewestKeys(mission())
+        : mission();
+  }
+
+  public void remember(KeyRing keys) {
+    write(KEY_RING, keys.encode());
+  }
+
+  /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
+  public void replaceTokens(String admin, String read, Runnable order) {
+    // One that is left from an earlier try may be the only copy of a token that is in force.
+    String suffix = "." + System.currentTimeMillis() + ".new";
+    Map<String, String> tokens = Map.of(ADMIN_TOKEN, admin, READ_TOKEN, read);
+    tokens.forEach((file, token) -> write(file + suffix, token + "\n"));
+    order.run();
+    tokens.forEach((file, token) -> write(file, token + "\n"));
+    tokens.keySet().forEach(file -> new FileDisk(path()).delete(file + suffix));
+  }
+
   public Authority authority() {
     return new Authority(trust(), readText(AUTHORITY_KEY, Pem::privateKey));
   }
 
   /** Writes the folder of a node that an order has added. */
-  public NodeFolder addNode(String name, Authority authority) {
-    // The node that is asked may hear of the order a moment after the one that took it.
-    Polling.until(
-        Duration.ofSeconds(10),
-        () -> {
-          remember(ClusterClient.connect(this).placement());
-          return latestPlacement().indexOf(name) >= 0;
-        });
-    Placement latest = latestPlacement();
-    if (latest.indexOf(name) < 0) {
-      throw new UnreachableException("the nodes that answer do not know of " + name);
-    }
+  public NodeFolder addNode(String name, long revision, Authority authority) {
+    Placement latest = ClusterClient.connect(this, revision).placement();
+    remember(latest);
     Placement.Node node = latest.nodes().get(latest.indexOf(name));
     NodeFolder folder = NodeFolder.create(pathOf(node), node, authority);
     for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
@@ -191,11 +204,5 @@ public final class ClusterFolder extends SettingsFolder {
         .forEach(
             fields -> secrets.computeIfAbsent(fields[1], _ -> new ArrayList<>()).add(fields[0]));
     return secrets;
-  }
-
-  private static String newToken(SecureRandom random) {
-    byte[] token = new byte[TOKEN_BYTES];
-    random.nextBytes(token);
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(token) + "\n";
   }
 }

@@ -26,6 +26,7 @@ public final class NodeFolder extends SettingsFolder {
   private static final String JVM_OPTIONS = "jvm.options";
   private static final String CERTIFICATE = "node.pem";
   private static final String KEY = "secrets/node.key";
+  private static final String RENEWED_TOKENS = "secrets/renewed.tokens";
   private static final String FORMAT = "1";
 
   private static final String DEFAULT_JVM_OPTIONS =
@@ -140,6 +141,21 @@ public final class NodeFolder extends SettingsFolder {
       }
     }
     return detours;
+  }
+
+  /** The tokens in force. Renewed ones are kept outside data/, so that they outlive it. */
+  public synchronized OperatorTokens tokens(Map<String, String> clusterSettings) {
+    OperatorTokens held =
+        Files.exists(path().resolve(RENEWED_TOKENS))
+            ? readText(RENEWED_TOKENS, OperatorTokens::parse)
+            : new OperatorTokens(0, OperatorTokens.sha256(adminToken()), readToken());
+    OperatorTokens stated =
+        OperatorTokens.parse(clusterSettings.getOrDefault(OperatorTokens.SETTING, held.text()));
+    if (stated.generation() <= held.generation()) {
+      return held;
+    }
+    write(RENEWED_TOKENS, stated.text());
+    return stated;
   }
 
   public NodeIdentity identity() {

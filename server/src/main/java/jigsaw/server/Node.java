@@ -121,6 +121,7 @@ public final class Node {
       rulebook = new Rulebook(latest.mission());
     }
     missionTier.follow(new Edition(latest.revision(), rulebook, latest.placement()));
+    squads.apply(latest.keys());
     squads.apply(rulebook, latest.placement());
   }
 }

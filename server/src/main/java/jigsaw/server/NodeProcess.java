@@ -85,6 +85,7 @@ public final class NodeProcess {
   private void serve() throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
     node.control().subscribe(watcher, latest -> peers.include(latest.placement().nodes()));
+    node.control().subscribe(watcher, this::keepOutsideData);
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
         host,
@@ -96,6 +97,12 @@ public final class NodeProcess {
       watcher.execute(() -> logProgress(watcher, List.of("")));
       new CountDownLatch(1).await();
     }
+  }
+
+  /** After data/ is emptied, the node must still know its peers and refuse old tokens. */
+  private void keepOutsideData(Configuration latest) {
+    folder.remember(latest.placement());
+    folder.tokens(latest.settings());
   }
 
   private HttpApi openHttpApi() {

@@ -19,6 +19,7 @@ final class Session {
   private static final long UNREAD_BYTES = 256 << 10;
 
   final AgentReplica agent;
+  final String key;
   private final StripeContext stripe;
   private final Link link;
   private final long[] receivedBytes = new long[2];
@@ -29,7 +30,8 @@ final class Session {
   private long lastFrameMs;
   private boolean open = true;
 
-  Session(StripeContext stripe, AgentReplica agent, Link link) {
+  Session(StripeContext stripe, AgentReplica agent, Link link, String key) {
+    this.key = key;
     this.stripe = stripe;
     this.agent = agent;
     this.link = link;

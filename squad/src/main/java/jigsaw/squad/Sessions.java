@@ -107,7 +107,7 @@ final class Sessions {
     acknowledgements.tick();
   }
 
-  /** Closes the links that are silent, or whose squad has moved away. */
+  /** Closes the links that are silent, whose key has ended, or whose squad has moved away. */
   void sweep() {
     for (Deque<Session> sessions : byAgent.values()) {
       for (Session session : sessions) {
@@ -115,6 +115,8 @@ final class Sessions {
           session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
         } else if (session.agent.squad.dropped) {
           session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
+        } else if (!signatures.opensLinks(session.agent.index, session.key)) {
+          session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
         } else if (session.silentForMs() > IDLE_MS) {
           session.close();
         }
@@ -165,6 +167,7 @@ final class Sessions {
   private final class Caller implements Link.Handler {
     private final Link link;
     private @Nullable Session session;
+    private final long arrivedMs = stripe.loop().wallMs();
     private boolean closed;
 
     Caller(Link link) {
@@ -178,20 +181,21 @@ final class Sessions {
           log.index,
           hello,
           link.binding(),
-          signed -> {
+          key -> {
             uncheckedHellos--;
+            boolean signed = key.isPresent();
             AgentReplica earlier =
                 signed ? null : replicas.agent(stripe.mission().service(log.index).earlierLog());
             if (earlier == null) {
-              admit(signed ? log : latest, hello, signed);
+              admit(signed ? log : latest, hello, key);
             } else {
               check(latest, earlier, hello);
             }
           });
     }
 
-    private void admit(AgentReplica agent, FromAgent.Hello hello, boolean signed) {
-      if (!signed) {
+    private void admit(AgentReplica agent, FromAgent.Hello hello, Optional<String> key) {
+      if (key.isEmpty()) {
         String detail = "a link in its name was not signed with its roster key";
         replicas.noteProblem(agent, Problem.Cause.BAD_SIGNATURE, detail);
         refuse(Refused.Cause.BAD_SIGNATURE, "the roster has another key for this agent");
@@ -203,8 +207,8 @@ final class Sessions {
       } else if (agent.squad.peersHeard(stripe.nowMs()) == 0) {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
-        agent.clockOffsetMs = hello.wallMs() - stripe.loop().wallMs();
-        open(new Session(stripe, agent, link));
+        agent.clockOffsetMs = hello.wallMs() - arrivedMs;
+        open(new Session(stripe, agent, link, key.get()));
       }
     }
 

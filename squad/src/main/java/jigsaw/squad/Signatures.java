@@ -5,14 +5,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Marker;
-import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
+import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.VerifyingKey;
 
 /**
@@ -23,18 +23,31 @@ final class Signatures {
   private final StripeContext stripe;
   private final Loop liveWorker;
   private final Loop replayWorker;
-  private final Map<Integer, Optional<VerifyingKey>> keys = new ConcurrentHashMap<>();
+  private final Map<String, Optional<VerifyingKey>> keys = new ConcurrentHashMap<>();
+  private final Supplier<KeyRing> ring;
 
-  Signatures(StripeContext stripe, Host host) {
+  Signatures(StripeContext stripe, Host host, Supplier<KeyRing> ring) {
+    this.ring = ring;
     this.stripe = stripe;
     this.liveWorker = host.newBackgroundWorker("signatures-" + stripe.index());
     this.replayWorker = host.newBackgroundWorker("replay-signatures-" + stripe.index());
   }
 
-  void check(int agent, FromAgent.Hello hello, byte[] binding, Consumer<Boolean> authentic) {
+  /** Whether a link that was opened with this key may stay open. */
+  boolean opensLinks(int agent, String key) {
+    return linkKeys(agent, stripe.loop().wallMs()).contains(key);
+  }
+
+  /** Answers with the key that signed it, if one of the agent's did. */
+  void check(
+      int agent, FromAgent.Hello hello, byte[] binding, Consumer<Optional<String>> authentic) {
+    List<String> candidates = linkKeys(agent, stripe.loop().wallMs());
     liveWorker.execute(
         () -> {
-          boolean signed = key(agent).map(key -> key.signed(hello, binding)).orElse(false);
+          Optional<String> signed =
+              candidates.stream()
+                  .filter(key -> decoded(key).filter(k -> k.signed(hello, binding)).isPresent())
+                  .findFirst();
           stripe.loop().execute(() -> authentic.accept(signed));
         });
   }
@@ -51,21 +64,14 @@ final class Signatures {
   }
 
   private boolean isSigned(Marker marker) {
-    Mission mission = stripe.mission();
-    String name = mission.agents().get(marker.agent()).name();
-    return key(marker.agent()).map(key -> key.signed(mission.name(), name, marker)).orElse(false);
+    return ring.get().signed(stripe.mission(), marker, this::decoded);
   }
 
-  private Optional<VerifyingKey> key(int agent) {
-    return keys.computeIfAbsent(agent, this::decodeKey);
+  private List<String> linkKeys(int agent, long nowMs) {
+    return ring.get().forLinks(stripe.mission(), agent, nowMs);
   }
 
-  /** An agent whose roster row has no usable key can sign nothing. */
-  private Optional<VerifyingKey> decodeKey(int agent) {
-    try {
-      return Optional.of(VerifyingKey.fromBase64(stripe.mission().agents().get(agent).key()));
-    } catch (MalformedException e) {
-      return Optional.empty();
-    }
+  private Optional<VerifyingKey> decoded(String key) {
+    return keys.computeIfAbsent(key, VerifyingKey::ifUsable);
   }
 }

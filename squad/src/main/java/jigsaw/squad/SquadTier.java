@@ -22,6 +22,7 @@ import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.keys.KeyRing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,7 @@ public final class SquadTier {
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private volatile Plan plan;
+  private volatile KeyRing keys = KeyRing.NONE;
 
   /** A mission version, and a placement that has all its squads and places. */
   private record Plan(Rulebook rulebook, Placement placement) {}
@@ -94,7 +96,7 @@ public final class SquadTier {
   private void recover(Host host, StripeContext context, Slot slot) {
     Loop worker = host.newWorker("checkpoints-" + context.index());
     Disk disk = host.disk("folds-" + context.index());
-    Signatures signatures = new Signatures(context, host);
+    Signatures signatures = new Signatures(context, host, () -> keys);
     worker.execute(
         () -> {
           EvidenceStore store =
@@ -194,6 +196,19 @@ public final class SquadTier {
    */
   public void apply(Placement next) {
     apply(plan.rulebook, next);
+  }
+
+  /** Links that were opened with a key that has now ended are closed. */
+  public void apply(KeyRing next) {
+    if (!next.equals(keys)) {
+      keys = next;
+      for (Slot slot : slots) {
+        Stripe stripe = slot.stripe;
+        if (stripe != null) {
+          slot.loop.execute(stripe::sweepLinks);
+        }
+      }
+    }
   }
 
   /** The same, with the mission version that the placement is for. */

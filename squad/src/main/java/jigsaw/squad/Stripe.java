@@ -244,6 +244,10 @@ final class Stripe implements PeerChannels.Listener {
     summaries.forget(peer);
   }
 
+  void sweepLinks() {
+    sessions.sweep();
+  }
+
   Link.Handler accept(Link link, FromAgent.Hello hello) {
     return sessions.accept(link, hello);
   }

@@ -35,7 +35,7 @@ class NodeReplacementTest {
       for (int agent = 0; agent < Posts.CREW; agent++) {
         RangeSet acknowledged = cluster.acknowledgedOf(agent).copy();
         assertThat(acknowledged.size()).isGreaterThan(50);
-        assertThat(cluster.stored(5, agent).containsAll(acknowledged)).isTrue();
+        assertThat(acknowledged.minus(cluster.stored(5, agent))).isEqualTo(new RangeSet());
       }
     }
   }

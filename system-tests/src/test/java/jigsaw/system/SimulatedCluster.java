@@ -16,8 +16,10 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
+import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.Order;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
@@ -90,6 +92,11 @@ final class SimulatedCluster {
 
   MissionQueries queries(int node) {
     return Objects.requireNonNull(nodes.get(node)).missionTier().queries();
+  }
+
+  void order(Administration.Change change) {
+    Order order = new Order("order at " + world.wallMs(), "a test", "change", "to see");
+    await(Objects.requireNonNull(nodes.get(0)).administration().commit(order, change));
   }
 
   void await(BooleanSupplier condition) {

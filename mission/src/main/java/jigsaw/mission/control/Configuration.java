@@ -12,6 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.wire.Placement;
+import jigsaw.wire.keys.KeyRing;
 
 /**
  * What the control group has decided.
@@ -28,16 +29,17 @@ public record Configuration(
     Placement placement,
     Map<Integer, Integer> unfilled,
     Map<String, String> settings,
+    KeyRing keys,
     List<AuditEntry> audit) {
   private static final int FORMAT = 1;
 
   /** The one that a cluster is made with. */
   public Configuration(Mission mission, Placement placement) {
-    this(1, mission, placement, Map.of(), Map.of(), List.of());
+    this(1, mission, placement, Map.of(), Map.of(), KeyRing.NONE, List.of());
   }
 
   public Configuration withMission(Mission next) {
-    return new Configuration(revision, next, placement, unfilled, settings, audit);
+    return new Configuration(revision, next, placement, unfilled, settings, keys, audit);
   }
 
   public Configuration withPlacement(Placement next) {
@@ -51,14 +53,14 @@ public record Configuration(
         }
       }
     }
-    return new Configuration(revision, mission, next, newcomers, settings, audit);
+    return new Configuration(revision, mission, next, newcomers, settings, keys, audit);
   }
 
   /** The new replicas of these squads have caught up with their peers. */
   public Configuration withFilled(Collection<Integer> squads) {
     Map<Integer, Integer> left = new TreeMap<>(unfilled);
     left.keySet().removeAll(Set.copyOf(squads));
-    return new Configuration(revision, mission, placement, left, settings, audit);
+    return new Configuration(revision, mission, placement, left, settings, keys, audit);
   }
 
   /**
@@ -68,10 +70,14 @@ public record Configuration(
     return unfilled.getOrDefault(squad, node) == node;
   }
 
+  public Configuration withKeys(KeyRing next) {
+    return new Configuration(revision, mission, placement, unfilled, settings, next, audit);
+  }
+
   public Configuration withSetting(String name, String value) {
     Map<String, String> changed = new TreeMap<>(settings);
     changed.put(name, value);
-    return new Configuration(revision, mission, placement, unfilled, changed, audit);
+    return new Configuration(revision, mission, placement, unfilled, changed, keys, audit);
   }
 
   /** The next revision, with the entry that explains it. */
@@ -79,7 +85,7 @@ public record Configuration(
     List<AuditEntry> entries = new ArrayList<>(audit);
     entries.add(new AuditEntry(revision + 1, nowMs, order, changes));
     return new Configuration(
-        revision + 1, mission, placement, unfilled, settings, List.copyOf(entries));
+        revision + 1, mission, placement, unfilled, settings, keys, List.copyOf(entries));
   }
 
   public Optional<AuditEntry> entryOf(Order order) {
@@ -94,6 +100,7 @@ public record Configuration(
     out.list(
         unfilled.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
     out.list(settings.entrySet(), (entry, to) -> to.text(entry.getKey()).text(entry.getValue()));
+    out.blob(keys.encode());
     out.list(audit, AuditEntry::write);
   }
 
@@ -112,6 +119,7 @@ public record Configuration(
         Placement.read(in),
         readUnfilled(in),
         readSettings(in),
+        KeyRing.decode(in.blob()),
         in.list(AuditEntry::read));
   }
 

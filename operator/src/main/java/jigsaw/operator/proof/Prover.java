@@ -35,6 +35,7 @@ public final class Prover {
     Mission mission = cluster.mission();
     ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", VERSION);
     header.set("verdict", new VerdictJson(mission).toJson(verdict, null));
+    header.put("keys", cluster.keys().encode());
     lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
     long window = mission.windowOf(verdict.fromMs());
     for (Map.Entry<Integer, Long> needed : neededSeqs(new Rulebook(mission), verdict).entrySet()) {
@@ -45,7 +46,7 @@ public final class Prover {
   /**
    * A Violation needs its own events; a Clear, every agent that the roster alone does not excuse.
    */
-  private static Map<Integer, Long> neededSeqs(Rulebook rulebook, Verdict verdict) {
+  static Map<Integer, Long> neededSeqs(Rulebook rulebook, Verdict verdict) {
     Map<Integer, Long> needed = new TreeMap<>();
     verdict.events().forEach(range -> needed.merge(range.agent(), range.last(), Math::max));
     if (verdict.answer() == Answer.CLEAR) {

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
+import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.VerifyingKey;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -45,7 +47,8 @@ public final class Verifier implements EventSource {
   private final Verdict claim;
   private final Outbox outbox = new Outbox();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
-  private final Map<Integer, VerifyingKey> keys = new HashMap<>();
+  private final KeyRing ring;
+  private final Map<String, Optional<VerifyingKey>> keys = new HashMap<>();
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
   private final Set<Integer> agents = new TreeSet<>();
   private final Decider decider;
@@ -72,6 +75,7 @@ public final class Verifier implements EventSource {
     }
     mission = MissionCodec.decode(header.required("mission").binaryValue());
     rulebook = new Rulebook(mission);
+    ring = KeyRing.decode(header.required("keys").binaryValue());
     claim = new VerdictJson(mission).read(header.required("verdict")).verdict();
     if (claim.toMs() != claim.fromMs() + mission.windowMs() || claim.answer() == Answer.UNKNOWN) {
       throw new MalformedException("its claim is not a Clear or a Violation of one window");
@@ -97,15 +101,19 @@ public final class Verifier implements EventSource {
     return new Proved(
         verifier.mission,
         reached,
-        fingerprint(verifier.mission),
+        fingerprint(verifier.mission, verifier.ring),
         verifier.agents.size(),
         verifier.events);
   }
 
-  public static String fingerprint(Mission mission) {
+  public static String fingerprint(Mission mission, KeyRing ring) {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(MissionCodec.encode(mission)));
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(MissionCodec.encode(mission));
+      if (!ring.changed().isEmpty()) {
+        digest.update(ring.encode());
+      }
+      return HexFormat.of().formatHex(digest.digest());
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JVM has SHA-256", e);
     }
@@ -127,8 +135,7 @@ public final class Verifier implements EventSource {
 
   private void accept(Marker marker) {
     AgentSpec agent = mission.agents().get(marker.agent());
-    if (!keys.computeIfAbsent(marker.agent(), _ -> VerifyingKey.fromBase64(agent.key()))
-        .signed(mission.name(), agent.name(), marker)) {
+    if (!ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable))) {
       throw new MalformedException(agent.name() + " did not sign this marker");
     }
     SquadFold fold = foldOf(marker.agent());

@@ -54,6 +54,7 @@ final class AdminEndpoints {
       current.placement().write(placement);
       document.put("mission", MissionCodec.encode(current.mission()));
       document.put("placement", placement.toBytes());
+      document.put("keys", current.keys().encode());
     }
     reply.document(document);
   }

@@ -42,6 +42,9 @@ public final class HttpApi implements AutoCloseable {
     operator =
         new OperatorEndpoints(
             node, services, selections, new FileDisk(node.data().resolve("operator")));
+    Supplier<Tokens> tokens =
+        new Derived<>(
+            services.administration()::current, now -> new Tokens(node.tokens(now.settings())));
     DiskForecast disk = DiskForecast.of(node.data());
     javalin =
         Javalin.create(
@@ -53,7 +56,7 @@ public final class HttpApi implements AutoCloseable {
               config.http.maxRequestSize = MAX_BODY_BYTES;
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
-              config.routes.before("/v1/*", new Tokens(node.adminToken(), node.readToken())::admit);
+              config.routes.before("/v1/*", request -> tokens.get().admit(request));
               route(config, node, services, selections, operator, disk);
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);

@@ -67,7 +67,7 @@ final class MissionActions {
     return body.has("from") ? Times.parse(AdminEndpoints.text(body, "from")) : MissionChanges.SOON;
   }
 
-  private static String key(JsonNode object, String field) {
+  static String key(JsonNode object, String field) {
     String key = AdminEndpoints.text(object, field);
     VerifyingKey _ = VerifyingKey.fromBase64(key);
     return key;

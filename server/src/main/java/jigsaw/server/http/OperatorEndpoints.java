@@ -62,7 +62,10 @@ final class OperatorEndpoints implements AutoCloseable {
             current,
             now ->
                 new ClusterClient(
-                    now.mission(), now.placement(), node.trust().sslContext(), node.readToken()));
+                    now.mission(),
+                    now.placement(),
+                    node.trust().sslContext(),
+                    node.tokens(now.settings()).read()));
     explainer =
         new Derived<>(current, now -> new Explainer(new Rulebook(now.mission()), cluster.get()));
     desk = new IncidentDesk(queries, () -> current.get().mission(), names, disk);

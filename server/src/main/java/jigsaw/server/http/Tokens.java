@@ -6,6 +6,7 @@ import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Objects;
+import jigsaw.client.OperatorTokens;
 
 /** Admits requests by their bearer token. The read-only token may only read. */
 final class Tokens {
@@ -14,9 +15,9 @@ final class Tokens {
   private final byte[] admin;
   private final byte[] readOnly;
 
-  Tokens(String admin, String readOnly) {
-    this.admin = admin.getBytes(StandardCharsets.UTF_8);
-    this.readOnly = readOnly.getBytes(StandardCharsets.UTF_8);
+  Tokens(OperatorTokens tokens) {
+    this.admin = tokens.adminSha256().getBytes(StandardCharsets.UTF_8);
+    this.readOnly = tokens.read().getBytes(StandardCharsets.UTF_8);
   }
 
   void admit(Context request) {
@@ -27,7 +28,8 @@ final class Tokens {
             : "";
     byte[] given = token.getBytes(StandardCharsets.UTF_8);
     // The time that isEqual takes depends only on the length of its first argument.
-    boolean isAdmin = MessageDigest.isEqual(given, admin);
+    boolean isAdmin =
+        MessageDigest.isEqual(OperatorTokens.sha256(token).getBytes(StandardCharsets.UTF_8), admin);
     boolean isReader = MessageDigest.isEqual(given, readOnly);
     if (token.isEmpty() || !(isAdmin || isReader)) {
       request.header("WWW-Authenticate", "Bearer");

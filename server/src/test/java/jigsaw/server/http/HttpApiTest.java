@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.client.ControlLine;
+import jigsaw.client.OperatorTokens;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
@@ -108,6 +109,30 @@ class HttpApiTest {
           .doesNotContain(name);
       assertThat(cluster.client.status().path("clock_offsets_ms").path(name).asLong())
           .isEqualTo(-2400);
+    }
+  }
+
+  @Test
+  void renewedTokensReplaceTheOldOnesAndOutliveTheNodesData(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      OperatorTokens renewed = new OperatorTokens(5, OperatorTokens.sha256("admin"), "read");
+      cluster.folder.node(0).tokens(Map.of(OperatorTokens.SETTING, renewed.text()));
+      cluster
+          .folder
+          .node(0)
+          .tokens(Map.of(OperatorTokens.SETTING, new OperatorTokens(4, "", "older").text()));
+      cluster.stop(0);
+      cluster.start(0);
+      for (String token :
+          List.of(
+              cluster.folder.readToken(),
+              cluster.folder.adminToken(),
+              "older",
+              renewed.adminSha256())) {
+        assertThat(send(cluster, "GET", "health", token).statusCode()).isEqualTo(401);
+      }
+      assertThat(send(cluster, "GET", "health", "admin").statusCode()).isEqualTo(200);
+      assertThat(send(cluster, "POST", "health", "read").statusCode()).isEqualTo(403);
     }
   }
 

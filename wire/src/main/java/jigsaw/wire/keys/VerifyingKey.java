@@ -1,6 +1,7 @@
 package jigsaw.wire.keys;
 
 import java.util.Base64;
+import java.util.Optional;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Marker;
 import jigsaw.wire.agent.FromAgent;
@@ -38,6 +39,15 @@ public final class VerifyingKey {
   /** Whether this key signed the marker as this agent of this mission. */
   public boolean signed(String mission, String agent, Marker marker) {
     return verifies(Statements.marker(mission, agent, marker), marker.signature());
+  }
+
+  /** An agent whose roster row has no usable key can sign nothing. */
+  public static Optional<VerifyingKey> ifUsable(String key) {
+    try {
+      return Optional.of(fromBase64(key));
+    } catch (MalformedException e) {
+      return Optional.empty();
+    }
   }
 
   static byte[] decodeBase64(String key) {

@@ -1,0 +1,96 @@
+package jigsaw.wire.keys;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Marker;
+import jigsaw.core.spec.Mission;
+
+/**
+ * The keys of the agents whose first key, the roster's, has been rotated or revoked.
+ *
+ * @param changed by agent, all the keys that it has had, newest first
+ */
+public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
+  public static final KeyRing NONE = new KeyRing(Map.of());
+  private static final int FORMAT = 1;
+
+  /**
+   * A public key, and what it is good for.
+   *
+   * @param linksUntilMs by the node's clock
+   * @param markersUntilMs it may sign for windows that end by then, however late they arrive
+   */
+  public record Key(String base64, long linksUntilMs, long markersUntilMs) {
+    public static Key unlimited(String base64) {
+      return new Key(base64, Mission.NO_END, Mission.NO_END);
+    }
+
+    public Key limitedTo(long linksMs, long markersMs) {
+      return new Key(base64, Math.min(linksUntilMs, linksMs), Math.min(markersUntilMs, markersMs));
+    }
+  }
+
+  /** Newest first. */
+  public List<Key> of(Mission mission, int agent) {
+    List<Key> keys = changed.get(agent);
+    return keys != null ? keys : List.of(Key.unlimited(mission.agents().get(agent).key()));
+  }
+
+  /** The keys that may open a link now. */
+  public List<String> forLinks(Mission mission, int agent, long nowMs) {
+    return of(mission, agent).stream()
+        .filter(k -> nowMs < k.linksUntilMs)
+        .map(Key::base64)
+        .toList();
+  }
+
+  /** Whether a key that is good for the marker's window has signed it. */
+  public boolean signed(
+      Mission mission, Marker marker, Function<String, Optional<VerifyingKey>> decode) {
+    String agent = mission.agents().get(marker.agent()).name();
+    return of(mission, marker.agent()).stream()
+        .filter(key -> mission.endOf(marker.window()) <= key.markersUntilMs)
+        .flatMap(key -> decode.apply(key.base64).stream())
+        .anyMatch(key -> key.signed(mission.name(), agent, marker));
+  }
+
+  /** The mission with each agent's newest key in the roster, which is what an agent enrols with. */
+  public Mission withNewestKeys(Mission mission) {
+    return mission.withAgents(
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(
+                agent -> mission.agents().get(agent).withKey(of(mission, agent).getFirst().base64))
+            .toList());
+  }
+
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(changed.size());
+    new TreeMap<>(changed)
+        .forEach(
+            (agent, keys) ->
+                out.varint(agent)
+                    .list(
+                        keys,
+                        (key, to) ->
+                            to.text(key.base64)
+                                .varint(key.linksUntilMs)
+                                .varint(key.markersUntilMs)));
+    return out.toBytes();
+  }
+
+  public static KeyRing decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    in.version(FORMAT, "the key ring");
+    Map<Integer, List<Key>> changed = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      changed.put(in.index(), in.list(from -> new Key(from.text(), from.varint(), from.varint())));
+    }
+    return new KeyRing(changed);
+  }
+}

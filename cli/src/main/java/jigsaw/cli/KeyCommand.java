@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.NodeFolder;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
@@ -18,6 +19,7 @@ import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
+import jigsaw.net.Authority;
 import jigsaw.operator.proof.Reliance;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,12 +30,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "key",
-    description = "Replaces agents' keys and operators' tokens while the cluster runs.",
+    description = "Replaces keys, tokens and certificates while the cluster runs.",
     subcommands = {
       KeyCommand.Rotate.class,
       KeyCommand.Revoke.class,
       KeyCommand.Clears.class,
-      KeyCommand.RenewTokens.class
+      KeyCommand.RenewTokens.class,
+      KeyCommand.RenewCertificate.class
     })
 final class KeyCommand {
   private KeyCommand() {}
@@ -192,6 +195,32 @@ final class KeyCommand {
         order.send("tokens-renew", fields);
       } else {
         order.folder().replaceTokens(admin, read, () -> order.send("tokens-renew", fields));
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "renew-certificate",
+      description = "Writes a new key and certificate into a node's folder.")
+  static final class RenewCertificate implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NODE")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      ClusterFolder folder = order.folder();
+      int index = folder.latestPlacement().indexOf(name);
+      if (index < 0) {
+        throw new InputException(name, 0, "the cluster has no node of that name");
+      }
+      NodeFolder node = folder.node(index);
+      Authority authority = folder.authority();
+      order.send("certificate-renew", Json.MAPPER.createObjectNode().put("name", name));
+      if (!order.dryRun()) {
+        node.renewIdentity(authority);
       }
       return 0;
     }

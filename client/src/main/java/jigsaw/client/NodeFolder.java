@@ -26,6 +26,7 @@ public final class NodeFolder extends SettingsFolder {
   private static final String JVM_OPTIONS = "jvm.options";
   private static final String CERTIFICATE = "node.pem";
   private static final String KEY = "secrets/node.key";
+  private static final String RENEWED_IDENTITY = "secrets/renewed.pem";
   private static final String RENEWED_TOKENS = "secrets/renewed.tokens";
   private static final String FORMAT = "1";
 
@@ -158,7 +159,23 @@ public final class NodeFolder extends SettingsFolder {
     return stated;
   }
 
+  /** Writes a new key and certificate, in one file so that a running node never sees half. */
+  public void renewIdentity(Authority authority) {
+    NodeIdentity renewed = authority.issue(name(), latestPlacement().nodes().get(index()).host());
+    write(RENEWED_IDENTITY, renewed.certificatePem() + "\n" + renewed.keyPem());
+  }
+
+  private NodeIdentity parseRenewed(String text) {
+    String[] parts = text.split("\n\n", 2);
+    return new NodeIdentity(
+            trust(), Pem.certificate(parts[0]), Pem.privateKey(parts[parts.length - 1]))
+        .checkedFor(name());
+  }
+
   public NodeIdentity identity() {
+    if (Files.exists(path().resolve(RENEWED_IDENTITY))) {
+      return readText(RENEWED_IDENTITY, this::parseRenewed);
+    }
     return new NodeIdentity(
         trust(), readText(CERTIFICATE, Pem::certificate), readText(KEY, Pem::privateKey));
   }

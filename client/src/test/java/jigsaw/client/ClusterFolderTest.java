@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.InputException;
+import jigsaw.net.Authority;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,20 @@ class ClusterFolderTest {
     assertThat(moved.node(2).readToken()).isEqualTo(moved.readToken());
     assertThat(moved.adminToken()).isNotEqualTo(moved.readToken());
     assertThat(moved.node(2).bindHost()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void aRenewedCertificateIsUsedOnlyByItsOwnNode() throws IOException {
+    ClusterFolder folder = create(MISSION);
+    Object first = folder.node(0).identity().certificate();
+    folder.node(0).renewIdentity(folder.authority());
+    assertThat(folder.node(0).identity().certificate()).isNotEqualTo(first);
+
+    String file = "secrets/renewed.pem";
+    Files.copy(folder.node(0).path().resolve(file), folder.node(1).path().resolve(file));
+    assertThatThrownBy(folder.node(1)::identity).hasMessageContaining("not a certificate for n2");
+    folder.node(2).renewIdentity(Authority.create());
+    assertThatThrownBy(folder.node(2)::identity).hasMessageContaining("of this cluster");
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 
@@ -21,14 +22,14 @@ public final class AgentListener {
    */
   public static int open(
       NettyHost host,
-      NodeIdentity identity,
+      Supplier<NodeIdentity> identity,
       InetSocketAddress address,
       Function<byte[], Loop> loopFor,
       BiFunction<Link, byte[], Link.Handler> accept)
       throws BindException {
     return new Doorway(
             NettyLoop.requireSockets(host.newLoop("agent-door")),
-            Tls.fromAgents(identity),
+            new RenewedContext(identity, Tls::fromAgents),
             Link.MAX_FRAME_BYTES,
             (connection, _, hello) ->
                 connection.moveTo(

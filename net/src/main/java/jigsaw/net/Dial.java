@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -25,8 +26,12 @@ final class Dial implements Link.Handler {
    * @param preamble sent in the clear before TLS, for a proxy to read
    */
   record Terms(
-      SslContext tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs, byte[] preamble) {
-    Terms(SslContext tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {
+      Supplier<SslContext> tls,
+      int maxFrameBytes,
+      int connectTimeoutMs,
+      int deadlineMs,
+      byte[] preamble) {
+    Terms(Supplier<SslContext> tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {
       this(tls, maxFrameBytes, connectTimeoutMs, deadlineMs, new byte[0]);
     }
 
@@ -97,7 +102,7 @@ final class Dial implements Link.Handler {
               ChannelFuture _ = channel.writeAndFlush(Unpooled.wrappedBuffer(terms.preamble));
             }
             // Only now, so that redialling a dead node costs no TLS engine.
-            channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls, channel));
+            channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls.get(), channel));
             if (!abandoned) {
               loop.run(handler::onReached);
             }

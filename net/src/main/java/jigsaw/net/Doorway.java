@@ -13,6 +13,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,14 @@ final class Doorway {
   }
 
   private final NettyLoop loop;
-  private final SslContext tls;
+  private final Supplier<SslContext> tls;
   private final int maxFrameBytes;
   private final Admission admission;
   private final SecureRandom random = new SecureRandom();
   private int opening;
   private long arrivals;
 
-  Doorway(NettyLoop loop, SslContext tls, int maxFrameBytes, Admission admission) {
+  Doorway(NettyLoop loop, Supplier<SslContext> tls, int maxFrameBytes, Admission admission) {
     this.loop = loop;
     this.tls = tls;
     this.maxFrameBytes = maxFrameBytes;
@@ -92,7 +93,7 @@ final class Doorway {
               TimeUnit.SECONDS.toMicros(DEADLINE_S),
               () -> connection.refuse("it did not say who it is within " + DEADLINE_S + " s"));
       count(1);
-      SslHandler handshake = Tls.newHandler(tls, connection.channel());
+      SslHandler handshake = Tls.newHandler(tls.get(), connection.channel());
       connection.channel().pipeline().addLast(handshake, connection);
       handshake
           .handshakeFuture()

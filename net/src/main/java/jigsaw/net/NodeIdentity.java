@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import jigsaw.core.bytes.MalformedException;
 
 /** How a node proves its name to agents, peers and operators. */
 public record NodeIdentity(ClusterTrust trust, X509Certificate certificate, PrivateKey key) {
@@ -17,6 +19,28 @@ public record NodeIdentity(ClusterTrust trust, X509Certificate certificate, Priv
 
   public String keyPem() {
     return Pem.of(key);
+  }
+
+  /**
+   * Checks that it would be accepted as that node.
+   *
+   * @throws MalformedException if it would not
+   */
+  public NodeIdentity checkedFor(String name) {
+    try {
+      certificate.verify(trust.certificate().getPublicKey());
+      Signature proof = Signature.getInstance("SHA256withECDSA");
+      proof.initSign(key);
+      byte[] signed = proof.sign();
+      proof.initVerify(certificate.getPublicKey());
+      if (proof.verify(signed)
+          && certificate.getSubjectX500Principal().getName().equals("CN=" + name)) {
+        return this;
+      }
+    } catch (GeneralSecurityException e) {
+      throw new MalformedException("not a certificate of this cluster: " + e.getMessage());
+    }
+    throw new MalformedException("not a certificate for " + name + " with its own key");
   }
 
   /** For the HTTP server. */

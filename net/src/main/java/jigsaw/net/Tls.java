@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -27,8 +28,9 @@ final class Tls {
             .clientAuth(ClientAuth.REQUIRE));
   }
 
-  static SslContext toNodes(ClusterTrust trust) {
-    return build(client(trust));
+  static Supplier<SslContext> toNodes(ClusterTrust trust) {
+    SslContext context = build(client(trust));
+    return () -> context;
   }
 
   static SslContext toPeers(NodeIdentity node) {

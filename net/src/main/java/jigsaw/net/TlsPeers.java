@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -42,7 +43,7 @@ public final class TlsPeers implements Peers {
    */
   public TlsPeers(
       NettyHost host,
-      NodeIdentity identity,
+      Supplier<NodeIdentity> identity,
       int self,
       List<Placement.Node> nodes,
       Function<Placement.Node, InetSocketAddress> addresses) {
@@ -52,8 +53,16 @@ public final class TlsPeers implements Peers {
     sharedLoop = NettyLoop.requireSockets(host.newLoop("peer-io"));
     terms =
         new Dial.Terms(
-            Tls.toPeers(identity), MAX_MESSAGE_BYTES, CONNECT_TIMEOUT_MS, DIAL_DEADLINE_MS);
-    doorway = new Doorway(pulseLoop, Tls.fromPeers(identity), MAX_MESSAGE_BYTES, this::admit);
+            new RenewedContext(identity, Tls::toPeers),
+            MAX_MESSAGE_BYTES,
+            CONNECT_TIMEOUT_MS,
+            DIAL_DEADLINE_MS);
+    doorway =
+        new Doorway(
+            pulseLoop,
+            new RenewedContext(identity, Tls::fromPeers),
+            MAX_MESSAGE_BYTES,
+            this::admit);
     include(nodes);
     peers.get(self).inbox.admit(incarnation, 1);
   }

@@ -36,10 +36,11 @@ class AgentLinkTest {
   /** The node answers the first frame with the binding, and echoes the rest. */
   @BeforeEach
   void listen() throws IOException {
+    NodeIdentity identity = sockets.authority.issue("n1", LOOPBACK);
     port =
         AgentListener.open(
             host,
-            sockets.authority.issue("n1", LOOPBACK),
+            () -> identity,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             hello -> {
               new ByteReader(hello).version(1, "the hello");

@@ -77,7 +77,7 @@ class TlsPeersTest {
     BlockingQueue<Connection> calls = new LinkedBlockingQueue<>();
     new Doorway(
             NettyLoop.requireSockets(sockets.newHost().newLoop("silent")),
-            Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
+            () -> Tls.fromPeers(sockets.authority.issue("n2", LOOPBACK)),
             16,
             (connection, _, _) -> {
               connection.send(new byte[0]);
@@ -137,7 +137,7 @@ class TlsPeersTest {
     assertThat(
             getsPulse(Tls.toPeers(new NodeIdentity(trust, foreign.certificate(), foreign.key()))))
         .isFalse();
-    assertThat(getsPulse(Tls.toNodes(trust))).isFalse();
+    assertThat(getsPulse(Tls.toNodes(trust).get())).isFalse();
   }
 
   @Test
@@ -158,7 +158,7 @@ class TlsPeersTest {
   private boolean getsPulse(SslContext tls) throws InterruptedException {
     BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
     Dial.start(
-        new Dial.Terms(tls, 16, 20_000, 20_000),
+        new Dial.Terms(() -> tls, 16, 20_000, 20_000),
         "n1",
         TlsPeers.directAddress(nodes.getFirst()),
         NettyLoop.requireSockets(sockets.newHost().newLoop("caller")),
@@ -180,7 +180,7 @@ class TlsPeersTest {
   private Running start(int node) throws IOException {
     NettyHost host = sockets.newHost();
     NodeIdentity identity = sockets.authority.issue(nodes.get(node).name(), LOOPBACK);
-    TlsPeers peers = new TlsPeers(host, identity, node, nodes, TlsPeers::directAddress);
+    TlsPeers peers = new TlsPeers(host, () -> identity, node, nodes, TlsPeers::directAddress);
     peers.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), nodes.get(node).peerPort()));
     return new Running(host, peers);
   }

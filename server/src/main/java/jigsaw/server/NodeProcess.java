@@ -15,7 +15,6 @@ import jigsaw.host.Loop;
 import jigsaw.mission.control.Configuration;
 import jigsaw.net.AgentListener;
 import jigsaw.net.NettyHost;
-import jigsaw.net.NodeIdentity;
 import jigsaw.net.TlsPeers;
 import jigsaw.server.http.HttpApi;
 import jigsaw.server.http.NodeServices;
@@ -34,7 +33,7 @@ public final class NodeProcess {
 
   private final NodeFolder folder;
   private final Placement.Node self;
-  private final NodeIdentity identity;
+  private final IdentityWatch identity;
   private final NettyHost host;
   private final TlsPeers peers;
   private final Node node;
@@ -44,7 +43,7 @@ public final class NodeProcess {
     this.host = host;
     List<Placement.Node> nodes = folder.latestPlacement().nodes();
     self = nodes.get(folder.index());
-    identity = folder.identity();
+    identity = new IdentityWatch(folder);
     Map<String, InetSocketAddress> detours = folder.peerDetours();
     peers =
         new TlsPeers(
@@ -57,7 +56,7 @@ public final class NodeProcess {
         new Node(
             forRoles,
             peers,
-            identity.trust().clusterId(),
+            identity.get().trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
             folder.controlSettings(),
             StoreSettings.DEFAULT);
@@ -93,7 +92,8 @@ public final class NodeProcess {
         new InetSocketAddress(folder.bindHost(), self.agentPort()),
         node.squads()::loopFor,
         node.squads()::accept);
-    try (HttpApi _ = openHttpApi()) {
+    try (HttpApi api = openHttpApi()) {
+      watcher.execute(() -> identity.watch(watcher, api::renew));
       watcher.execute(() -> logProgress(watcher, List.of("")));
       new CountDownLatch(1).await();
     }

@@ -57,9 +57,12 @@ final class SimulatedOperations {
         IntStream.range(0, 3).mapToObj(SimulatedOperations::at).toList();
     first = new Configuration(mission, PlacementPlanner.plan(mission, founders, 1));
     IntStream.range(0, 3).forEach(this::boot);
-    await(() -> nodes.values().stream().allMatch(node -> node.awaited().isEmpty()));
     robots = world.addMachine();
     robots.boot(this::startAgents);
+    await(
+        () ->
+            nodes.size() == 3
+                && nodes.values().stream().allMatch(node -> node.awaited().isEmpty()));
   }
 
   static Placement.Node at(int node) {

@@ -16,6 +16,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.net.FileDisk;
+import jigsaw.net.NodeIdentity;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -31,6 +32,7 @@ public final class HttpApi implements AutoCloseable {
 
   private static final long MAX_BODY_BYTES = 16 << 20;
 
+  private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final Javalin javalin;
   private final Thread diskSampler;
   private final OperatorEndpoints operator;
@@ -64,6 +66,15 @@ public final class HttpApi implements AutoCloseable {
     javalin.start();
     operator.start();
     diskSampler = Thread.ofVirtual().name("disk-forecast").start(disk::keepSampling);
+  }
+
+  /** New connections get this certificate. Open ones carry on. */
+  public void renew(NodeIdentity identity) {
+    try {
+      tls.reload(factory -> factory.setSslContext(identity.sslContext()));
+    } catch (Exception e) {
+      throw new IllegalStateException("cannot use the renewed certificate", e);
+    }
   }
 
   @Override
@@ -147,8 +158,7 @@ public final class HttpApi implements AutoCloseable {
     request.result((failure.toLine() + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  private static ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
-    SslContextFactory.Server tls = new SslContextFactory.Server();
+  private ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
     tls.setSslContext(node.identity().sslContext());
     tls.setIncludeProtocols("TLSv1.3");
     // A node has one certificate, and it is for the client to check the name in it.

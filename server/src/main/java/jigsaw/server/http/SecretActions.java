@@ -22,6 +22,8 @@ final class SecretActions {
   static void addTo(Map<String, AdminEndpoints.Action> actions) {
     actions.put("key-rotate", AdminActions.of(SecretActions::rotate, "keys", "grace_s"));
     actions.put("key-revoke", AdminActions.of(SecretActions::revoke, "agent", "key", "stolen"));
+    // The CA's key is on no node, so this only puts a renewal on record.
+    actions.put("certificate-renew", AdminActions.of(SecretActions::noteCertificate, "name"));
     actions.put("tokens-renew", AdminActions.of(SecretActions::renew, "admin_sha256", "read"));
   }
 
@@ -35,6 +37,11 @@ final class SecretActions {
       throw new IllegalArgumentException("'grace_s' must be seconds, up to a year");
     }
     return KeyChanges.rotate(keys, graceS * 1000);
+  }
+
+  private static Administration.Change noteCertificate(JsonNode body) {
+    List<String> changes = List.of("~ the certificate of " + AdminEndpoints.text(body, "name"));
+    return (current, _) -> new Outcome(current, changes);
   }
 
   private static Administration.Change revoke(JsonNode body) {

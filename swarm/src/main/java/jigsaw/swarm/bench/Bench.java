@@ -33,6 +33,8 @@ public final class Bench {
   /** Agents that are not all acknowledged this long after the end never will be. */
   private static final long OVERRUN_MS = 120_000;
 
+  private static final long BACK_DATED_SAMPLE_MS = 20_000;
+
   private final BenchOptions options;
   private final Consumer<String> progress;
   private final Workload workload;
@@ -50,7 +52,9 @@ public final class Bench {
     workload =
         remote != null
             ? options.workload()
-            : options.workload().withLiveFromMs(System.currentTimeMillis() + leadMs);
+            : options.backDated()
+                ? options.workload().endedBy(System.currentTimeMillis())
+                : options.workload().withLiveFromMs(System.currentTimeMillis() + leadMs);
     scenario = new Scenario(workload);
     acks = scratch.folder().resolve("acks.jsonl");
     scenario.writeMission(scratch.folder().resolve("mission"));
@@ -64,7 +68,7 @@ public final class Bench {
         Bench bench = new Bench(options, leadMs, scratch, progress);
         bench.nodes.up();
         long leftMs = bench.workload.liveFromMs() - System.currentTimeMillis();
-        if (options.remote() != null || leftMs >= options.leadMs() / 3) {
+        if (options.remote() != null || options.backDated() || leftMs >= options.leadMs() / 3) {
           return bench.run();
         }
         // Nothing has been played yet, and agents that start late would spoil every wait.
@@ -128,8 +132,10 @@ public final class Bench {
   private Played play(Operator operator) throws IOException, InterruptedException {
     long startsInMs = workload.liveFromMs() - System.currentTimeMillis();
     progress.accept(
-        "connecting %d agents; the live part starts in %d s and lasts %d s"
-            .formatted(workload.agents(), startsInMs / 1000, workload.durationMs() / 1000));
+        options.backDated()
+            ? "playing the back-dated trace"
+            : "connecting %d agents; the live part starts in %d s and lasts %d s"
+                .formatted(workload.agents(), startsInMs / 1000, workload.durationMs() / 1000));
     ExecutorService threads = Executors.newCachedThreadPool();
     try {
       SwarmOptions swarm = new SwarmOptions(options.processes(), acks, progress);
@@ -139,8 +145,14 @@ public final class Bench {
                   options.onlyReads()
                       ? PlayReport.NONE
                       : Swarm.play(nodes.folder(), workload, swarm));
+      long measuredFromMs =
+          options.backDated() ? System.currentTimeMillis() : workload.liveFromMs();
       Future<Usage> usage =
-          threads.submit(() -> nodes.measure(workload.liveFromMs(), workload.endsMs()));
+          threads.submit(
+              () ->
+                  nodes.measure(
+                      measuredFromMs,
+                      Math.max(workload.endsMs(), measuredFromMs + BACK_DATED_SAMPLE_MS)));
       List<Future<Boolean>> chores = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));
       if (nodes instanceof Nodes local) {
         for (NodeFault fault : options.faults()) {
@@ -176,7 +188,8 @@ public final class Bench {
   }
 
   private <T> T await(Future<T> task) throws IOException, InterruptedException {
-    long overrunMs = OVERRUN_MS + (options.overload() ? 5 * workload.durationMs() : 0);
+    long overrunMs =
+        OVERRUN_MS + (options.overload() || options.backDated() ? 5 * workload.durationMs() : 0);
     try {
       return task.get(
           workload.endsMs() + overrunMs - System.currentTimeMillis(), TimeUnit.MILLISECONDS);

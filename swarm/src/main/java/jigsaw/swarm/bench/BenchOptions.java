@@ -3,6 +3,7 @@ package jigsaw.swarm.bench;
 import java.nio.file.Path;
 import java.util.List;
 import jigsaw.files.InputException;
+import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -65,5 +66,10 @@ public record BenchOptions(
 
   boolean onlyReads() {
     return remote != null && remote.playedElsewhere;
+  }
+
+  /** Whether the mission has ended before it is played, so that it has verdicts but no waits. */
+  boolean backDated() {
+    return workload.preset() == Preset.LONG;
   }
 }

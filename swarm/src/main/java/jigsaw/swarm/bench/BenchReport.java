@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
 import jigsaw.judge.Timing;
+import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Workload;
 import jigsaw.swarm.play.PlayReport;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,10 @@ public final class BenchReport {
         "live wait, p99 of the worst rule, ms",
         worst(waits.live, Spread::p99Ms),
         "25");
+    if (workload.preset() == Preset.LONG) {
+      figures.removeIf(
+          figure -> !figure.key().contains("bytes") && !figure.key().contains("memory"));
+    }
   }
 
   public List<String> lines() {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Judge;
@@ -46,7 +47,11 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
             ? null
             : StoredEvidence.audit(
                 truth, Portion.WHOLE, acks, uptake::acknowledged, operator.client(), progress);
-    if (audit != null && faults.lapses().isEmpty() && uptake.longestStarvedMs() > STARVED_MS) {
+    // Uptake is counted over the live part, which a back-dated run lacks.
+    if (audit != null
+        && !options.backDated()
+        && faults.lapses().isEmpty()
+        && uptake.longestStarvedMs() > STARVED_MS) {
       problems.add("a squad got no acknowledgement for " + uptake.longestStarvedMs() + " ms");
     }
 
@@ -64,7 +69,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
         new Run(
             earliest,
             latest,
-            workload.liveFromMs(),
+            options.backDated() ? Mission.NO_END : workload.liveFromMs(),
             options.overload() ? Long.MAX_VALUE : Run.PROMISED_WAIT_MS,
             feeds,
             operator.polls(),

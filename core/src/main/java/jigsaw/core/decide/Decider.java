@@ -203,11 +203,15 @@ public final class Decider {
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
     maybeHot.or(touched);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
-      attend(i, records);
+      // A large backlog touches thousands of places, whose Unknowns must still wait their turn.
+      int chores = agenda.take(i);
+      agenda.add(i, chores & Agenda.ANNOUNCE);
+      attend(i, chores & ~Agenda.ANNOUNCE, records);
     }
     touched.clear();
     for (long left = effort; left > 0 && !agenda.isEmpty(); ) {
-      left -= attend(agenda.next(), records);
+      int i = agenda.next();
+      left -= attend(i, agenda.take(i), records);
     }
     if (coverage.takeLossesChanged()) {
       dockets.forEach(docket -> docket.review(records));
@@ -216,10 +220,9 @@ public final class Decider {
     return records;
   }
 
-  /** Does all that is due for one docket, and returns the effort. */
-  private int attend(int i, List<Verdict> records) {
+  /** Decides for one docket, does those chores, and returns the effort. */
+  private int attend(int i, int chores, List<Verdict> records) {
     Docket docket = dockets.get(i);
-    int chores = agenda.take(i);
     int earlier = records.size();
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
@@ -229,7 +232,7 @@ public final class Decider {
     index(i);
     int effort = DOCKET_EFFORT;
     for (Verdict record : records.subList(earlier, records.size())) {
-      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT;
+      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / 4;
     }
     return effort;
   }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -118,7 +119,9 @@ final class TestCluster {
   private static Placement placement(long version, List<Integer> replicas) {
     return new Placement(
         version,
-        List.of(),
+        IntStream.rangeClosed(0, SPARE)
+            .mapToObj(node -> new Placement.Node("n" + node, "", "host", 1, 2, 3))
+            .toList(),
         2,
         List.of(replicas, replicas),
         List.of(SHARD_MEMBERS),

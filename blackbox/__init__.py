@@ -1,0 +1,1 @@
+"""A checker that knows the monitor only by its commands, files and documents."""

@@ -1,0 +1,54 @@
+"""Records a cluster's history under faults in FOLDER, and judges it. Exits 1 on a failure."""
+
+import argparse
+import gc
+import sys
+from pathlib import Path
+
+from .judge import CHECKS, Judge
+from .record import record
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder, or a history to judge again")
+    parser.add_argument("--agents", default="1000")
+    parser.add_argument("--rate", default="5", help="events a second for each agent")
+    parser.add_argument("--duration", default="180s", help="the faults take about 150 s")
+    parser.add_argument("--start", default="+50s", help="the time in which to get ready")
+    parser.add_argument("--seed", default="1")
+    parser.add_argument("--base-port", type=int, default=18000, help="the first of 100")
+    options = parser.parse_args()
+    if options.folder.exists():
+        if not (options.folder / "run.json").exists():
+            parser.error(f"{options.folder} exists, and holds no history")
+    else:
+        names = "agents", "rate", "duration", "start", "seed"
+        workload = [f"--{name}={getattr(options, name)}" for name in names]
+        record(options.folder.resolve(), workload, options.base_port)
+    gc.disable()  # Millions of events stay alive to the end, and form no cycles.
+    judge = Judge(options.folder)
+    judge.judge()
+    report(judge)
+    return 1 if judge.failures else 0
+
+
+def report(judge: Judge) -> None:
+    for check, promise in CHECKS.items():
+        failures = judge.failures.get(check, [])
+        outcome = f"FAILED {len(failures):,}" if failures else "held"
+        print(f"{check:9}{outcome} in {judge.tried[check]:,} cases: {promise}")
+        for failure in failures[:5]:
+            print(f"    {failure}")
+    starts = [fault["from"] for fault in judge.run["faults"]]
+    kinds = [fault["kind"] for fault in judge.run["faults"]]
+    for kind, began, ended in zip(
+        ["no fault", *kinds], [0, *starts], [*starts, 2**62], strict=True
+    ):
+        if waits := sorted(wait for due, wait in judge.waits if began <= due < ended):
+            median = waits[len(waits) // 2]
+            print(f"from {kind}: {len(waits)} Violations, median {median} ms, worst {waits[-1]} ms")
+
+
+if __name__ == "__main__":
+    sys.exit(main())

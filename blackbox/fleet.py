@@ -1,0 +1,171 @@
+"""Reads the mission and the trace that `jigsaw generate` writes."""
+
+import csv
+import json
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Json = dict[str, Any]
+Point = tuple[int, int]  # Longitude and latitude, in units of 1e-7 degrees.
+NEVER = 2**62
+METRES_PER_UNIT = 6_371_000 * math.radians(1e-7)
+
+
+def json_lines(path: Path) -> Iterator[Json]:
+    with path.open() as lines:
+        yield from map(json.loads, lines)
+
+
+def epoch_ms(text: str) -> int:
+    return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def point(lon: float, lat: float) -> Point:
+    return round(lon * 1e7), round(lat * 1e7)
+
+
+@dataclass
+class Place:
+    """A point, or a polygon without holes. `limit` is its `under` or `at_most`."""
+
+    name: str
+    ring: list[Point]
+    limit: int
+
+    def edges(self) -> Iterator[tuple[Point, Point]]:
+        return zip(self.ring, self.ring[1:] + self.ring[:1], strict=True)
+
+    def holds(self, at: Point) -> bool:
+        x, y = at
+        inside = False
+        for (ax, ay), (bx, by) in self.edges():
+            side = (bx - ax) * (y - ay) - (by - ay) * (x - ax)
+            if side == 0 and (x - ax) * (x - bx) <= 0 and (y - ay) * (y - by) <= 0:
+                return True
+            if (ay > y) != (by > y) and (side > 0) == (by > ay):
+                inside = not inside
+        return inside
+
+    def metres_from(self, at: Point) -> float:
+        """Measured on a plane, which is within 1% at a mission's size."""
+        if self.holds(at):
+            return 0
+        squeeze = math.cos(math.radians(at[1] / 1e7))
+        nearest = math.inf
+        for edge in self.edges():
+            a, b = (complex((x - at[0]) * squeeze, y - at[1]) for x, y in edge)
+            along = 0 if a == b else min(1, max(0, (-a / (b - a)).real))
+            nearest = min(nearest, abs(a + along * (b - a)))
+        return nearest * METRES_PER_UNIT
+
+
+@dataclass
+class Rule:
+    name: str
+    type: str
+    kinds: frozenset[str]
+    within: int
+    places: dict[str, Place]
+
+
+class Event(NamedTuple):
+    t: int
+    type: str
+    at: Point
+    kind: str | None
+    site: str | None
+    amount: int | None
+    until: int | None
+
+    @staticmethod
+    def parse(line: Json) -> "Event":
+        details = line.get("kind"), line.get("site"), line.get("amount"), line.get("until")
+        return Event(line["t"], line["type"], point(line["lon"], line["lat"]), *details)
+
+
+@dataclass
+class Agent:
+    """Event number `n` is `log[n - 1]`. A jam is `(from, to)`."""
+
+    home: Point
+    max_speed: float
+    kinds: frozenset[str]
+    sensor_range: float
+    log: list[Event] = field(default_factory=list)
+    jams: list[tuple[int, int]] = field(default_factory=list)
+
+
+class Fleet:
+    """The truth: the mission, and all that its agents recorded."""
+
+    def __init__(self, folder: Path) -> None:
+        settings, *rules = _sections(folder / "mission.yaml")
+        self.starts, self.ends = epoch_ms(settings["starts"]), epoch_ms(settings["ends"])
+        self.window = _length_ms(settings["window"])
+        self.position_error = float(settings["position_error"].removesuffix("m"))
+        self.rules = {rule["name"]: _rule(folder, rule) for rule in rules}
+        with (folder / settings["roster"]).open() as rows:
+            self.agents = {row["agent"]: _agent(row) for row in csv.DictReader(rows)}
+        for line in json_lines(folder / "trace.jsonl"):
+            if "link" in line:
+                self._link(line)
+            elif line["type"] == "blind" or (line["type"] == "collect" and "site" not in line):
+                raise ValueError(f"the checker cannot judge {line}")
+            else:
+                self.agents[line["agent"]].log.append(Event.parse(line))
+
+    def windows(self) -> range:
+        return range(self.starts, self.ends, self.window)
+
+    def window_of(self, t: int) -> int:
+        return t - t % self.window
+
+    def _link(self, line: Json) -> None:
+        for name in line["agents"]:
+            jams = self.agents[name].jams
+            jammed = bool(jams) and jams[-1][1] == NEVER
+            if line["link"] == "jam" and not jammed:
+                jams.append((line["t"], NEVER))
+            elif line["link"] == "up" and jammed:
+                jams[-1] = jams[-1][0], line["t"]
+
+
+def _sections(path: Path) -> list[dict[str, str]]:
+    """The settings, then each rule. It reads only the layout that the generator writes."""
+    sections: list[dict[str, str]] = [{}]
+    key = ""
+    for line in map(str.strip, path.read_text().splitlines()):
+        if line.startswith("- name:"):
+            sections.append({})
+        if ":" in line:
+            key, value = line.removeprefix("- ").split(":", 1)
+            sections[-1][key] = value.strip()
+        else:
+            sections[-1][key] += line.removeprefix("-")
+    return sections
+
+
+def _length_ms(text: str) -> int:
+    return int(text[:-1]) * {"s": 1000, "m": 60_000, "h": 3_600_000}[text[-1]]
+
+
+def _rule(folder: Path, rule: dict[str, str]) -> Rule:
+    places = {}
+    for feature in json.loads((folder / rule["places"]).read_text())["features"]:
+        shape = feature["geometry"]
+        (ring,) = [[shape["coordinates"]]] if shape["type"] == "Point" else shape["coordinates"]
+        limits = rule | feature["properties"]
+        limit = int(limits.get("under", limits.get("at_most", 0)))
+        places[feature["id"]] = Place(feature["id"], [point(*corner) for corner in ring], limit)
+    kinds = frozenset(rule.get("kinds", "").split())
+    return Rule(rule["name"], rule["type"], kinds, _length_ms(rule.get("within", "0s")), places)
+
+
+def _agent(row: dict[str, str]) -> Agent:
+    home = point(float(row["lon"]), float(row["lat"]))
+    kinds = frozenset(row["kinds"].split())
+    return Agent(home, float(row["max_speed"]), kinds, float(row["sensor_range"]))

@@ -1,0 +1,124 @@
+"""Plays a load into a cluster under faults, and writes down all that its clients are told."""
+
+import json
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event, Timer
+
+from .cluster import JIGSAW, Cluster, now_ms, wait_until
+from .fleet import Json, epoch_ms
+
+WINDOW_MS = 10_000
+FIRST_FAULT_MS = 15_000
+RESUME_EVERY_S = 7
+DRAIN_S = 8
+
+
+def record(history: Path, workload: list[str], base_port: int) -> None:
+    history.mkdir(parents=True)
+    fleet = history / "fleet"
+    subprocess.run([JIGSAW, "generate", fleet, "--preset", "standard", *workload], check=True)
+    live_from = epoch_ms(json.loads((fleet / "workload.json").read_text())["live_from"])
+    cluster = Cluster(history, base_port)
+    run: Json = {"live_from": live_from, "faults": cluster.faults, "errors": []}
+    try:
+        cluster.create()
+        clients = Clients(history, cluster)
+        with ThreadPoolExecutor(4) as pool:
+            readers = [
+                pool.submit(clients.follow, "steady", None),
+                pool.submit(clients.follow, "resumed", RESUME_EVERY_S),
+                pool.submit(clients.poll_verdicts),
+                pool.submit(clients.poll_evidence),
+            ]
+            try:
+                _play(history, cluster, live_from)
+            except (OSError, RuntimeError, subprocess.SubprocessError) as error:
+                run["errors"].append(str(error))
+            finally:
+                clients.done.set()
+        run["errors"] += [repr(reader.exception()) for reader in readers if reader.exception()]
+        clients.read_everything()
+    finally:
+        (history / "run.json").write_text(json.dumps(run))
+        cluster.down()
+
+
+def _play(history: Path, cluster: Cluster, live_from: int) -> None:
+    trace, acks = history / "fleet" / "trace.jsonl", history / "acks.jsonl"
+    command = [JIGSAW, "swarm", trace, "--cluster", cluster.folder, "--acks", acks]
+    with (history / "swarm.log").open("w") as log:
+        swarm = subprocess.Popen([str(word) for word in command], stderr=log)
+    try:
+        time.sleep(max(0, live_from + FIRST_FAULT_MS - now_ms()) / 1000)
+        cluster.suffer()
+        if swarm.wait(timeout=600) != 0:
+            raise RuntimeError(f"swarm exited {swarm.returncode}")
+    finally:
+        swarm.terminate()
+    wait_until(lambda: not cluster.await_health()["blockers"], "the last verdicts")
+    time.sleep(DRAIN_S)
+
+
+class Clients:
+    def __init__(self, history: Path, cluster: Cluster) -> None:
+        self.done = Event()
+        self._history = history
+        self._cluster = cluster
+
+    def follow(self, name: str, resume_every_s: int | None) -> None:
+        """Stamps each record of the feed. It may kill the reader and resume from its cursor."""
+        start = ["--from-start"]
+        with (self._history / f"feed-{name}.jsonl").open("w") as out:
+            while True:
+                is_last = resume_every_s is None or self.done.is_set()
+                command = self._cluster.command("watch", *start)
+                with subprocess.Popen(
+                    command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+                ) as watch:
+                    ender = Timer(resume_every_s or DRAIN_S, self._end, (watch, is_last))
+                    ender.start()
+                    last = ""
+                    for line in watch.stdout or ():
+                        if line.endswith("\n"):
+                            out.write(f'{{"shown":{now_ms()},{line[1:]}')
+                            last = line
+                    ender.join()
+                if last:
+                    start = ["--cursor", json.loads(last)["cursor"]]
+                if is_last:
+                    return
+
+    def _end(self, watch: "subprocess.Popen[str]", is_last: bool) -> None:
+        if is_last:
+            self.done.wait()
+        watch.kill()
+
+    def poll_verdicts(self) -> None:
+        while not self.done.wait(1):
+            to = now_ms() // WINDOW_MS * WINDOW_MS
+            self._ask("polls.jsonl", {"to": to}, "verdicts", "--to", str(to))
+
+    def poll_evidence(self) -> None:
+        rows = (self._history / "fleet" / "roster.csv").read_text().splitlines()[1:]
+        chance = random.Random(0)
+        while not self.done.wait(1):
+            agent = chance.choice(rows).split(",")[0]
+            self._ask("lookups.jsonl", {"agent": agent}, "evidence", "--agent", agent)
+
+    def read_everything(self) -> None:
+        self._ask("final.jsonl", {}, "verdicts")
+        with (self._history / "evidence.jsonl").open("w") as out:
+            evidence = subprocess.Popen(self._cluster.command("evidence"), stdout=out)
+        self.follow("replayed", None)
+        evidence.wait()
+
+    def _ask(self, file: str, question: Json, *words: str) -> None:
+        began = now_ms()
+        answer = subprocess.run(self._cluster.command(*words), capture_output=True, text=True)
+        head = json.dumps(question | {"began": began, "shown": now_ms(), "exit": answer.returncode})
+        with (self._history / file).open("a") as out:
+            out.write(f'{head[:-1]},"lines":[{",".join(answer.stdout.splitlines())}]}}\n')

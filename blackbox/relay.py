@@ -1,0 +1,48 @@
+"""Carries the traffic between nodes, so that one can be cut off."""
+
+import socket
+from contextlib import suppress
+from threading import Event, Thread
+
+
+class Relay:
+    """Forwards one loopback port to another. While cut it is silent, and loses what it is sent."""
+
+    def __init__(self, port: int, target: int) -> None:
+        self._target = target
+        self._listener = socket.create_server(("127.0.0.1", port))
+        self._whole = Event()
+        self._whole.set()
+        Thread(target=self._accept, daemon=True).start()
+
+    def cut(self) -> None:
+        self._whole.clear()
+
+    def heal(self) -> None:
+        self._whole.set()
+
+    def _accept(self) -> None:
+        while True:
+            caller, _ = self._listener.accept()
+            Thread(target=self._connect, args=(caller,), daemon=True).start()
+
+    def _connect(self, caller: socket.socket) -> None:
+        with (
+            suppress(OSError),
+            caller,
+            socket.create_connection(("127.0.0.1", self._target)) as node,
+        ):
+            back = Thread(target=self._carry, args=(node, caller), daemon=True)
+            back.start()
+            self._carry(caller, node)
+            back.join()
+
+    def _carry(self, source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while (data := source.recv(1 << 18)) and self._whole.is_set():
+                sink.sendall(data)
+        self._whole.wait()
+        for end in source, sink:
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)

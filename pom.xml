@@ -24,6 +24,7 @@
     <module>server</module>
     <module>judge</module>
     <module>swarm</module>
+    <module>robot</module>
     <module>cli</module>
     <module>simulation</module>
     <module>system-tests</module>

@@ -14,8 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "agent",
-    description = "Ends an agent's service, imports its spool, or enrols it again.",
+    description = "Runs an agent, ends its service, imports its spool, or enrols it again.",
     subcommands = {
+      AgentRunCommand.class,
       AgentCommand.Lose.class,
       AgentCommand.Retire.class,
       AgentImportCommand.class,

@@ -6,6 +6,7 @@ import java.util.Objects;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.InputException;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -21,6 +22,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       // One to a line, in the order that help lists them.
       DemoCommand.class,
+      InitCommand.class,
+      ImportCommand.class,
       CheckCommand.class,
       GenerateCommand.class,
       ClusterCommand.class,
@@ -42,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       AgentCommand.class,
       KeyCommand.class,
       AuditCommand.class,
+      AutoComplete.GenerateCompletion.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -4,6 +4,11 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "mission",
-    description = "Changes the mission of a running cluster.",
-    subcommands = {MissionExportCommand.class, MissionApplyCommand.class})
+    description = "Checks and tests a mission, or changes that of a running cluster.",
+    subcommands = {
+      MissionCheckCommand.class,
+      MissionTestCommand.class,
+      MissionExportCommand.class,
+      MissionApplyCommand.class
+    })
 final class MissionCommand {}

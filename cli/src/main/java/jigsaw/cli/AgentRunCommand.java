@@ -1,0 +1,223 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.RobotAgent;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.InputException;
+import jigsaw.files.Spelling;
+import jigsaw.robot.LineFeed;
+import jigsaw.robot.LocalSocket;
+import jigsaw.robot.MavlinkFeed;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description =
+        "Runs one agent beside a robot's software. By default it records JSON lines from standard input.")
+final class AgentRunCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final String LOOPBACK = "127.0.0.1";
+
+  /** One feed only, because a second would hide the silence of the first. */
+  static final class Feed {
+    @Option(
+        names = "--socket",
+        paramLabel = "PATH",
+        description = "Takes JSON lines on a Unix socket.")
+    private @Nullable Path socket;
+
+    @Option(
+        names = "--udp",
+        paramLabel = "[ADDRESS:]PORT",
+        description = "Takes MAVLink, such as on 14550. The address is 127.0.0.1 unless given.")
+    private @Nullable String udp;
+
+    @Option(
+        names = "--tlog",
+        paramLabel = "FILE",
+        description = "Plays a MAVLink log as if it happened now.")
+    private @Nullable Path tlog;
+  }
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @ArgGroup private Feed feed = new Feed();
+
+  @Parameters(paramLabel = "AGENT", description = "Its name on the roster.")
+  private String name = "";
+
+  @Option(
+      names = "--spool",
+      paramLabel = "DIR",
+      description = "Keeps its log between runs. By default robots/AGENT in the cluster's folder.")
+  private @Nullable Path spool;
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "Holds the agent's private key, if the cluster's folder does not.")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--system",
+      paramLabel = "ID",
+      description = "The MAVLink system to follow. By default, the first heard.")
+  private int system = MavlinkFeed.ANY_SYSTEM;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "What a camera capture collects. Default: imagery.")
+  private String kind = "imagery";
+
+  @Option(
+      names = "--speed",
+      paramLabel = "X",
+      description = "Plays the log this many times faster, and so moves the vehicle faster too.")
+  private double speed = 1;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!(speed > 0)) {
+      throw new InputException("--speed", 0, "it must be above 0");
+    }
+    ClusterFolder folder = cluster.folder();
+    RobotAgent.Enrolment enrolment = enrolment(folder);
+    Path home =
+        spool != null
+            ? spool
+            : folder
+                .path()
+                .resolve("robots")
+                .resolve(URLEncoder.encode(name, StandardCharsets.UTF_8));
+    try (RobotAgent agent = open(enrolment, home)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
+      follow(agent, enrolment.mission());
+      if (!agent.awaitAcknowledged(PATIENCE)) {
+        throw new UnreachableException(
+            "not all is acknowledged; " + home + " keeps the rest for the next run");
+      }
+    }
+    say("All is acknowledged.");
+    return 0;
+  }
+
+  private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
+    MavlinkFeed mavlink = new MavlinkFeed(agent::record, system, kind, AgentRunCommand::say);
+    LineFeed lines = new LineFeed(mission, spec(mission), agent::record, agent::alive);
+    if (feed.tlog != null) {
+      mavlink.play(feed.tlog, speed);
+    } else if (feed.udp != null) {
+      try {
+        mavlink.listen(address(feed.udp));
+      } catch (BindException e) {
+        throw InputException.of("--udp " + feed.udp, e);
+      }
+    } else if (feed.socket != null) {
+      LocalSocket.serve(feed.socket, lines, AgentRunCommand::say);
+    } else {
+      lines.serve(System.in, System.out);
+    }
+  }
+
+  private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {
+    Optional<ClusterClient> client = answeringCluster(folder);
+    Mission mission = client.map(ClusterClient::mission).orElseGet(folder::mission);
+    Placement placement = client.map(ClusterClient::placement).orElseGet(folder::latestPlacement);
+    AgentSpec agent = spec(mission);
+    String secret =
+        keyFile != null
+            ? Files.readString(keyFile).strip()
+            : folder.agentSecrets(List.of(agent)).getFirst();
+    try {
+      return new RobotAgent.Enrolment(
+          mission, placement, folder.trust(), name, SigningKey.fromBase64(secret));
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw new InputException(name, 0, "its private key cannot be read: " + e.getMessage());
+    }
+  }
+
+  /** A robot may start out of range, and usually has no token with which to ask for changes. */
+  private static Optional<ClusterClient> answeringCluster(ClusterFolder folder) {
+    try {
+      return Optional.of(ClusterClient.connect(folder));
+    } catch (UnreachableException | RefusedException | InputException _) {
+      say("Using the mission as " + folder.path() + " holds it.");
+      return Optional.empty();
+    }
+  }
+
+  private AgentSpec spec(Mission mission) {
+    int agent = new Roster(mission).agentNamed(name);
+    if (agent < 0) {
+      throw new InputException(
+          "the roster",
+          0,
+          Spelling.unknown("agent", name, mission.agents().stream().map(AgentSpec::name).toList()));
+    }
+    return mission.agents().get(agent);
+  }
+
+  private static RobotAgent open(RobotAgent.Enrolment enrolment, Path home) throws IOException {
+    try {
+      return new RobotAgent(
+          enrolment, home, AgentSettings.DEFAULT, trouble -> say(trouble.message()));
+    } catch (MalformedException | IllegalArgumentException e) {
+      throw new InputException(home.toString(), 0, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static InetSocketAddress address(String text) {
+    int colon = text.lastIndexOf(':');
+    try {
+      InetSocketAddress address =
+          new InetSocketAddress(
+              colon <= 0 ? LOOPBACK : text.substring(0, colon),
+              Integer.parseInt(text.substring(colon + 1)));
+      if (address.isUnresolved()) {
+        throw new InputException("--udp", 0, "no address is known for " + address.getHostString());
+      }
+      return address;
+    } catch (IllegalArgumentException _) {
+      throw new InputException(
+          "--udp", 0, "'" + text + "' is not a port, or an address and a port");
+    }
+  }
+
+  private static void stop(RobotAgent agent) {
+    try {
+      agent.close();
+    } catch (IOException e) {
+      say(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void say(String message) {
+    System.err.println(Output.printable(message));
+  }
+}

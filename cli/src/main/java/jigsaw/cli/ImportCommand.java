@@ -1,0 +1,142 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import jigsaw.agent.AgentSettings;
+import jigsaw.core.log.Event;
+import jigsaw.files.Durations;
+import jigsaw.files.InputException;
+import jigsaw.files.Times;
+import jigsaw.files.TrackCsv;
+import jigsaw.files.TrackTimes;
+import jigsaw.robot.importing.StartingMission;
+import jigsaw.robot.importing.Tracks;
+import jigsaw.robot.mavlink.Tlog;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Turns CSV tracks or .tlog files into a trace, a roster and a mission.")
+final class ImportCommand implements Callable<Integer> {
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "CSV files or .tlog files.")
+  private List<Path> files = new ArrayList<>();
+
+  @Option(
+      names = {"-o", "--out"},
+      paramLabel = "DIR",
+      required = true,
+      description = "The folder to write.")
+  private Path folder = Path.of("");
+
+  @Option(
+      names = "--zones",
+      paramLabel = "FILE",
+      description = "GeoJSON, ED-318 or ED-269 places. By default, a grid over the tracks.")
+  private @Nullable Path zones;
+
+  @Option(
+      names = "--at-most",
+      paramLabel = "N",
+      description = "Agents allowed in one place. By default 0 in zones, and 3 in the grid.")
+  private @Nullable Integer atMost;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "For times that state none: UTC, Europe/London, +01:00.")
+  private @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "For dates such as 03/04/2027.")
+  private TrackTimes.@Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--column",
+      paramLabel = "ROLE=HEADING",
+      description = "Names the column for agent, time, lat or lon.")
+  private Map<String, String> headings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--max-gap",
+      paramLabel = "LENGTH",
+      description =
+          "A longer silence is blind. By default 3s for .tlog files, and no limit for CSV.")
+  private @Nullable String maxGap;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "What a camera capture collects. Default: imagery.")
+  private String kind = "imagery";
+
+  @Option(
+      names = "--live",
+      description = "Moves the tracks to now and gives the mission no end, for a cluster.")
+  private boolean live;
+
+  @Override
+  public Integer call() throws IOException {
+    Notes notes = new Notes();
+    Tracks tracks = new Tracks();
+    TrackCsv csv = new TrackCsv(headings, timeZone, dateOrder);
+    for (Path file : files) {
+      Map<String, List<Event>> found =
+          isTlog(file) ? Tlog.tracks(file, kind, notes) : csv.read(file, notes);
+      if (found.values().stream().allMatch(List::isEmpty)) {
+        throw new InputException(file.toString(), 0, "it holds no positions");
+      }
+      tracks.addAll(found);
+    }
+    tracks.doubtSilences(maxGapMs());
+    if (live) {
+      tracks.beginAt(InstantSource.system().millis());
+    }
+    new StartingMission(zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live)
+        .write(tracks, folder, notes);
+    System.err.printf(
+        Locale.ROOT,
+        """
+        Agents: %,d. Events: %,d, from %s to %s.
+        The limits in roster.csv are guessed from the tracks; replace them with the true ones.
+        Next: jigsaw check %s %s
+        """,
+        tracks.byAgent().size(),
+        tracks.events().count(),
+        Times.format(tracks.firstMs()),
+        Times.format(tracks.lastMs()),
+        folder.resolve(StartingMission.MISSION),
+        folder.resolve(StartingMission.TRACE));
+    return 0;
+  }
+
+  private long maxGapMs() {
+    if (maxGap == null) {
+      return files.stream().anyMatch(ImportCommand::isTlog)
+          ? AgentSettings.DEFAULT.silenceMs()
+          : Long.MAX_VALUE;
+    }
+    try {
+      return Durations.parse(maxGap);
+    } catch (IllegalArgumentException e) {
+      throw new InputException("--max-gap", 0, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static boolean isTlog(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".tlog");
+  }
+}

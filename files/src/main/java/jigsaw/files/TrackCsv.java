@@ -1,0 +1,165 @@
+package jigsaw.files;
+
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table of positions, one to a row, in any order.
+ *
+ * @param headings the user's choice of a column for agent, time, lat or lon
+ */
+public record TrackCsv(
+    Map<String, String> headings, @Nullable ZoneId zone, TrackTimes.@Nullable DateOrder dateOrder) {
+  /** For each role, the usual headings, the likeliest first. */
+  private static final Map<String, List<String>> USUAL =
+      Map.of(
+          "agent",
+              List.of(
+                  "agent",
+                  "vehicleid",
+                  "vehicle",
+                  "droneid",
+                  "drone",
+                  "robotid",
+                  "robot",
+                  "deviceid",
+                  "device",
+                  "icao24",
+                  "mmsi",
+                  "serial",
+                  "callsign",
+                  "trackid",
+                  "name",
+                  "id"),
+          "time", List.of("timestamp", "datetime", "basedatetime", "time", "t", "date"),
+          "lat", List.of("lat", "latitude"),
+          "lon", List.of("lon", "longitude", "lng", "long"));
+
+  private static final int MAX_PROBLEMS = 20;
+  private static final int ABSENT = -1;
+
+  /** Each agent's events in the file's order. */
+  public Map<String, List<Event>> read(Path file, Consumer<Problem> notes) {
+    for (String role : headings.keySet()) {
+      if (!USUAL.containsKey(role)) {
+        throw new InputException(
+            "--column", 0, Spelling.unknown("role", role, new TreeSet<>(USUAL.keySet())));
+      }
+    }
+    CsvTable table =
+        CsvTable.read(
+            file,
+            this::isHeading,
+            "columns such as agent, time, lat and lon; name others with --column");
+    int agent = column(file, table, "agent");
+    int time = column(file, table, "time");
+    int lat = column(file, table, "lat");
+    int lon = column(file, table, "lon");
+    CsvTable.Row header = table.header();
+    String stem = String.valueOf(file.getFileName()).replaceFirst("\\.[^.]*$", "");
+    String agents =
+        agent == ABSENT
+            ? "one agent, as no column names any (see --column)"
+            : "agents from '" + cell(header, agent) + "'";
+    notes.accept(
+        new Problem(
+            file.toString(),
+            header.line(),
+            "%s; times from '%s'; positions from '%s' and '%s'"
+                .formatted(agents, cell(header, time), cell(header, lat), cell(header, lon))));
+
+    TrackTimes times =
+        new TrackTimes(zone, dateOrder, table.rows().stream().map(row -> cell(row, time)).toList());
+    Map<String, List<Event>> tracks = new TreeMap<>();
+    List<Problem> problems = new ArrayList<>();
+    for (CsvTable.Row row : table.rows()) {
+      try {
+        String name = Values.name(agent == ABSENT ? stem : cell(row, agent));
+        Event event = position(times.parse(cell(row, time)), cell(row, lat), cell(row, lon));
+        tracks.computeIfAbsent(name, _ -> new ArrayList<>()).add(event);
+      } catch (IllegalArgumentException e) {
+        String cause = String.valueOf(e.getMessage());
+        problems.add(new Problem(file.toString(), row.line(), cause));
+        // A question would be the same for every row.
+        if (cause.contains("?") || problems.size() == MAX_PROBLEMS) {
+          break;
+        }
+      }
+    }
+    if (!problems.isEmpty()) {
+      throw new InputException(problems);
+    }
+    if (tracks.size() > 1
+        && tracks.size() == table.rows().size()
+        && !headings.containsKey("agent")) {
+      throw new InputException(
+          file.toString(),
+          header.line(),
+          "'"
+              + cell(header, agent)
+              + "' differs in every row. Which column names the agent? Add --column agent=HEADING");
+    }
+    return tracks;
+  }
+
+  private boolean isHeading(String cell) {
+    return USUAL.keySet().stream()
+        .anyMatch(
+            role ->
+                candidates(role).contains(Spelling.plain(cell))
+                    || USUAL.getOrDefault(role, List.of()).contains(Spelling.plain(cell)));
+  }
+
+  private List<String> candidates(String role) {
+    String chosen = headings.get(role);
+    return chosen != null ? List.of(Spelling.plain(chosen)) : USUAL.getOrDefault(role, List.of());
+  }
+
+  private int column(Path file, CsvTable table, String role) {
+    List<String> cells = table.header().cells();
+    List<String> plain = cells.stream().map(Spelling::plain).toList();
+    int found =
+        candidates(role).stream()
+            .filter(plain::contains)
+            .mapToInt(plain::indexOf)
+            .findFirst()
+            .orElse(ABSENT);
+    if (found == ABSENT && (!role.equals("agent") || headings.containsKey(role))) {
+      throw new InputException(
+          file.toString(),
+          table.header().line(),
+          "which column holds the %s? Add --column %s=HEADING with one of: %s"
+              .formatted(role, role, String.join(", ", cells)));
+    }
+    return found;
+  }
+
+  private static String cell(CsvTable.Row row, int column) {
+    return column < row.cells().size() ? row.cells().get(column) : "";
+  }
+
+  private static Event position(long timeMs, String latText, String lonText) {
+    if (latText.isEmpty() && lonText.isEmpty()) {
+      return Event.position(timeMs, 0, 0);
+    }
+    double lat = degrees(latText);
+    double lon = degrees(lonText);
+    Degrees.check(lat, lon);
+    return Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
+  }
+
+  private static double degrees(String text) {
+    if (!text.matches("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?")) {
+      throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
+    }
+    return Double.parseDouble(text.replace(',', '.'));
+  }
+}

@@ -1,0 +1,69 @@
+package jigsaw.robot;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import jigsaw.files.InputException;
+
+/** Offers a line feed on a Unix socket that only its owner may use. */
+public final class LocalSocket {
+  private static final int MAX_CLIENTS = 64;
+  private static final int FILE_TYPE_BITS = 0xF000;
+  private static final int SOCKET_TYPE = 0xC000;
+
+  private LocalSocket() {}
+
+  /** Serves until the thread is interrupted. */
+  public static void serve(Path path, LineFeed feed, Consumer<String> notes)
+      throws IOException, InterruptedException {
+    removeIfStale(path);
+    try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      server.bind(UnixDomainSocketAddress.of(path));
+      path.toFile().deleteOnExit();
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
+      notes.accept("Listening for JSON lines on " + path);
+      Semaphore seats = new Semaphore(MAX_CLIENTS);
+      while (true) {
+        seats.acquire();
+        SocketChannel client = server.accept();
+        Thread.startVirtualThread(
+            () -> {
+              try (client) {
+                feed.serve(Channels.newInputStream(client), Channels.newOutputStream(client));
+              } catch (IOException e) {
+                notes.accept("A client left: " + e.getMessage());
+              } finally {
+                seats.release();
+              }
+            });
+      }
+    }
+  }
+
+  /** A crash leaves the socket's file behind. */
+  private static void removeIfStale(Path path) throws IOException {
+    if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    int mode = (Integer) Files.getAttribute(path, "unix:mode", LinkOption.NOFOLLOW_LINKS);
+    if ((mode & FILE_TYPE_BITS) != SOCKET_TYPE) {
+      throw new InputException(path.toString(), 0, "it exists and is not a socket");
+    }
+    try {
+      SocketChannel.open(UnixDomainSocketAddress.of(path)).close();
+      throw new InputException(path.toString(), 0, "another program listens there");
+    } catch (ConnectException _) {
+      Files.delete(path);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package jigsaw.robot.importing;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.InputException;
+import jigsaw.files.MissionFiles;
+import jigsaw.files.Problem;
+import jigsaw.files.Times;
+import jigsaw.files.TraceWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mission with one occupancy rule around recorded tracks.
+ *
+ * @param zones a file of places, or null for a grid over the tracks
+ * @param endless whether the mission goes on after the last event
+ */
+public record StartingMission(@Nullable Path zones, int atMost, boolean endless) {
+  public static final String MISSION = "mission.yaml";
+  public static final String TRACE = "trace.jsonl";
+  private static final long WINDOW_MS = 10_000;
+
+  /** Writes the mission file, the roster, the places and the trace, or nothing. */
+  public void write(Tracks tracks, Path folder, Consumer<Problem> notes) throws IOException {
+    try (NewFiles files = new NewFiles(folder)) {
+      Path missionFile = files.add(MISSION);
+      Files.writeString(missionFile, yaml(tracks, writePlaces(tracks, files)));
+      Files.writeString(files.add("roster.csv"), StartingRoster.csv(tracks));
+      Mission mission = MissionFiles.read(missionFile, notes);
+      try (TraceWriter trace = TraceWriter.create(files.add(TRACE), mission)) {
+        tracks.inTimeOrder(new Roster(mission)).forEach(trace::write);
+      }
+      files.keep();
+    }
+  }
+
+  private String writePlaces(Tracks tracks, NewFiles files) throws IOException {
+    if (zones != null) {
+      String name = zones.toString().endsWith(".zip") ? "zones.zip" : "zones.json";
+      try {
+        Files.write(files.add(name), Files.readAllBytes(zones));
+      } catch (IOException e) {
+        throw InputException.of(zones.toString(), e);
+      }
+      return name;
+    }
+    List<Event> fixes = tracks.events().filter(Event::hasFix).toList();
+    if (fixes.isEmpty()) {
+      throw new InputException(
+          "import", 0, "no event has a fix, so there is nowhere to lay cells; add --zones FILE");
+    }
+    Files.writeString(files.add("cells.geojson"), Grid.geoJson(fixes));
+    return "cells.geojson";
+  }
+
+  private String yaml(Tracks tracks, String places) {
+    String ends = "ends: " + Times.format((tracks.lastMs() / WINDOW_MS + 1) * WINDOW_MS) + "\n";
+    return """
+        name: imported
+        starts: %s
+        %swindow: %ss
+        position_error: 30m
+        roster: roster.csv  # Its limits are guessed from the tracks. Replace them with the true ones.
+        rules:
+          - name: %s
+            type: occupancy
+            places: %s
+            at_most: %s
+        """
+        .formatted(
+            Times.format(tracks.firstMs() / WINDOW_MS * WINDOW_MS),
+            endless ? "" : ends,
+            WINDOW_MS / 1000,
+            zones == null ? "crowding" : "zones",
+            places,
+            atMost);
+  }
+}

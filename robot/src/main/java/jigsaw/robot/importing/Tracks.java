@@ -1,0 +1,85 @@
+package jigsaw.robot.importing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.TraceLine;
+
+/** Recorded events by agent, each agent's in time order. Agents are numbered by name. */
+public final class Tracks {
+  private final NavigableMap<String, List<Event>> byAgent = new TreeMap<>();
+
+  public void addAll(Map<String, List<Event>> more) {
+    more.forEach(
+        (name, events) -> {
+          if (!events.isEmpty()) {
+            List<Event> track = byAgent.computeIfAbsent(name, _ -> new ArrayList<>());
+            track.addAll(events);
+            track.sort(Comparator.comparingLong(Event::timeMs));
+          }
+        });
+  }
+
+  public Map<String, List<Event>> byAgent() {
+    return Collections.unmodifiableMap(byAgent);
+  }
+
+  public Stream<Event> events() {
+    return byAgent.values().stream().flatMap(List::stream);
+  }
+
+  public long firstMs() {
+    return events().mapToLong(Event::timeMs).min().orElseThrow();
+  }
+
+  public long lastMs() {
+    return events().mapToLong(Event::timeMs).max().orElseThrow();
+  }
+
+  /** Records as blind each longer silence after an event, up to the last event of any agent. */
+  public void doubtSilences(long maxGapMs) {
+    long endMs = lastMs();
+    for (List<Event> track : byAgent.values()) {
+      List<Event> heard = List.copyOf(track);
+      track.clear();
+      for (int i = 0; i < heard.size(); i++) {
+        Event event = heard.get(i);
+        long nextMs = i + 1 < heard.size() ? heard.get(i + 1).timeMs() : endMs;
+        track.add(event);
+        if (nextMs - event.timeMs() > maxGapMs) {
+          track.add(Event.blind(event.timeMs(), 0, 0, nextMs));
+        }
+      }
+    }
+  }
+
+  /** Moves all events in time, so that the first is at this one. */
+  public void beginAt(long timeMs) {
+    long shiftMs = timeMs - firstMs();
+    for (List<Event> track : byAgent.values()) {
+      track.replaceAll(
+          event ->
+              event.type() == EventType.BLIND
+                  ? Event.blind(event.timeMs() + shiftMs, 0, 0, event.value() + shiftMs)
+                  : event.stamped(0, event.timeMs() + shiftMs));
+    }
+  }
+
+  List<TraceLine> inTimeOrder(Roster roster) {
+    List<TraceLine> lines = new ArrayList<>();
+    byAgent.forEach(
+        (name, track) ->
+            track.forEach(
+                event -> lines.add(new TraceLine.Recorded(roster.agentNamed(name), event))));
+    lines.sort(Comparator.comparingLong(TraceLine::timeMs));
+    return lines;
+  }
+}

@@ -123,11 +123,6 @@ public final class Agent {
     return log.unacknowledgedEvents().size();
   }
 
-  /** Whether all that is recorded or marked has been given to a link, heard or not. */
-  public boolean allSent() {
-    return allPrepared() && !uplink.hasBacklog();
-  }
-
   /** Whether all that is recorded or marked has been acknowledged, or rejected for good. */
   public boolean allAnswered() {
     return allPrepared() && !uplink.awaitsAnswers();

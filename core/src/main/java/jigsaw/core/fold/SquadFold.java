@@ -118,11 +118,6 @@ public final class SquadFold {
     return of(agent).log().numbers();
   }
 
-  /** The windows of the agent's folded markers: the live set, which the caller must not change. */
-  public RangeSet foldedWindows(int agent) {
-    return of(agent).windows();
-  }
-
   public Coverage coverage(int agent) {
     return of(agent).coverage();
   }

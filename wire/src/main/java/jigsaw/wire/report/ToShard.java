@@ -16,9 +16,6 @@ public sealed interface ToShard {
   /** The most bytes of one report or testimony. */
   int MAX_BODY_BYTES = 1 << 20;
 
-  /** The most reports of a stream that may be sent and not yet acknowledged. */
-  int MAX_REPORTS_IN_FLIGHT = 256;
-
   static String topic(int shard) {
     return "shard-in/" + shard;
   }

@@ -108,6 +108,10 @@ public final class Drive {
     restore(new Image());
   }
 
+  public List<String> folderNames() {
+    return List.copyOf(folders.keySet());
+  }
+
   public long usedBytes() {
     return files().mapToLong(file -> file.content().size()).sum();
   }

@@ -11,7 +11,7 @@ restore it into a fold or decider of the new mission. The price is that a missio
 abort it. Here a fence names a revision of the configuration, and the change can commit only as the next one. Any next
 revision therefore settles it, and an abandoned fence is lifted by committing an empty one.
 
-**A move changes names, not replicas.** design.md gives an event to the squad that its agent was in at the time. That
+**A move changes names, not replicas.** An event could belong to the squad that its agent was in at the time. That
 would split one signed log, and its digest chain, between two replica sets. Coverage is per agent here, so a squad is
 only a unit of storage and of roll-ups: the log stays where it began, and roll-ups follow the roster's history. The
 price is that moves do not rebalance storage.

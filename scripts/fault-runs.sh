@@ -7,7 +7,7 @@
 #
 # Further options for 'jigsaw bench' go in BENCH_OPTIONS. Each run's output is kept in LOGS.
 set -uo pipefail
-cd "$(dirname "$0")/.."
+cd "$(dirname "$0")/.." || exit
 logs=${LOGS:-run/fault-runs}
 agents=${AGENTS:-480}
 fleet="--agents $agents --lead $((30 + agents / 400))s --duration"

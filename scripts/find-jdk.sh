@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by the other scripts. find_jdk exports JAVA_HOME as a JDK 25 or newer, or fails.
 
 is_jdk_25() {

@@ -6,7 +6,9 @@ import sys
 
 
 def main(command: list[str]) -> int:
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as agent:
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as agent:
 
         def record(**event: str | float) -> int:
             """Returns the event's number in this robot's log."""

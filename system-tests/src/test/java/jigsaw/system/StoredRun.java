@@ -92,9 +92,10 @@ final class StoredRun {
   List<String> evidence() {
     List<String> lines = new ArrayList<>();
     for (int agent : agents().toArray()) {
-      List<Event> page;
-      for (long seq = 1; !(page = eventsFrom(agent, seq)).isEmpty(); seq += page.size()) {
+      List<Event> page = eventsFrom(agent, 1);
+      while (!page.isEmpty()) {
         page.forEach(event -> lines.add(line(agent, event)));
+        page = eventsFrom(agent, page.getLast().seq() + 1);
       }
     }
     return lines;
@@ -114,11 +115,12 @@ final class StoredRun {
     var queries = node().missionTier().queries();
     Feed feed = queries.feed(queries.start());
     List<String> lines = new ArrayList<>();
-    List<Feed.Item> page;
-    while (!(page = await(feed.next()).items()).isEmpty()) {
+    List<Feed.Item> page = await(feed.next()).items();
+    while (!page.isEmpty()) {
       for (Feed.Item item : page) {
         lines.add(json.toJson(item.verdict(), null).put("decided", item.decidedMs()).toString());
       }
+      page = await(feed.next()).items();
     }
     return lines;
   }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupSettings;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -77,6 +78,11 @@ public final class MissionTier {
             shard ->
                 Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard)));
     join();
+  }
+
+  /** The latest version that this node has heard of, by which it answers queries. */
+  public Mission mission() {
+    return known.rules().mission();
   }
 
   public MissionQueries queries() {

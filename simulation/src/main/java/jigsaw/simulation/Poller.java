@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -38,7 +39,11 @@ final class Poller {
   void poll(Consumer<List<Verdict>> reader) {
     Node node = cluster.anyNode();
     if (node != null) {
-      new Scan(node.missionTier().queries().verdicts(Selection.ALL), reader).next();
+      new Scan(
+              node.missionTier().mission(),
+              node.missionTier().queries().verdicts(Selection.ALL),
+              reader)
+          .next();
     }
   }
 
@@ -72,6 +77,7 @@ final class Poller {
   }
 
   private final class Scan {
+    private final Mission known;
     private final VerdictScan pages;
     private final Consumer<List<Verdict>> reader;
     private final Shown.Floor floor = shown.floor();
@@ -79,7 +85,8 @@ final class Poller {
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Verdict.Subject> unavailable = new ArrayList<>();
 
-    Scan(VerdictScan pages, Consumer<List<Verdict>> reader) {
+    Scan(Mission known, VerdictScan pages, Consumer<List<Verdict>> reader) {
+      this.known = known;
       this.pages = pages;
       this.reader = reader;
     }
@@ -96,7 +103,7 @@ final class Poller {
         return;
       }
       stage.referee().note(unavailable.isEmpty() ? "query" : "query, partly unavailable", "");
-      shown.polled(floor, verdicts, unavailable);
+      shown.polled(floor, known, verdicts, unavailable);
       // Its order among the answers is checked above; the judge checks that its records are true.
       polls.add(
           new Run.Poll(

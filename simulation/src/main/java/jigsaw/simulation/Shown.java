@@ -62,8 +62,9 @@ final class Shown {
     remember(verdict);
   }
 
-  /** A whole answer to a query for all verdicts. */
-  void polled(Floor floor, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
+  /** A whole answer to a query for all verdicts, from a node that knew that version. */
+  void polled(
+      Floor floor, Mission known, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
     Map<Cell, Verdict> owed = new LinkedHashMap<>(floor.decided);
     // Such a run ends at the asked node's own time, which may be wrong.
     for (Verdict.Subject run : unavailable) {
@@ -71,8 +72,8 @@ final class Shown {
           .forEach(owed::remove);
     }
     if (!unavailable.isEmpty()) {
-      // The answer says that it is not whole. Its node may not know the names that a change added.
-      owed.keySet().removeIf(this::isAdded);
+      // The answer says that it is not whole. Its node cannot name what it has not heard of.
+      owed.keySet().removeIf(cell -> lacks(known, cell));
     }
     for (Verdict verdict : verdicts) {
       for (Cell cell : cells(verdict.subject())) {
@@ -113,12 +114,11 @@ final class Shown {
         .allMatch(verdict -> verdict != null && verdict.answer() == Answer.CLEAR);
   }
 
-  private boolean isAdded(Cell cell) {
-    Mission first = stage.mission();
+  private static boolean lacks(Mission known, Cell cell) {
     return cell.rule == Verdict.LIMITS
-        ? cell.place >= first.agents().size()
-        : cell.rule >= first.rules().size()
-            || cell.place >= first.rules().get(cell.rule).places().size();
+        ? cell.place >= known.agents().size()
+        : cell.rule >= known.rules().size()
+            || cell.place >= known.rules().get(cell.rule).places().size();
   }
 
   private void remember(Verdict verdict) {

@@ -60,7 +60,8 @@ public final class ClusterFolder extends SettingsFolder {
 
     List<SettingsFolder> folders = new ArrayList<>();
     for (Placement.Node node : placement.nodes()) {
-      folders.add(NodeFolder.create(cluster.pathOf(node), node, authority));
+      folders.add(
+          NodeFolder.create(cluster.pathOf(node), node, authority, mission.agents().size()));
     }
     folders.add(cluster);
     String adminToken = OperatorTokens.newToken() + "\n";

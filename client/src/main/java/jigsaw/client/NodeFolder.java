@@ -30,11 +30,16 @@ public final class NodeFolder extends SettingsFolder {
   private static final String RENEWED_TOKENS = "secrets/renewed.tokens";
   private static final String FORMAT = "1";
 
+  private static final int LEAST_HEAP_MIB = 1280;
+
+  /** A node knows the whole roster and its coverage, and the collector needs room beyond that. */
+  private static final int AGENTS_PER_HEAP_MIB = 10;
+
   private static final String DEFAULT_JVM_OPTIONS =
       """
-      # Options for this node's JVM. Heap, buffers and code together stay within 2 GiB.
-      -Xms512m
-      -Xmx1280m
+      # Options for this node's JVM. Buffers and code take up to 768 MiB beside the heap.
+      -Xms%dm
+      -Xmx%dm
       -XX:MaxDirectMemorySize=384m
       -XX:+UseZGC
       # Collect early and by the clock. Left alone, each window's markers set off a late collection.
@@ -75,7 +80,7 @@ public final class NodeFolder extends SettingsFolder {
     return folder;
   }
 
-  static NodeFolder create(Path path, Placement.Node node, Authority authority) {
+  static NodeFolder create(Path path, Placement.Node node, Authority authority, int agents) {
     NodeFolder folder = new NodeFolder(path);
     NodeIdentity identity = authority.issue(node.name(), node.host());
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
@@ -93,7 +98,8 @@ public final class NodeFolder extends SettingsFolder {
       # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
       """
             .formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
-    folder.write(JVM_OPTIONS, DEFAULT_JVM_OPTIONS);
+    int heapMib = Math.max(LEAST_HEAP_MIB, agents / AGENTS_PER_HEAP_MIB);
+    folder.write(JVM_OPTIONS, DEFAULT_JVM_OPTIONS.formatted(heapMib * 2 / 5, heapMib));
     folder.write(CERTIFICATE, identity.certificatePem());
     folder.write(KEY, identity.keyPem());
     return folder;

@@ -6,8 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -16,22 +19,36 @@ import org.locationtech.jts.index.kdtree.KdTree;
 
 /** Cuts the map into compact parts with equally many places, so a squad reports to few shards. */
 final class PlaceSharding {
-  private record Spot(int rule, int place, Coordinate centre) {}
+  /** A place or a squad, and the slot in which to note its shard. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Spot(int[] shards, int index, Coordinate centre, int weight) {}
+
+  /** The shard of each rule and place, and the one in whose part of the map each squad starts. */
+  record Parts(List<List<Integer>> shardOfPlace, List<Integer> shardOfSquad) {}
 
   private PlaceSharding() {}
 
-  static List<List<Integer>> shardOfPlace(Mission mission, int shardCount) {
-    List<Spot> spots = new ArrayList<>();
-    int[][] shards = new int[mission.rules().size()][];
-    for (int rule = 0; rule < shards.length; rule++) {
-      List<PlaceSpec> places = mission.rules().get(rule).places();
-      shards[rule] = new int[places.size()];
-      for (int place = 0; place < places.size(); place++) {
-        spots.add(new Spot(rule, place, centreOf(places.get(place))));
+  /** The parts hold equally many places, and as nearly as squads allow equally many agents. */
+  static Parts cut(Mission mission, Roster roster, int shardCount) {
+    List<Spot> places = new ArrayList<>();
+    int[][] ofPlace = new int[mission.rules().size()][];
+    for (int rule = 0; rule < ofPlace.length; rule++) {
+      List<PlaceSpec> specs = mission.rules().get(rule).places();
+      ofPlace[rule] = new int[specs.size()];
+      for (int place = 0; place < specs.size(); place++) {
+        places.add(new Spot(ofPlace[rule], place, centreOf(specs.get(place)), 1));
       }
     }
-    split(spots, 0, shardCount, shards);
-    return Arrays.stream(shards).map(ofRule -> Arrays.stream(ofRule).boxed().toList()).toList();
+    List<Spot> squads = new ArrayList<>();
+    int[] ofSquad = new int[roster.squadCount()];
+    for (int squad = 0; squad < ofSquad.length; squad++) {
+      List<Integer> members = roster.members(squad);
+      squads.add(new Spot(ofSquad, squad, startOf(mission, members), members.size()));
+    }
+    split(places, squads, 0, shardCount);
+    return new Parts(
+        Arrays.stream(ofPlace).map(ofRule -> Arrays.stream(ofRule).boxed().toList()).toList(),
+        Arrays.stream(ofSquad).boxed().toList());
   }
 
   /**
@@ -86,18 +103,43 @@ final class PlaceSharding {
     return place.shape().getEnvelopeInternal().centre();
   }
 
-  private static void split(List<Spot> spots, int firstShard, int shardCount, int[][] shards) {
+  private static Coordinate startOf(Mission mission, List<Integer> agents) {
+    return agents.stream()
+        .map(agent -> mission.agents().get(agent).start())
+        .filter(Objects::nonNull)
+        .map(fix -> new Coordinate(fix.lonE7(), fix.latE7()))
+        .findFirst()
+        .orElseGet(Coordinate::new);
+  }
+
+  private static void split(List<Spot> places, List<Spot> squads, int firstShard, int shardCount) {
     if (shardCount == 1) {
-      spots.forEach(spot -> shards[spot.rule][spot.place] = firstShard);
+      Stream.concat(places.stream(), squads.stream())
+          .forEach(spot -> spot.shards[spot.index] = firstShard);
       return;
     }
     Envelope box = new Envelope();
-    spots.forEach(spot -> box.expandToInclude(spot.centre));
+    places.forEach(spot -> box.expandToInclude(spot.centre));
     boolean wide = box.getWidth() >= box.getHeight();
-    spots.sort(Comparator.comparingDouble(spot -> wide ? spot.centre.x : spot.centre.y));
     int lowShards = shardCount / 2;
-    int cut = (int) ((long) spots.size() * lowShards / shardCount);
-    split(spots.subList(0, cut), firstShard, lowShards, shards);
-    split(spots.subList(cut, spots.size()), firstShard + lowShards, shardCount - lowShards, shards);
+    int lowPlaces = sortAndCut(places, wide, lowShards, shardCount);
+    int lowSquads = sortAndCut(squads, wide, lowShards, shardCount);
+    split(places.subList(0, lowPlaces), squads.subList(0, lowSquads), firstShard, lowShards);
+    split(
+        places.subList(lowPlaces, places.size()),
+        squads.subList(lowSquads, squads.size()),
+        firstShard + lowShards,
+        shardCount - lowShards);
+  }
+
+  /** Returns how many spots, from the west or the south, fit into the low shards' share. */
+  private static int sortAndCut(List<Spot> spots, boolean wide, int lowShards, int shardCount) {
+    spots.sort(Comparator.comparingDouble(spot -> wide ? spot.centre.x : spot.centre.y));
+    long room = spots.stream().mapToLong(Spot::weight).sum() * lowShards / shardCount;
+    int cut = 0;
+    while (cut < spots.size() && spots.get(cut).weight <= room) {
+      room -= spots.get(cut++).weight;
+    }
+    return cut;
   }
 }

@@ -19,7 +19,12 @@ public final class PlacementPlanner {
 
   private PlacementPlanner() {}
 
-  /** The first placement: one shard for each three nodes, and the agents spread evenly. */
+  /**
+   * The first placement: one shard for each three nodes, and the agents spread evenly. Where the
+   * shards take in every node, a squad lives on the three of the shard around it. A node then has
+   * two partners, whatever the size of the cluster, so offers share packets as well as they do
+   * among three nodes, and one slow node unsteadies only its own trio.
+   */
   public static Placement plan(Mission mission, List<Placement.Node> nodes, int stripes) {
     if (nodes.size() < COPIES || stripes < 1) {
       throw new IllegalArgumentException(
@@ -27,18 +32,22 @@ public final class PlacementPlanner {
               .formatted(nodes.size(), stripes));
     }
     Roster roster = new Roster(mission);
-    NodeLoads agentLoads = new NodeLoads(nodes);
-    List<List<Integer>> squads =
-        new ArrayList<>(Collections.nCopies(roster.squadCount(), List.of()));
-    IntStream.range(0, roster.squadCount())
-        .boxed()
-        .sorted(Comparator.comparingInt(squad -> -roster.members(squad).size()))
-        .forEach(squad -> squads.set(squad, agentLoads.place(roster.members(squad).size(), squad)));
-
     NodeLoads groupLoads = new NodeLoads(nodes);
     int shardCount = nodes.size() / COPIES;
     List<List<Integer>> shards =
         IntStream.range(0, shardCount).mapToObj(shard -> groupLoads.place(1, 0)).toList();
+    PlaceSharding.Parts parts = PlaceSharding.cut(mission, roster, shardCount);
+    boolean inTrios = shards.stream().flatMap(List::stream).distinct().count() == nodes.size();
+    NodeLoads agentLoads = new NodeLoads(nodes);
+    List<List<Integer>> squads =
+        new ArrayList<>(Collections.nCopies(roster.squadCount(), List.of()));
+    for (int squad : largestFirst(roster)) {
+      List<Integer> trio = shards.get(parts.shardOfSquad().get(squad));
+      squads.set(
+          squad,
+          agentLoads.place(
+              roster.members(squad).size(), squad, node -> !inTrios || trio.contains(node)));
+    }
     return new Placement(
         1,
         List.copyOf(nodes),
@@ -46,7 +55,14 @@ public final class PlacementPlanner {
         List.copyOf(squads),
         shards,
         groupLoads.place(1, 0),
-        PlaceSharding.shardOfPlace(mission, shardCount));
+        parts.shardOfPlace());
+  }
+
+  private static List<Integer> largestFirst(Roster roster) {
+    return IntStream.range(0, roster.squadCount())
+        .boxed()
+        .sorted(Comparator.comparingInt(squad -> -roster.members(squad).size()))
+        .toList();
   }
 
   /** The next placement, with the squads and places that a change has added. Nothing else moves. */

@@ -3,11 +3,14 @@ package jigsaw.mission.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,26 @@ class PlacementPlannerTest {
     assertThat(Fleets.setsOf(next).stream().filter(set -> set.contains(0)))
         .isNotEmpty()
         .allMatch(set -> set.contains(1));
+  }
+
+  @Test
+  void aSquadLivesOnTheNodesOfTheShardAroundIt() {
+    // Squad s starts on the site whose number is the reverse of its own.
+    Mission grid = Fleets.mission(120);
+    List<AgentSpec> agents = new ArrayList<>();
+    for (AgentSpec agent : grid.agents()) {
+      int site = 119 - agents.size() / 2;
+      agents.add(agent.withStart(new Fix(0, site - site % 12, site % 12)));
+    }
+    Mission started =
+        new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, agents, List.of(), grid.rules());
+    Placement placement = PlacementPlanner.plan(started, Fleets.nodes(30, 3), 2);
+
+    for (int squad = 0; squad < 120; squad++) {
+      assertThat(placement.squadReplicas().get(squad))
+          .containsExactlyInAnyOrderElementsOf(
+              placement.shardMembers().get(placement.shardOf(0, 119 - squad)));
+    }
   }
 
   @Test

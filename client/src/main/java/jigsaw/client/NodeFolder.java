@@ -38,8 +38,8 @@ public final class NodeFolder extends SettingsFolder {
   private static final String DEFAULT_JVM_OPTIONS =
       """
       # Options for this node's JVM. Buffers and code take up to 768 MiB beside the heap.
-      -Xms%dm
-      -Xmx%dm
+      -Xms{start}m
+      -Xmx{most}m
       -XX:MaxDirectMemorySize=384m
       -XX:+UseZGC
       # Collect early and by the clock. Left alone, each window's markers set off a late collection.
@@ -99,7 +99,11 @@ public final class NodeFolder extends SettingsFolder {
       """
             .formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
     int heapMib = Math.max(LEAST_HEAP_MIB, agents / AGENTS_PER_HEAP_MIB);
-    folder.write(JVM_OPTIONS, DEFAULT_JVM_OPTIONS.formatted(heapMib * 2 / 5, heapMib));
+    folder.write(
+        JVM_OPTIONS,
+        DEFAULT_JVM_OPTIONS
+            .replace("{start}", Integer.toString(heapMib * 2 / 5))
+            .replace("{most}", Integer.toString(heapMib)));
     folder.write(CERTIFICATE, identity.certificatePem());
     folder.write(KEY, identity.keyPem());
     return folder;

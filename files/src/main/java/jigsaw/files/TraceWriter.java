@@ -6,7 +6,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -25,12 +27,12 @@ public final class TraceWriter implements AutoCloseable {
       Stream.of(EventType.values()).map(Json::word).toList();
 
   private final JsonGenerator out;
-  private final List<SerializedString> agentNames;
+  private final Mission mission;
+  private final Map<Integer, SerializedString> agentNames = new HashMap<>();
 
   public TraceWriter(OutputStream stream, Mission mission) {
     out = Json.MAPPER.writer().withRootValueSeparator("").createGenerator(stream);
-    agentNames =
-        mission.agents().stream().map(agent -> new SerializedString(agent.name())).toList();
+    this.mission = mission;
   }
 
   /** Writes to a file, gzipped if its name ends in {@code .gz}. */
@@ -58,6 +60,11 @@ public final class TraceWriter implements AutoCloseable {
     writeEvent(agent, event, true);
   }
 
+  private SerializedString nameOf(int agent) {
+    return agentNames.computeIfAbsent(
+        agent, _ -> new SerializedString(mission.agents().get(agent).name()));
+  }
+
   public void flush() {
     out.flush();
   }
@@ -68,7 +75,7 @@ public final class TraceWriter implements AutoCloseable {
   }
 
   private void writeEvent(int agent, Event event, boolean withSeq) {
-    out.writeStartObject().writeName("agent").writeString(agentNames.get(agent));
+    out.writeStartObject().writeName("agent").writeString(nameOf(agent));
     if (withSeq) {
       out.writeNumberProperty("seq", event.seq());
     }
@@ -121,7 +128,7 @@ public final class TraceWriter implements AutoCloseable {
   private void writeLink(TraceLine.LinkChange link) {
     out.writeStartObject().writeNumberProperty("t", link.timeMs());
     out.writeStringProperty("link", Json.word(link.effect())).writeArrayPropertyStart("agents");
-    link.agents().forEach(agent -> out.writeString(agentNames.get(agent)));
+    link.agents().forEach(agent -> out.writeString(nameOf(agent)));
     out.writeEndArray();
     writeUnlessZero("delay_ms", link.delayMs());
     writeUnlessZero("jitter_ms", link.jitterMs());

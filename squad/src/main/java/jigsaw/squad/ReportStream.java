@@ -19,6 +19,10 @@ final class ReportStream {
   private static final int REPORT_ITEMS = 2048;
   private static final int WINDOW_REPORTS = 128;
   private static final long WINDOW_BYTES = 2 << 20;
+
+  /** A slow leader gets this from every stripe at once, so whole windows would bury it. */
+  private static final long RESEND_BYTES = 16 << 10;
+
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
   private static final long TERM_MEMORY_MS = 3000;
@@ -54,6 +58,11 @@ final class ReportStream {
   private long nextNumber = 1;
   private long patienceMs = FIRST_PATIENCE_MS;
   private long resendAtMs;
+
+  /** Reports through {@code missedThrough} may be lost; those through {@code resentThrough} have gone again. */
+  private long missedThrough;
+
+  private long resentThrough;
   private boolean batchDue;
   private final int maxWaitingItems;
   private StreamPosition committed = StreamPosition.NONE;
@@ -155,6 +164,9 @@ final class ReportStream {
       patienceMs = FIRST_PATIENCE_MS;
       resendAtMs = stripe.nowMs() + patienceMs;
     }
+    if (ack.through() >= resentThrough) {
+      resendSome();
+    }
     send();
   }
 
@@ -197,6 +209,8 @@ final class ReportStream {
     overflowed = false;
     stream = newStream();
     nextNumber = 1;
+    missedThrough = 0;
+    resentThrough = 0;
   }
 
   /** Whether the shard has lost what this stream relies on. */
@@ -264,6 +278,19 @@ final class ReportStream {
 
   private void resend() {
     resendAtMs = stripe.nowMs() + patienceMs;
-    unacknowledged.forEach(sent -> transmit(leader, sent.message()));
+    missedThrough = nextNumber - 1;
+    resendSome();
+  }
+
+  private void resendSome() {
+    long bytes = 0;
+    for (Sent sent : unacknowledged) {
+      if (sent.number() > missedThrough || bytes >= RESEND_BYTES) {
+        return;
+      }
+      transmit(leader, sent.message());
+      bytes += sent.message().length;
+      resentThrough = sent.number();
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.verdict.Missing;
@@ -41,10 +42,14 @@ final class Blockers {
     if (revision == coverage.revision()) {
       return false;
     }
+    Box target = FleetCoverage.targetOf(rule, place);
     for (int squad = coverage.nextChangedSince(revision, 0);
         squad != FleetCoverage.NO_SQUAD;
         squad = coverage.nextChangedSince(revision, squad + 1)) {
-      List<Coverage> agents = coverage.blockers(squad, rule, place, window);
+      List<Coverage> agents =
+          coverage.isNear(squad, target)
+              ? coverage.blockers(squad, rule, place, window)
+              : List.of();
       if (agents.isEmpty()) {
         bySquad.remove(squad);
       } else {

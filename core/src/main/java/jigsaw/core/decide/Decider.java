@@ -38,8 +38,12 @@ public final class Decider {
   // Effort is counted, not timed, as all members must stop at the same place. One is about 5 us.
   private static final int DOCKET_EFFORT = 4;
   private static final int OPEN_RECORD_EFFORT = 20;
+  private static final int BLOCKERS_PER_EFFORT = 4;
   private static final int LEAST_EFFORT = 150;
   private static final int EFFORT_PER_MS = 45;
+
+  /** Without a bound, a slow slice would earn a slower one, until the leader is given up. */
+  private static final long MOST_EARNING_MS = 150;
 
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
@@ -177,7 +181,7 @@ public final class Decider {
    */
   public List<Verdict> decideSome(long nowMs) {
     long fromMs = Math.max(now.nowMs(), choresResumeMs(nowMs));
-    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - fromMs, 0, Integer.MAX_VALUE);
+    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - fromMs, 0, MOST_EARNING_MS);
     return decide(
         nowMs, nowMs < choresResumeMs(nowMs) ? 0 : LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
   }
@@ -232,7 +236,7 @@ public final class Decider {
     index(i);
     int effort = DOCKET_EFFORT;
     for (Verdict record : records.subList(earlier, records.size())) {
-      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / 4;
+      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / BLOCKERS_PER_EFFORT;
     }
     return effort;
   }

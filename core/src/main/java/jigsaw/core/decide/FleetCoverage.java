@@ -5,13 +5,16 @@ import java.util.BitSet;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
 
 /** Who blocks which place, by all squads' coverage. */
 final class FleetCoverage {
@@ -26,6 +29,9 @@ final class FleetCoverage {
   private boolean lossesChanged;
   private long horizonMs;
 
+  /** By squad, or null until needed. A large fleet is mostly far from any one place. */
+  private final @Nullable Box[] reaches;
+
   /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
   record Block(long window, int squad) {}
 
@@ -34,12 +40,16 @@ final class FleetCoverage {
     squads = new SquadCoverage[roster.squadCount()];
     Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
     withLosses = Arrays.stream(squads).filter(SquadCoverage::hasLosses).toList();
+    reaches = new Box[squads.length];
     revisions = new long[squads.length];
     Arrays.fill(revisions, revision);
   }
 
   /** No window that ends after this time will be asked about. */
   void lookAheadTo(long timeMs) {
+    if (timeMs != horizonMs) {
+      Arrays.fill(reaches, null);
+    }
     horizonMs = timeMs;
   }
 
@@ -69,8 +79,12 @@ final class FleetCoverage {
   Block firstBlock(Rule rule, int place, long from, long cap, int likeliest) {
     int blocking = NO_SQUAD;
     int squad = likeliest;
+    Box target = targetOf(rule, place);
     for (int tried = 0; tried < squads.length && cap > from; tried++) {
-      long blocked = squads[squad].firstBlocked(rule, place, from, cap, horizonMs);
+      long blocked =
+          isNear(squad, target)
+              ? squads[squad].firstBlocked(rule, place, from, cap, horizonMs)
+              : cap;
       if (blocked < cap) {
         cap = blocked;
         blocking = squad;
@@ -99,8 +113,25 @@ final class FleetCoverage {
     return NO_SQUAD;
   }
 
+  /** What a squad must reach to block the place. Any squad may owe an added place its past. */
+  static Box targetOf(Rule rule, int place) {
+    return rule.spec().scope() == RuleSpec.Scope.FLEET || rule.span(place).edition() > 0
+        ? Box.EVERYWHERE
+        : rule.places().shape(place).box();
+  }
+
+  boolean isNear(int squad, Box target) {
+    Box reach = reaches[squad];
+    if (reach == null) {
+      reach = squads[squad].reach(horizonMs);
+      reaches[squad] = reach;
+    }
+    return reach.intersects(target);
+  }
+
   private void noteChange(int squad) {
     changed.set(squad);
+    reaches[squad] = null;
     revisions[squad] = ++revision;
   }
 
@@ -151,5 +182,6 @@ final class FleetCoverage {
 
   void restore(ByteReader in) {
     Arrays.stream(squads, 0, in.index(squads.length + 1)).forEach(squad -> squad.restore(in));
+    Arrays.fill(reaches, null);
   }
 }

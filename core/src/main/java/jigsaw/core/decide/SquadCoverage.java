@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -156,6 +158,14 @@ final class SquadCoverage {
             blocker ->
                 best(blocker.agent()).sealedThroughMs() < endMs ? best(blocker.agent()) : blocker)
         .toList();
+  }
+
+  /** The narrowest view's reach. Outside it, that view makes the squad complete. */
+  Box reach(long horizonMs) {
+    return Arrays.stream(views)
+        .map(view -> view.reach(horizonMs))
+        .min(Comparator.comparingDouble(box -> box.north() - box.south()))
+        .orElseThrow();
   }
 
   Coverage best(int agent) {

@@ -91,6 +91,14 @@ final class SquadView {
     return blockers;
   }
 
+  /** Holds every place that one of these agents blocks under {@code scope: reach}. */
+  Box reach(long horizonMs) {
+    if (stale || horizonMs != boxedByMs) {
+      refresh(horizonMs);
+    }
+    return squadBox;
+  }
+
   /** Whether the place was added by a change, and its lookback is not yet folded. */
   boolean owesThePast(Rule rule, int place, long horizonMs) {
     if (stale || horizonMs != boxedByMs) {

@@ -31,7 +31,9 @@ public final class AgentLog {
     latsE7[size] = e.latE7();
     lonsE7[size] = e.lonE7();
     Event bare = new Event(0, 0, e.type(), 0, 0, e.value(), e.label(), e.site(), e.extra());
-    content[size++] = contents.computeIfAbsent(bare, same -> same);
+    // A plain look first, because the other takes a lock that all threads would want.
+    Event known = contents.get(bare);
+    content[size++] = known != null ? known : contents.computeIfAbsent(bare, same -> same);
   }
 
   public int size() {

@@ -20,6 +20,9 @@ public final class Pieces {
   /** A visit can affect only the instants in {@code [fromMs, toMs)}. */
   private record Bounded(int place, Visit visit, long fromMs, long toMs) {}
 
+  /** A place with more would keep one core busy long after all the others are judged. */
+  private static final int MANY_VISITS = 20_000;
+
   private final Trace trace;
   private final Mission mission;
   private final Markers markers;
@@ -41,8 +44,11 @@ public final class Pieces {
 
   /** Bit {@code i} is set if the held evidence proves window {@code fromWindow + i} broken. */
   public BitSet broken(int place, long fromWindow, long throughWindow, Held held) {
-    Tally tally = new Tally();
-    near(place, fromWindow, throughWindow).forEach(visit -> weigh(visit, held, tally));
+    Stream<Visit> visits = near(place, fromWindow, throughWindow);
+    boolean huge = visitsByPlace.getOrDefault(place, List.of()).size() > MANY_VISITS;
+    Tally tally =
+        (huge ? visits.parallel() : visits)
+            .collect(Tally::new, (own, visit) -> weigh(visit, held, own), Tally::addAll);
     BitSet windows = new BitSet();
     for (Tally.Span span : tally.reaching(rule.threshold(place))) {
       long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));

@@ -41,6 +41,10 @@ final class Tally {
     }
   }
 
+  void addAll(Tally other) {
+    other.spans.forEach(span -> add(span.fromMs, span.toMs, span.key, span.weight));
+  }
+
   List<Span> spans() {
     return spans;
   }

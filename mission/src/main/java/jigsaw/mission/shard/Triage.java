@@ -1,6 +1,7 @@
 package jigsaw.mission.shard;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,10 +18,15 @@ import jigsaw.core.report.Report;
  * first. They wait for the next batch.
  */
 final class Triage {
+  /**
+   * A place with more uncommitted facts is taken as pressed: each look would go through them all.
+   */
+  private static final int MOST_WEIGHED = 256;
+
   private final ShardState state;
 
   /** By {@link HotPlaces#key}, the facts that the leader has taken and not yet committed. */
-  private final Map<Long, List<Fact>> uncommitted = new HashMap<>();
+  private final Map<Long, Deque<Fact>> uncommitted = new HashMap<>();
 
   Triage(ShardState state) {
     this.state = state;
@@ -32,13 +38,14 @@ final class Triage {
     Set<Long> places = new HashSet<>();
     if (urgent) {
       for (Fact fact : news.facts()) {
-        if (!uncommitted.getOrDefault(placeOf(fact), List.of()).contains(fact)) {
+        Deque<Fact> taken = uncommitted.get(placeOf(fact));
+        if (taken == null || taken.size() > MOST_WEIGHED || !taken.contains(fact)) {
           places.add(placeOf(fact));
         }
       }
     }
     for (Fact fact : report.facts()) {
-      uncommitted.computeIfAbsent(placeOf(fact), _ -> new ArrayList<>(4)).add(fact);
+      uncommitted.computeIfAbsent(placeOf(fact), _ -> new ArrayDeque<>(4)).add(fact);
     }
     if (!urgent) {
       return false;
@@ -49,7 +56,10 @@ final class Triage {
     return !news.breaches().isEmpty()
         || places.stream()
             .map(uncommitted::get)
-            .anyMatch(facts -> state.decider().isPressedBy(facts, nowMs.getAsLong()));
+            .anyMatch(
+                facts ->
+                    facts.size() > MOST_WEIGHED
+                        || state.decider().isPressedBy(List.copyOf(facts), nowMs.getAsLong()));
   }
 
   /** Takes the reports in the order in which they were admitted. */

@@ -38,24 +38,9 @@ public final class BenchReport {
     Usage usage = result.usage();
     double events = (double) result.play().events();
     double liveEventsPerS = workload.agents() * workload.eventsPerS();
-    Uptake uptake = result.uptake();
-    add("taken_percent", "events acknowledged by the end, %", 100 * uptake.takenShare(), "");
-    add(
-        "least_taken_percent",
-        "the same for the worst squad, %",
-        100 * uptake.leastTakenShare(),
-        "");
-    add(
-        "starved_ms",
-        "longest wait of a squad for any acknowledgement, ms",
-        (double) uptake.longestStarvedMs(),
-        "");
-    double[] buried = uptake.backlogTakenAtBuriedViolations(timing);
-    add(
-        "buried_percent",
-        "backlog in when its median breach of " + buried.length + " was shown, %",
-        buried.length == 0 ? Double.NaN : 100 * buried[(buried.length - 1) / 2],
-        "");
+    if (!result.play().equals(PlayReport.NONE)) {
+      addUptake(result.uptake(), timing);
+    }
     add("generator_cores", "CPU of the agents, proxy and reader, cores", usage.swarmCores(), "");
     add(
         "generator_late_p99_ms",
@@ -127,6 +112,26 @@ public final class BenchReport {
       figures.removeIf(
           figure -> !figure.key().contains("bytes") && !figure.key().contains("memory"));
     }
+  }
+
+  private void addUptake(Uptake uptake, Timing timing) {
+    add("taken_percent", "events acknowledged by the end, %", 100 * uptake.takenShare(), "");
+    add(
+        "least_taken_percent",
+        "the same for the worst squad, %",
+        100 * uptake.leastTakenShare(),
+        "");
+    add(
+        "starved_ms",
+        "longest wait of a squad for any acknowledgement, ms",
+        (double) uptake.longestStarvedMs(),
+        "");
+    double[] buried = uptake.backlogTakenAtBuriedViolations(timing);
+    add(
+        "buried_percent",
+        "backlog in when its median breach of " + buried.length + " was shown, %",
+        buried.length == 0 ? Double.NaN : 100 * buried[(buried.length - 1) / 2],
+        "");
   }
 
   public List<String> lines() {

@@ -14,6 +14,9 @@ import jigsaw.swarm.play.Portion;
 /** What the agents recorded and what their links did, as the judge takes them. */
 public record Truth(Trace trace, LinkHistory links) {
 
+  /** Few enough for their logs' ends to stay in the cache. */
+  private static final int AGENTS_PER_PART = 200;
+
   /** Reads the sources side by side. Each agent's lines must all be in one of them. */
   public static Truth read(Mission mission, List<Supplier<TraceSource>> sources) {
     Truth truth = new Truth(new Trace(mission), new LinkHistory(mission.agents().size()));
@@ -23,7 +26,7 @@ public record Truth(Trace trace, LinkHistory links) {
 
   /** Generates a portion's lines again. The other agents' logs stay empty. */
   static Truth of(Scenario scenario, Portion portion) {
-    int parts = Math.min(8, Runtime.getRuntime().availableProcessors());
+    int parts = Math.ceilDiv(portion.sizeIn(scenario.mission().agents().size()), AGENTS_PER_PART);
     return read(
         scenario.mission(),
         IntStream.range(0, parts)
@@ -32,7 +35,8 @@ public record Truth(Trace trace, LinkHistory links) {
                     () ->
                         scenario.trace(
                             agent ->
-                                portion.holds(agent) && agent / portion.count() % parts == part))
+                                portion.holds(agent)
+                                    && agent / portion.count() / AGENTS_PER_PART == part))
             .toList());
   }
 

@@ -30,10 +30,8 @@ final class ZoneState implements PlaceState {
   /** Keyed by the minute's first second. */
   private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
 
-  /**
-   * By {@link SquadTotal#key}, the latest seconds' large emissions. Only hints read it: not saved.
-   */
-  private final NavigableMap<Long, SquadTotal> withLarge = new TreeMap<>();
+  /** The same for the latest large emissions. Only hints read it, so it is not saved. */
+  private final NavigableMap<Long, MinuteTotals> large = new TreeMap<>();
 
   ZoneState(BudgetRule rule, int zone) {
     this.rule = rule;
@@ -51,9 +49,10 @@ final class ZoneState implements PlaceState {
     if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
       changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
       if (total.large() > 0) {
-        withLarge.put(total.key(), total);
-        long latest = withLarge.lastEntry().getValue().second();
-        withLarge.values().removeIf(earlier -> earlier.second() < latest - 1);
+        large
+            .computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals())
+            .raise(total.squad(), (int) (total.second() % MINUTE), total.large());
+        large.headMap(large.lastKey() - MINUTE).clear();
       }
     }
   }
@@ -166,11 +165,9 @@ final class ZoneState implements PlaceState {
 
   /** The second's total, without what was urgent by its size and so was never unseen. */
   private long smallIn(long second) {
-    long small = sum(second, second + 1);
-    for (SquadTotal total : withLarge.values()) {
-      small -= total.second() == second ? Math.min(small, total.large()) : 0;
-    }
-    return small;
+    MinuteTotals minute = large.get(minuteOf(second));
+    long from = second - minuteOf(second);
+    return Math.max(0, sum(second, second + 1) - (minute == null ? 0 : minute.sum(from, from + 1)));
   }
 
   private long sum(long from, long to) {

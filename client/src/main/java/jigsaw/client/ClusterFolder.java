@@ -160,7 +160,7 @@ public final class ClusterFolder extends SettingsFolder {
     Placement latest = ClusterClient.connect(this, revision).placement();
     remember(latest);
     Placement.Node node = latest.nodes().get(latest.indexOf(name));
-    NodeFolder folder = NodeFolder.create(pathOf(node), node, authority);
+    NodeFolder folder = NodeFolder.create(pathOf(node), node, authority, mission().agents().size());
     for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));
     }

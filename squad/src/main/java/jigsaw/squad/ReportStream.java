@@ -59,7 +59,10 @@ final class ReportStream {
   private long patienceMs = FIRST_PATIENCE_MS;
   private long resendAtMs;
 
-  /** Reports through {@code missedThrough} may be lost; those through {@code resentThrough} have gone again. */
+  /**
+   * Reports through {@code missedThrough} may be lost; those through {@code resentThrough} have
+   * gone again.
+   */
   private long missedThrough;
 
   private long resentThrough;

@@ -29,7 +29,6 @@ final class WorkerCommand {
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:ConcGCThreads=2",
           "-Xms256m",
-          "-XX:SoftMaxHeapSize=512m",
           "-XX:MetaspaceSize=128m",
           "-XX:CICompilerCount=2");
   private static final List<String> SMALL =
@@ -43,6 +42,11 @@ final class WorkerCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON);
     command.addAll(layout.agents() / layout.processes() >= BUSY_AGENTS ? BUSY : SMALL);
+    // Each process plans the whole fleet, whichever part of it is played here.
+    command.add(
+        "-XX:SoftMaxHeapSize="
+            + Math.max(512, layout.agents() * layout.portion().count() / 20)
+            + "m");
     String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
     if (extra != null && !extra.isBlank()) {
       command.addAll(List.of(extra.strip().split("\\s+", -1)));

@@ -43,7 +43,7 @@ public final class NodeFolder extends SettingsFolder {
       -XX:MaxDirectMemorySize=384m
       -XX:+UseZGC
       # Collect early and by the clock. Left alone, each window's markers set off a late collection.
-      -XX:SoftMaxHeapSize=960m
+      -XX:SoftMaxHeapSize={usual}m
       -XX:ZCollectionIntervalMinor=4.3
       # Signature checks and the compiler give way to the threads that carry evidence.
       -XX:ThreadPriorityPolicy=1
@@ -103,6 +103,7 @@ public final class NodeFolder extends SettingsFolder {
         JVM_OPTIONS,
         DEFAULT_JVM_OPTIONS
             .replace("{start}", Integer.toString(heapMib * 2 / 5))
+            .replace("{usual}", Integer.toString(heapMib * 3 / 4))
             .replace("{most}", Integer.toString(heapMib)));
     folder.write(CERTIFICATE, identity.certificatePem());
     folder.write(KEY, identity.keyPem());

@@ -236,7 +236,8 @@ public final class Decider {
     index(i);
     int effort = DOCKET_EFFORT;
     for (Verdict record : records.subList(earlier, records.size())) {
-      effort += record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / BLOCKERS_PER_EFFORT;
+      effort +=
+          record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / BLOCKERS_PER_EFFORT;
     }
     return effort;
   }

@@ -40,6 +40,32 @@ Refusing agents would break the promise that a cut-off region goes on acknowledg
 format. The evidence is already on disk, so a stripe drops its outbox, keeps its last checkpoint, and folds again from
 there when the shard is back. It shares that path with the fix above.
 
+## An agent without a standby waited on a cut-off node
+
+On three machines, a partition cost 2.4 to 4.0 s against a target of 1 s. On the simulated host it cost under 0.5 s, on the
+shard's leader too, so elections, reports and the feed were not the cause. The long waits came once agents had no standby.
+
+An agent calls a new standby 1 to 4 s after it returns from a jam or loses a link, so that a fleet's handshakes spread out.
+It kept to that even when its only link was late. A cut-off node answers pings, so the link looked healthy until the node
+refused it, 4 s later. Now a late link brings the call forward, and what is late moves as soon as the new link opens.
+
+The worst live wait in ms, over ten seeds each for the shard's leader and for a follower, with six simulated robots
+(`March`, as in `LiveWaitTest`) and a fault of 6 s:
+
+| fault | two links | links reset 0.4 s earlier: before | after | another node killed 1 s earlier, and back: before | after |
+|---|---|---|---|---|---|
+| cut | 241 | 4,011 | 299 | 2,504 | 272 |
+| mute | 241 | 4,010 | 299 | 2,504 | 272 |
+| deaf | 480 | 464 | 464 | 489 | 489 |
+| pause | 241 | 2,003 | 299 | 2,005 | 272 |
+| syncs of 400 to 500 ms | 332 | 957 | 293 | 929 | 324 |
+
+| option | verdict |
+|---|---|
+| A node that hears no peer refuses its agents sooner | Does nothing for a pause or a slow disk, and a short stall of its peers would close thousands of links |
+| Always call the standby at once | A returning fleet's standbys would delay its first links |
+| Call it when the only link is late, after as long as the last handshake took | Chosen. Handshakes are slow in just such a return |
+
 ## Not bugs
 
 - Peers' offers on a slow disk were already bounded until their sync. `RepairTest` now holds that.
@@ -55,4 +81,6 @@ there when the shard is back. It shares that path with the fix above.
 - The second fix is not shown to be enough. With 3,000 agents on a busy machine and all nodes down for 15 s, there were 46
   late Violations before it and 4 after, but the machine's load differed and the radio bytes did not fall.
 - In a region's replay, the median buried Violation came out only when 99.7% of the backlog was in.
-- With three nodes of 4 cores, a partition cost 2 to 4 s, against a target of 1 s. The cause has not been looked for.
+- The partitions on separate machines have not been repeated, so the missing standby is their likely cause, not a proven
+  one. The simulation did not reach the capped disk's 1.4 s, and it has no CPU to run short of.
+- A backlog that an agent has already given to a cut-off node waits there until the node refuses the link, after 4 s.

@@ -20,6 +20,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Link;
+import jigsaw.host.Loop;
 import jigsaw.host.sim.World;
 import jigsaw.wire.agent.Credit;
 import jigsaw.wire.agent.FromAgent;
@@ -40,6 +41,7 @@ final class FakeSquad {
   final Set<Integer> withholding = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
+  long welcomeDelayMs;
   int futureRejections;
   boolean conflicting;
 
@@ -60,7 +62,11 @@ final class FakeSquad {
       int node = i;
       world
           .addMachine()
-          .boot(host -> host.accept(host.newLoop("squad"), link -> new Replica(node, link)));
+          .boot(
+              host -> {
+                Loop loop = host.newLoop("squad");
+                host.accept(loop, link -> new Replica(node, loop, link));
+              });
     }
   }
 
@@ -97,11 +103,13 @@ final class FakeSquad {
 
   private final class Replica implements Link.Handler {
     private final int node;
+    private final Loop loop;
     private final Link link;
     private final long[] receivedBytes = new long[2];
     private Credit granted = new Credit(0, 0);
 
-    Replica(int node, Link link) {
+    Replica(int node, Loop loop, Link link) {
+      this.loop = loop;
       this.node = node;
       this.link = link;
       links.add(link);
@@ -112,7 +120,9 @@ final class FakeSquad {
       switch (FromAgent.decode(0, frame)) {
         case FromAgent.Hello hello -> {
           assertThat(key.signed(hello, link.binding())).isTrue();
-          link.send(new ToAgent.Welcome(world.wallMs(), grant()).encode());
+          loop.schedule(
+              welcomeDelayMs * 1000,
+              () -> link.send(new ToAgent.Welcome(world.wallMs(), grant()).encode()));
         }
         case FromAgent.Ping _ -> link.send(new ToAgent.Pong().encode());
         case FromAgent.Events sent -> {

@@ -111,6 +111,33 @@ class SendingTest {
   }
 
   @Test
+  void aPieceThatIsLateOnTheOnlyLinkGoesToANewStandbyAtOnce() {
+    rig.inCell = true;
+    rig.work(500);
+    squad.withholding.add(0);
+    assertThat(rig.agent().linkCount()).isOne();
+    Event soon = rig.step();
+    rig.idle(700);
+
+    assertThat(rig.acknowledged.contains(soon.seq())).isTrue();
+  }
+
+  @Test
+  void aStandbyIsNotHurriedWhileHandshakesAreSlow() {
+    IntStream.range(0, 3).forEach(squad.withholding::add);
+    rig.robot.radio().jam();
+    rig.robot.radio().reset();
+    rig.idle(100);
+    squad.welcomeDelayMs = 800;
+    rig.robot.radio().up();
+    rig.world.runUntil(() -> rig.agent().linkCount() > 0, 2000);
+    rig.cross();
+    rig.idle(800);
+
+    assertThat(squad.links).hasSize(1);
+  }
+
+  @Test
   void aBacklogIsNotSentAgainToReplicasThatAreOnlyBehind() {
     rig.robot.radio().jam();
     rig.work(5000);

@@ -79,6 +79,7 @@ final class Failover {
     }
     Session next = replicas.bestBut(active, nowMs);
     if (next == null || nowMs - next.askedMs() >= next.patienceMs()) {
+      replicas.hurryStandby(nowMs);
       return false;
     }
     doublings = Math.min(doublings + 1, MAX_DOUBLINGS);

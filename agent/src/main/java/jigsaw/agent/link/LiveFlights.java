@@ -55,4 +55,9 @@ final class LiveFlights {
   void postpone(long nowMs) {
     take(nowMs).forEach(old -> add(new Flight(old.items, old.urgent, old.firstSentMs, nowMs)));
   }
+
+  /** There is a new link to turn to, so what was postponed is late again. */
+  void resume() {
+    flights.replaceAll(old -> new Flight(old.items, old.urgent, old.firstSentMs, old.firstSentMs));
+  }
 }

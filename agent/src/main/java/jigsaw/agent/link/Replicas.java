@@ -24,7 +24,7 @@ final class Replicas implements Session.Owner {
   /** After calling a replica for this long in vain, the next one is called as well. */
   private static final long HEDGE_MS = 1500;
 
-  /** When a node dies, thousands of agents want a new standby. None is in a hurry. */
+  /** When a node dies, thousands of agents want a new standby. Few are in a hurry. */
   private static final long STANDBY_SPREAD_MS = 4000;
 
   private static final long RETRY_MS = 150;
@@ -48,6 +48,7 @@ final class Replicas implements Session.Owner {
   private long placementVersion;
   private final List<Session> open = new ArrayList<>();
   private long standbyFromMs = Long.MIN_VALUE;
+  private long lastHandshakeMs;
 
   Replicas(Route route, Loop loop, RandomGenerator random, Listener listener) {
     this.loop = loop;
@@ -114,6 +115,16 @@ final class Replicas implements Session.Owner {
         tendCalls(nowMs, lacking, wantHome));
   }
 
+  /**
+   * Brings the call for a standby forward, as the only link is late. A slow handshake is the sign
+   * of a fleet that is returning at once, so the call still waits as long as the last one took.
+   */
+  void hurryStandby(long nowMs) {
+    if (open.size() == 1) {
+      standbyFromMs = Math.min(standbyFromMs, nowMs + lastHandshakeMs);
+    }
+  }
+
   void close() {
     redialers.forEach(Redialer::hangUp);
     open.forEach(Session::close);
@@ -129,6 +140,7 @@ final class Replicas implements Session.Owner {
   public void heard(Session session, ToAgent message) {
     if (message instanceof ToAgent.Welcome) {
       redialerOf(session).succeeded();
+      lastHandshakeMs = session.heardMs() - session.dialledMs;
       Session replaced = sessionAt(session.node);
       open.add(session);
       session.ping();

@@ -268,7 +268,8 @@ public final class Uplink {
         case ToAgent.Ack ack -> acknowledge(session, new Items(ack.events(), ack.windows()));
         case ToAgent.Reject reject -> reject(session, reject);
         case ToAgent.Refused refusal -> listener.refused(session.node, refusal);
-        case ToAgent.Welcome _, ToAgent.Moved _, ToAgent.Hint _, ToAgent.Pong _ -> {}
+        case ToAgent.Welcome _ -> flights.resume();
+        case ToAgent.Moved _, ToAgent.Hint _, ToAgent.Pong _ -> {}
       }
       review();
     }

@@ -1,0 +1,46 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The live wait after a fault of one node that closes no link. All times are simulated. */
+class LiveWaitTest {
+  enum Fault {
+    PAUSE,
+    CUT,
+    MUTE,
+    DEAF,
+    SLOW_DISK
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aViolationIsPromptEvenIfNoRobotHasAStandby(Fault fault) {
+    for (int afterLeader = 0; afterLeader < 2; afterLeader++) {
+      March march = new March(afterLeader);
+      IntStream.range(0, March.ROBOTS).forEach(robot -> march.robot(robot).radio().reset());
+      march.world.runFor(400);
+      inflict(fault, march.world, (march.leader() + afterLeader) % March.NODES);
+
+      assertThat(march.worstWaitMs(3000)).isLessThan(500);
+    }
+  }
+
+  private static void inflict(Fault fault, World world, int node) {
+    IntStream others = IntStream.range(0, March.NODES).filter(other -> other != node);
+    switch (fault) {
+      case PAUSE -> world.machine(node).pause();
+      case CUT -> {
+        inflict(Fault.MUTE, world, node);
+        inflict(Fault.DEAF, world, node);
+      }
+      case MUTE -> others.forEach(other -> world.network().cut(node, other));
+      case DEAF -> others.forEach(other -> world.network().cut(other, node));
+      case SLOW_DISK -> world.machine(node).disk().syncTime(400_000, 500_000);
+    }
+  }
+}

@@ -14,7 +14,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="a new folder, or a history to judge again")
     parser.add_argument("--agents", default="1000")
     parser.add_argument("--rate", default="5", help="events a second for each agent")
-    parser.add_argument("--duration", default="180s", help="the faults take about 150 s")
+    parser.add_argument("--duration", default="210s", help="the faults take about 170 s")
     parser.add_argument("--start", default="+50s", help="the time in which to get ready")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--base-port", type=int, default=18000, help="the first of 100")

@@ -66,6 +66,10 @@ The worst live wait in ms, over ten seeds each for the shard's leader and for a 
 | Always call the standby at once | A returning fleet's standbys would delay its first links |
 | Call it when the only link is late, after as long as the last handshake took | Chosen. Handshakes are slow in just such a return |
 
+On real processes, with 1,000 agents on one busy machine, ten faults of 6 s in a row (`cut`, `mute`, `deaf`, `slow-disk`)
+then gave a worst live wait of 633 ms. That does not show the fix: three cuts had given 310 ms before it, as few of
+that load's Violations meet an agent without a standby.
+
 ## Not bugs
 
 - Peers' offers on a slow disk were already bounded until their sync. `RepairTest` now holds that.

@@ -22,7 +22,10 @@ final class Replacement {
   static @Nullable Members nextStep(RaftState state, Goal goal, Transport transport) {
     Members now = Members.of(state.effectiveGroupMembers());
     int self = Endpoint.nodeOf(state.localEndpoint());
-    if (now.index() > state.commitIndex() || !goal.members().contains(self)) {
+    // A leader that is to leave hands over instead, unless it must first give a successor a vote.
+    boolean handsOver =
+        !goal.members().contains(self) && now.voters().stream().anyMatch(goal.members()::contains);
+    if (now.index() > state.commitIndex() || goal.members().isEmpty() || handsOver) {
       return null;
     }
     for (int node : now.all()) {
@@ -30,7 +33,7 @@ final class Replacement {
         return new Members(0, now.all(), with(now.voters(), node));
       }
     }
-    for (int node : now.all()) {
+    for (int node : without(now.all(), self)) {
       List<Integer> voters = without(now.voters(), node);
       long present =
           voters.stream().filter(v -> v == self || transport.isReachable(new Endpoint(v))).count();

@@ -40,6 +40,23 @@ class GroupTest {
     assertThat(gapsMs.getLast()).isLessThan(600);
   }
 
+  /** Seed 1070054: the placement moved on until it named none of the voters. */
+  @Test
+  void aGroupMovesToMembersOfWhichNoneVotesYet() {
+    assertThat(cluster.commit(3)).isTrue();
+    List<Integer> newcomers = List.of(3, 4, 5);
+    newcomers.forEach(_ -> cluster.addMachine());
+    world().runFor(100);
+    cluster.place(newcomers);
+    world().runFor(10_000);
+    for (int node : newcomers) {
+      assertThat(cluster.group(node).status().voters()).isEqualTo(newcomers);
+    }
+    SimCluster.FOUNDERS.forEach(node -> world().machine(node).crash());
+    assertThat(cluster.commit(1)).isTrue();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(4), 5_000)).isTrue();
+  }
+
   @Test
   void followersApplyACommitWithoutWaitingForAHeartbeat() {
     settle();

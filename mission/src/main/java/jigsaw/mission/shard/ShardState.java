@@ -157,7 +157,7 @@ final class ShardState implements ShardView {
     if (held.stream() != next.stream() && !held.equals(StreamPosition.NONE)) {
       decider.closeStream(held.stream());
     }
-    streams.advance(next.source(), next.position());
+    streams.advance(next.source(), next.base(), next.position());
     decider.accept(next.stream(), next.report());
   }
 

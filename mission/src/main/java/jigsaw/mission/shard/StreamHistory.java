@@ -1,6 +1,7 @@
 package jigsaw.mission.shard;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,7 +11,7 @@ import jigsaw.wire.report.StreamPosition;
 
 /** How far the shard has taken each source's present stream, and the last few before it. */
 final class StreamHistory {
-  /** A stripe whose checkpoint is more streams behind than this folds its evidence anew. */
+  /** A stripe whose checkpoint has gone unused for more streams than this folds anew. */
   private static final int REMEMBERED = 32;
 
   private final NavigableMap<Source, List<StreamPosition>> oldestFirst = new TreeMap<>();
@@ -26,12 +27,17 @@ final class StreamHistory {
         .anyMatch(held -> held.includes(position));
   }
 
-  void advance(Source source, StreamPosition position) {
+  /** {@code base} is what a new stream goes on from. */
+  void advance(Source source, StreamPosition base, StreamPosition position) {
     List<StreamPosition> streams = oldestFirst.computeIfAbsent(source, _ -> new ArrayList<>());
     if (!streams.isEmpty() && streams.getLast().stream() == position.stream()) {
       streams.removeLast();
-    } else if (streams.size() == REMEMBERED) {
-      streams.removeFirst();
+    } else {
+      // A node that keeps crashing starts from one checkpoint each time, so that one stays young.
+      streams.sort(Comparator.comparing(held -> held.stream() == base.stream()));
+      if (streams.size() == REMEMBERED) {
+        streams.removeFirst();
+      }
     }
     streams.add(position);
   }

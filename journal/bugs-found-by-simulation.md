@@ -15,6 +15,8 @@ the bugs are also staged by hand where the table names a test.
 | 5 | 1478 | `UNAVAILABLE_IS_NOT_ABSENT` | A node whose clock was a day behind thought that no window had begun, so an unreachable shard's verdicts were absent and the answer looked whole | Each place is named as unavailable for at least one window. The run still ends at that node's own time | `FoundBugsTest` |
 | 6 | 294 | `ACKNOWLEDGED_SURVIVES` | Two partitions in a row replaced both replicas that held an event, the second before the first newcomer was filled. Acknowledged events were gone, though no disk was lost | The configuration lists unfilled newcomers, and their squads lose no other replica | `PlacementPlannerTest` |
 | 7 | 7700 | `VIOLATION_IS_PROMPT` | A cell that was broken in the present window was not hot, so a held-back stay that broke the window before waited for the next marker: 712 ms, inside promise 4 but outside the design's 250 ms | It stays hot while the last window is unsettled and unbroken | `ContinuationTest` |
+| 8 | 1015479 | `ACKNOWLEDGED_REPORT_IS_KEPT` | A false alarm: nothing committed was lost. A node restarted over 32 times from one checkpoint, and each start opened a stream. That pushed the checkpoint's stream out of the 32 that a shard remembers, so the shard refused its reports and answered `Forgotten`, which costs a refold | A stream that a new one goes on from counts as recent. An old disk whose checkpoint has gone unused for 32 streams still gets `Forgotten`, which is safe. The seed passes on `5d13aa7` with the fix added | `StreamHistoryTest` |
+| 9 | 1070054 | `REDUNDANCY_RETURNS` | Three replacements outran a shard, until the placement named none of its voters. A leader that was to leave would only hand over, and had no voter to hand over to, so the shard never moved | Such a leader first adds a successor and gives it a vote. The seed passes on `5d13aa7` with the fix added | `GroupTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

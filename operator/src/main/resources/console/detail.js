@@ -135,6 +135,8 @@ export class Detail {
       events.push(...more.events);
       why.next_offset = more.next_offset;
     }
+    const onTime = (/** @type {Agent & {cause: string}} */ { cause, sealed_ms }) =>
+      cause === "silent" && sealed_ms >= this.board.dueMs;
     const shares = [...Map.groupBy(events ?? [], (piece) => piece.event.agent).values()].sort(
       (a, b) => amountOf(b) - amountOf(a) || a[0].event.t - b[0].event.t,
     );
@@ -163,7 +165,7 @@ export class Detail {
           row(
             [
               element("b", {}, `${events ? "" : `${i + 1}. `}${blocker.agent}`),
-              ` of ${blocker.squad}, ${causeWords(blocker.cause)}`,
+              ` of ${blocker.squad}, ${onTime(blocker) ? "its marker is not due yet" : causeWords(blocker.cause)}`,
             ],
             `${blocker.why}. Events ${blocker.first} to ${blocker.last ?? "the end"}`,
           ),

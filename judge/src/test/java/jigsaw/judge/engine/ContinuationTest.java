@@ -114,6 +114,34 @@ class ContinuationTest implements FoldSink, EventSource {
   }
 
   @Test
+  void aReturnInTheInstantOfLeavingIsAskedForUntilItEnds() {
+    move(0, 1000, INSIDE_M);
+    move(0, 1000, OUTSIDE_M);
+    move(0, 1000, OUTSIDE_M);
+    move(0, 1000, INSIDE_M);
+    move(1, 2000, INSIDE_M);
+    assertThat(isHot(CELLS, 2000)).isTrue();
+
+    move(0, 1000, OUTSIDE_M);
+    assertThat(isHot(CELLS, 2000)).isFalse();
+  }
+
+  @Test
+  void aLateVisitAsksForTheMiddleOfAStayThatHasEnded() {
+    move(0, 1000, INSIDE_M);
+    move(0, 5000, INSIDE_M);
+    move(0, 5000, INSIDE_M);
+    move(0, 6000, OUTSIDE_M);
+    move(1, 2000, INSIDE_M);
+    move(1, 3000, OUTSIDE_M);
+    assertThat(isHot(CELLS, 6000)).isTrue();
+
+    decider.accept(1, held.take(Integer.MAX_VALUE));
+    assertThat(decider.decide(Field.START_MS + 6000))
+        .anyMatch(v -> v.rule() == CELLS && v.answer() == Answer.VIOLATION);
+  }
+
+  @Test
   void aBrokenWindowDoesNotEndTheAskingForTheOneBefore() {
     move(0, 1000, INSIDE_M);
     move(1, 9000, INSIDE_M);

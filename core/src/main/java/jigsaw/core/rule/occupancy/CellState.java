@@ -40,6 +40,10 @@ final class CellState implements PlaceState {
     for (Stay stay : presence.stays()) {
       List<Stay> held = agents.computeIfAbsent(presence.agent(), _ -> new ArrayList<>());
       if (!covered(held, stay)) {
+        if (stay.open() && !held.isEmpty() && held.getLast().toMs() == stay.toMs()) {
+          // Or an agent that comes and goes within one instant would pile up stays.
+          held.removeIf(stay::eclipses);
+        }
         Stay.addTo(held, stay);
         changed.accept(stay.fromMs(), stay.toMs() - 1);
       }
@@ -82,25 +86,27 @@ final class CellState implements PlaceState {
     if (agents.size() <= atMost) {
       return false;
     }
-    // Whoever was last seen inside may have stayed. If that would make a crowd, now or while the
-    // rest of those stays may be held back, only their later events are needed for a proof.
+    // Whoever was seen inside may have stayed, up to their next known stay. If that would make a
+    // crowd, now or while the rest of those stays may be held back, a proof needs only that rest.
+    long heldFromMs = nowMs - FoldSink.LONGEST_DEFERRAL_MS;
     long unprovedFromMs = Long.MAX_VALUE;
     List<Visit> visits = new ArrayList<>();
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
-      Stay last = entry.getValue().getLast();
-      if (last.open()) {
-        unprovedFromMs = Math.min(unprovedFromMs, last.toMs());
-        visits.add(new Visit(entry.getKey(), last.unending()));
+      List<Stay> stays = entry.getValue();
+      long untilMs = Long.MAX_VALUE;
+      for (int i = stays.size() - 1; i >= 0 && untilMs > heldFromMs; i--) {
+        Stay stay = stays.get(i);
+        if (stay.open() && stay.toMs() < untilMs) {
+          unprovedFromMs = Math.min(unprovedFromMs, stay.toMs());
+          visits.add(new Visit(entry.getKey(), stay.prolongedTo(untilMs)));
+        }
+        untilMs = stay.fromMs();
       }
     }
     if (visits.isEmpty()) {
       return false;
     }
-    visits.addAll(
-        visits(
-            Math.max(unprovedFromMs, nowMs - FoldSink.LONGEST_DEFERRAL_MS),
-            Long.MAX_VALUE,
-            Set.of()));
+    visits.addAll(visits(Math.max(unprovedFromMs, heldFromMs), Long.MAX_VALUE, Set.of()));
     return !firstCrowd(atMost, visits).isEmpty();
   }
 
@@ -157,12 +163,16 @@ final class CellState implements PlaceState {
   }
 
   private static boolean covered(List<Stay> held, Stay stay) {
+    boolean eclipsed = false;
+    boolean continues = false;
     for (int i = held.size() - 1; i >= 0 && held.get(i).toMs() >= stay.toMs(); i--) {
-      if (held.get(i).covers(stay) || held.get(i).eclipses(stay)) {
+      if (held.get(i).covers(stay)) {
         return true;
       }
+      eclipsed |= held.get(i).eclipses(stay);
+      continues |= held.get(i).isContinuedBy(stay);
     }
-    return false;
+    return eclipsed && !continues;
   }
 
   /** The visits at the first instant with more than {@code room} agents inside, or none. */

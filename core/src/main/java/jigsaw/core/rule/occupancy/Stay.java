@@ -20,19 +20,29 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
         at--;
       }
     }
-    while (at > 0 && stays.get(at - 1).toMs > added.toMs) {
+    while (at > 0 && stays.get(at - 1).endsAfter(added)) {
       at--;
     }
     stays.add(at, added);
   }
 
-  Stay unending() {
-    return new Stay(fromMs, Long.MAX_VALUE, firstSeq, lastSeq, open);
+  Stay prolongedTo(long untilMs) {
+    return new Stay(fromMs, untilMs, firstSeq, lastSeq, open);
   }
 
-  /** Whether the other is a separate visit within the same instants, and so proves no more. */
+  /**
+   * Whether the other is a separate visit within the same instants, and so proves no more. One that
+   * is open may go on beyond them, unless this visit came after it.
+   */
   boolean eclipses(Stay other) {
-    return !touches(other) && fromMs <= other.fromMs && other.toMs <= toMs;
+    return !touches(other)
+        && fromMs <= other.fromMs
+        && other.toMs <= toMs
+        && (!other.open || other.lastSeq < firstSeq);
+  }
+
+  boolean isContinuedBy(Stay other) {
+    return open && touches(other);
   }
 
   boolean covers(Stay other) {
@@ -51,6 +61,10 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
     long toMs = fromMs + in.varint();
     long rest = in.varint();
     return new Stay(fromMs, toMs, firstSeq, firstSeq + (rest >>> 1), (rest & 1) != 0);
+  }
+
+  private boolean endsAfter(Stay other) {
+    return toMs > other.toMs || (toMs == other.toMs && lastSeq > other.lastSeq);
   }
 
   private boolean touches(Stay other) {

@@ -11,7 +11,7 @@ that failed before the fix.
 | Every second number, 2,000 times | Each verdict that the agent blocked had 2,001 `missing` entries. The limit was 16,384, for every place and window | Coverage names 31 gaps, and the rest as one |
 | A clock that steps back to before `starts`, in the middle of a batch | An emit from before the mission made a false budget Violation. At the head of a batch it was skipped, so the result hung on batching. The step back was never checked | Rules get only the runs that count, and the step is a `clock` breach |
 | A clock that flips between two windows, 20,000 times | One digest was kept for each flip: a checkpoint of 1.3 MB | At most 64 beyond one for each unsealed window |
-| Crossing a cell's edge again and again in one instant | The shard kept every stay (56 KB for that run). All were also one fact, which could outgrow a report | A stay within a held one is dropped. A fact covers stays that begin within 1,024 numbers |
+| Crossing a cell's edge again and again in one instant | The shard kept every stay (56 KB for that run). All were also one fact, which could outgrow a report | A stay within a held one is dropped, unless it may still go on. A fact covers stays that begin within 1,024 numbers |
 | An event of another type that is named `emit` | It was stored, and `evidence` would print it as an emit that no rule had counted | Refused as malformed |
 | `1e99999999999` in an event's other fields | `NumberFormatException` in the writer of that agent's `evidence`. Found by the fuzzer | Printed as text |
 

@@ -58,7 +58,9 @@ public final class Node {
     Configuration known = control.current();
     Rulebook original = new Rulebook(first.mission());
     rulebook = known.mission().edition() == 0 ? original : new Rulebook(known.mission());
-    squads = new SquadTier(host, peers, rulebook, known.placement(), storeSettings);
+    squads =
+        new SquadTier(
+            host, peers, control::askPlacementVersion, rulebook, known.placement(), storeSettings);
     missionTier =
         new MissionTier(
             host,

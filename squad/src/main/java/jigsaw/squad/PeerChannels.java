@@ -98,6 +98,10 @@ final class PeerChannels {
     channels.keySet().retainAll(nodes);
   }
 
+  long placementVersion() {
+    return placementVersion;
+  }
+
   /** Upsets the stripe while a peer is silent. */
   void tick() {
     long nowMs = stripe.nowMs();

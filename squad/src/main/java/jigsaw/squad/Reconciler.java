@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * event is on two of the three disks, so it asks the peers what they have and waits for repair to
  * bring it. A disk that has not been reconciled since its node started may be old, and counts for
  * nothing: then all three replicas must be heard.
+ *
+ * <p>One peer is enough only under the latest placement. If this replica and that peer have both
+ * missed a replacement, the third and the newcomer acknowledge events without them.
  */
 final class Reconciler {
   private static final long REPEAT_MS = 200;
@@ -26,6 +29,7 @@ final class Reconciler {
     final long deadlineMs;
     final Consumer<Boolean> passed;
     boolean heardReconciledPeer;
+    boolean placementConfirmed;
     long repeatAtMs;
 
     Barrier(SquadReplica squad, List<AgentReplica> agents, long ms, Consumer<Boolean> passed) {
@@ -37,7 +41,8 @@ final class Reconciler {
     }
 
     boolean isPassed() {
-      return (unanswered.isEmpty() || (squad.reconciled && heardReconciledPeer))
+      return (unanswered.isEmpty()
+              || (squad.reconciled && heardReconciledPeer && placementConfirmed))
           && awaited.entrySet().stream()
               .allMatch(
                   e -> e.getKey().isConfirmed() && e.getKey().durable.containsAll(e.getValue()));
@@ -86,6 +91,23 @@ final class Reconciler {
     Barrier barrier = new Barrier(squad, agents, stripe.nowMs() + patienceMs, passed);
     barriers.put(id, barrier);
     call(id, barrier);
+    if (squad.peersHeard(stripe.nowMs()) < squad.peers.size()) {
+      confirmPlacement(id, barrier);
+    }
+  }
+
+  private void confirmPlacement(long id, Barrier barrier) {
+    if (barrier.squad.reconciled && !barrier.placementConfirmed) {
+      stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(id, latest)));
+    }
+  }
+
+  private void onLatest(long id, long placementVersion) {
+    Barrier barrier = barriers.get(id);
+    if (barrier != null && placementVersion <= channels.placementVersion()) {
+      barrier.placementConfirmed = true;
+      check(id, barrier);
+    }
   }
 
   private void call(long id, Barrier barrier) {
@@ -135,6 +157,7 @@ final class Reconciler {
       barrier.passed.accept(passed);
     } else if (!barrier.unanswered.isEmpty() && stripe.nowMs() >= barrier.repeatAtMs) {
       call(id, barrier);
+      confirmPlacement(id, barrier);
     }
   }
 }

@@ -66,12 +66,13 @@ public final class SquadTier {
   /** A mission version, and a placement that has all its squads and places. */
   private record Plan(Rulebook rulebook, Placement placement) {}
 
-  public SquadTier(Host host, Peers peers, Rulebook rulebook, Placement placement) {
-    this(host, peers, rulebook, placement, StoreSettings.DEFAULT);
-  }
-
   public SquadTier(
-      Host host, Peers peers, Rulebook rulebook, Placement placement, StoreSettings storeSettings) {
+      Host host,
+      Peers peers,
+      PlacementAuthority authority,
+      Rulebook rulebook,
+      Placement placement,
+      StoreSettings storeSettings) {
     this.storeSettings = storeSettings;
     this.plan = new Plan(rulebook, placement);
     for (int index = 0; index < placement.stripes(); index++) {
@@ -84,6 +85,7 @@ public final class SquadTier {
               index,
               loop,
               peers,
+              authority,
               new AtomicReference<>(rulebook),
               host.newRandom(),
               new Scheduler(loop),

@@ -13,6 +13,7 @@ record StripeContext(
     int index,
     Loop loop,
     Peers peers,
+    PlacementAuthority authority,
     AtomicReference<Rulebook> followed,
     RandomGenerator random,
     Scheduler scheduler,

@@ -84,6 +84,28 @@ class RepairTest {
   }
 
   @Test
+  void twoReplicasThatMissedAReplacementDoNotSayThatTheLogEnds() {
+    cluster.store(0, log.slice(1, 10));
+    world.runFor(500);
+    List<Integer> told = List.of(0, TestCluster.SPARE);
+    world
+        .network()
+        .dropIf(
+            (from, to, topic, message) ->
+                topic.startsWith("squad-") && told.contains(from) != told.contains(to));
+    cluster.moveSquadsTo(List.of(0, 2, TestCluster.SPARE), told);
+    world.runFor(200);
+    cluster.store(0, log.slice(11, 20));
+    assertThat(cluster.page(2, 0, 11)).isInstanceOf(EvidencePage.Unavailable.class);
+    assertThat(cluster.page(1, 0, 11)).isInstanceOf(EvidencePage.Unavailable.class);
+
+    world.network().dropIf((from, to, topic, message) -> false);
+    cluster.moveSquadsTo(List.of(0, 2, TestCluster.SPARE));
+    world.runFor(2000);
+    assertThat(cluster.evidence(2, 0)).isEqualTo(log.slice(1, 20).events());
+  }
+
+  @Test
   void aRestartedPeerAnswersNoRollCallBeforeItHasConfirmedItsDisk() {
     world.network().dropIf((from, to, topic, message) -> to == 2);
     EventBatch batch = cluster.emission(0, 1, 1);

@@ -26,6 +26,7 @@ import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
+import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.keys.SigningKey;
@@ -68,7 +69,14 @@ final class TestCluster {
   }
 
   private SquadTier start(SimHost host) {
-    SquadTier tier = new SquadTier(host, host.peers(), rulebook, placement);
+    SquadTier tier =
+        new SquadTier(
+            host,
+            host.peers(),
+            answer -> answer.accept(placement.version()),
+            rulebook,
+            placement,
+            StoreSettings.DEFAULT);
     host.acceptByFirstFrame(tier::loopFor, tier::accept);
     return tier;
   }
@@ -130,8 +138,12 @@ final class TestCluster {
   }
 
   void moveSquadsTo(List<Integer> replicas) {
+    moveSquadsTo(replicas, List.copyOf(tiers.keySet()));
+  }
+
+  void moveSquadsTo(List<Integer> replicas, List<Integer> nodesTold) {
     placement = placement(placement.version() + 1, replicas);
-    tiers.values().forEach(tier -> tier.apply(placement));
+    nodesTold.forEach(node -> tier(node).apply(placement));
   }
 
   Machine node(int node) {

@@ -1,10 +1,13 @@
 package jigsaw.mission.control;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Checksummed;
 import jigsaw.consensus.Group;
@@ -31,11 +34,14 @@ public final class Control implements Administration {
   public static final String NAME = "control";
   private static final String FILE = "configuration";
   private static final int FORMAT = 1;
+  private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
     ALIVE,
     CONFIGURATION,
-    PROPOSAL
+    PROPOSAL,
+    VERSION_QUESTION,
+    VERSION_ANSWER
   }
 
   private final Host host;
@@ -47,6 +53,7 @@ public final class Control implements Administration {
   private final Liveness liveness;
   private final List<Runnable> notices = new ArrayList<>();
   private final List<Commitment> commitments = new ArrayList<>();
+  private final SequencedMap<Long, LongConsumer> questions = new LinkedHashMap<>();
   private volatile Configuration current;
   private volatile @Nullable Group member;
   private int lastTold;
@@ -104,6 +111,24 @@ public final class Control implements Administration {
         () -> {
           notices.add(notice);
           notice.run();
+        });
+  }
+
+  /**
+   * Asks the leader for the placement's version, by a linearizable read. Without a leader there is
+   * no answer, so the caller must ask again.
+   */
+  public void askPlacementVersion(LongConsumer answer) {
+    loop.execute(
+        () -> {
+          // Random, so that an answer to an earlier run of this node matches nothing.
+          long id = host.newRandom().nextLong();
+          questions.put(id, answer);
+          if (questions.size() > MAX_OPEN_QUESTIONS) {
+            questions.pollFirstEntry();
+          }
+          byte[] question = message(Kind.VERSION_QUESTION).int64(id).toBytes();
+          current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
         });
   }
 
@@ -179,7 +204,33 @@ public final class Control implements Administration {
       }
       case CONFIGURATION -> learn(current.orLater(in));
       case PROPOSAL -> propose(in.blob());
+      case VERSION_QUESTION -> answerIfLeading(node, in.int64());
+      case VERSION_ANSWER -> {
+        LongConsumer answer = questions.remove(in.int64());
+        if (answer != null) {
+          answer.accept(in.varint());
+        }
+      }
     }
+  }
+
+  private void answerIfLeading(int node, long id) {
+    Group group = member;
+    if (group != null && group.leading()) {
+      Consumer<Boolean> onRead =
+          fresh -> {
+            if (fresh) {
+              // All that the group has applied is ahead of this task in the loop's queue.
+              loop.execute(() -> sendVersion(node, id));
+            }
+          };
+      group.loop().execute(() -> group.read(onRead));
+    }
+  }
+
+  private void sendVersion(int node, long id) {
+    long version = current.placement().version();
+    peers.send(node, NAME, message(Kind.VERSION_ANSWER).int64(id).varint(version).toBytes());
   }
 
   private void onCommitted(Configuration committed) {

@@ -99,6 +99,20 @@ class ControlTest {
   }
 
   @Test
+  void aLeaderThatIsCutOffDoesNotVouchForItsPlacement() {
+    int cutOff = leader();
+    List<Long> answers = new ArrayList<>();
+    world.network().isolate(cutOff);
+    on(cutOff).askPlacementVersion(answers::add);
+    world.runFor(70_000);
+    assertThat(answers).isEmpty();
+
+    on(4).askPlacementVersion(answers::add);
+    world.runFor(100);
+    assertThat(answers).containsExactly(2L);
+  }
+
+  @Test
   void aNodeStartsFromItsOwnCopyWhileControlIsDown() {
     world.machine(3).crash();
     world.runFor(70_000);

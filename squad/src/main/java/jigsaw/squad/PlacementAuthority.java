@@ -1,0 +1,12 @@
+package jigsaw.squad;
+
+import java.util.function.LongConsumer;
+
+/** Knows the latest placement, of which this node may not have heard. */
+public interface PlacementAuthority {
+  /**
+   * Any thread may ask, and any may answer. The answer is no older than the call, and may never
+   * come.
+   */
+  void askVersion(LongConsumer answer);
+}

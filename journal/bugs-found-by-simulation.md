@@ -18,10 +18,16 @@ the bugs are also staged by hand where the table names a test.
 | 8 | 1015479 | `ACKNOWLEDGED_REPORT_IS_KEPT` | A false alarm: nothing committed was lost. A node restarted over 32 times from one checkpoint, and each start opened a stream. That pushed the checkpoint's stream out of the 32 that a shard remembers, so the shard refused its reports and answered `Forgotten`, which costs a refold | A stream that a new one goes on from counts as recent. An old disk whose checkpoint has gone unused for 32 streams still gets `Forgotten`, which is safe. The seed passes on `5d13aa7` with the fix added | `StreamHistoryTest` |
 | 9 | 1070054 | `REDUNDANCY_RETURNS` | Three replacements outran a shard, until the placement named none of its voters. A leader that was to leave would only hand over, and had no voter to hand over to, so the shard never moved | Such a leader first adds a successor and gives it a vote. The seed passes on `5d13aa7` with the fix added | `GroupTest` |
 | 10 | 1034275, 1041897 | `VIOLATION_IS_PROMPT` | An agent left a cell and was back in the same millisecond. The shard dropped the new entry as lying within the old stay, so the cell was not hot and the held-back rest waited: 729 and 2,083 ms. Also, only an agent's last stay could make a cell hot, though the middle of an earlier one may be held back | An open stay is dropped only for a later one. Every open stay counts, up to the agent's next. Both seeds, and 1,040,000 to 1,042,999, pass on `5d13aa7` with the fix added | `ContinuationTest` |
+| 11 | 1061846, 1071003 | `ACKNOWLEDGED_SURVIVES` | A misread: nothing was lost. Two replicas missed the replacement of one of them, while the third and the newcomer acknowledged events. One took the other's roll as enough, and said that the log ended | One peer's roll counts only once the control leader has confirmed the placement, by a linearizable read | `RepairTest`, `ControlTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The
 founders are now always those of the first placement, and the nodes placed by now must also answer that they hold nothing.
+
+For 11, the old and new placements have disjoint majorities, so either reads or writes must wait for something. Keeping
+the newcomer from counting as a copy until both others know of it would stop a squad that has lost two nodes. So reads
+pay: with a peer down, the end of a log needs a control leader. On `5d13aa7` both seeds pass with the fix, though it
+shifts their schedules; without it, and with that one answer let through, every replica later gives all the events.
 
 ## What remains
 

@@ -77,6 +77,9 @@ All 23 are caught. The seed is the lowest that failed. *Early* is a build from b
 |---|---|---|---|
 | `84f054f` | 0 to 4,999 | all pass | 12 hours |
 | `a5e29cf` | 5,000 to 24,999 | one fails: bug 7. It passes on that build with the fix added | 50 hours |
+| `5d13aa7` | 1,000,000 to 1,099,999 | nine fail: bugs 8 to 11. Seeds 1087504, 1096311 and 1097677 show bug 11's symptom, and were not traced | 248 hours |
+| `b94792c` | 2,000,000 to 2,099,999 | three fail, all in progress and none in safety: 2001985, 2059539, 2072809 | 244 hours |
+| `b94792c`, `--changes 1` | 2,100,000 to 2,109,999 | four fail: 2102034, 2103664, 2109202, 2109245 | 85 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

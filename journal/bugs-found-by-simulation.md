@@ -19,6 +19,7 @@ the bugs are also staged by hand where the table names a test.
 | 9 | 1070054 | `REDUNDANCY_RETURNS` | Three replacements outran a shard, until the placement named none of its voters. A leader that was to leave would only hand over, and had no voter to hand over to, so the shard never moved | Such a leader first adds a successor and gives it a vote. The seed passes on `5d13aa7` with the fix added | `GroupTest` |
 | 10 | 1034275, 1041897 | `VIOLATION_IS_PROMPT` | An agent left a cell and was back in the same millisecond. The shard dropped the new entry as lying within the old stay, so the cell was not hot and the held-back rest waited: 729 and 2,083 ms. Also, only an agent's last stay could make a cell hot, though the middle of an earlier one may be held back | An open stay is dropped only for a later one. Every open stay counts, up to the agent's next. Both seeds, and 1,040,000 to 1,042,999, pass on `5d13aa7` with the fix added | `ContinuationTest` |
 | 11 | 1061846, 1071003 | `ACKNOWLEDGED_SURVIVES` | A misread: nothing was lost. Two replicas missed the replacement of one of them, while the third and the newcomer acknowledged events. One took the other's roll as enough, and said that the log ended | One peer's roll counts only once the control leader has confirmed the placement, by a linearizable read | `RepairTest`, `ControlTest` |
+| 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | the seed only |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

@@ -140,24 +140,35 @@ final class SquadCoverage {
     return best;
   }
 
-  /** The blockers by the view that has fewest, each described by the view that has most of it. */
+  /**
+   * The blockers by one view, each described by the view that has most of it. A stale view may have
+   * fewest and yet name only agents that have since been heard, so such names count against it
+   * first.
+   */
   List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
+    long endMs = rulebook.mission().endOf(window);
     List<Coverage> fewest = views[0].blockers(rule, place, window, horizonMs);
     for (int i = 1; i < views.length && !fewest.isEmpty(); i++) {
       List<Coverage> blockers = views[i].blockers(rule, place, window, horizonMs);
-      if (blockers.size() < fewest.size()) {
+      long moreHeard = countHeard(blockers, endMs) - countHeard(fewest, endMs);
+      if (moreHeard < 0 || (moreHeard == 0 && blockers.size() < fewest.size())) {
         fewest = blockers;
       }
     }
     if (fewest.isEmpty()) {
       return fewest;
     }
-    long endMs = rulebook.mission().endOf(window);
     return fewest.stream()
-        .map(
-            blocker ->
-                best(blocker.agent()).sealedThroughMs() < endMs ? best(blocker.agent()) : blocker)
+        .map(blocker -> isHeard(blocker, endMs) ? blocker : best(blocker.agent()))
         .toList();
+  }
+
+  private long countHeard(List<Coverage> blockers, long endMs) {
+    return blockers.stream().filter(blocker -> isHeard(blocker, endMs)).count();
+  }
+
+  private boolean isHeard(Coverage blocker, long endMs) {
+    return best(blocker.agent()).sealedThroughMs() >= endMs;
   }
 
   /** The narrowest view's reach. Outside it, that view makes the squad complete. */

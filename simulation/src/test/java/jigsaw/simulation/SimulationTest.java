@@ -47,4 +47,10 @@ class SimulationTest {
   void aSeedThatFoundABugPasses(long seed) {
     Simulation.run(seed);
   }
+
+  /** The asked node's clock is a day behind, and an unreachable shard has added places. */
+  @Test
+  void anAddedPlaceIsNamedAsUnavailableWhateverTheClockSays() {
+    ChangeRun.run(2103664);
+  }
 }

@@ -67,11 +67,12 @@ final class PagedScan implements VerdictScan {
 
   private List<Verdict.Subject> restOfShard() {
     List<Selector.Place> chosen = selector.chosen(selection, shard);
-    // This node's clock may be wrong, which must not leave a place out altogether.
-    long toMs = selector.toMs(selection, Math.max(loop.wallMs(), selector.fromMs(selection)));
     List<Verdict.Subject> rest = new ArrayList<>();
     for (int i = from.index(); i < chosen.size(); i++) {
       long fromMs = Math.max(selector.fromMs(selection), i == from.index() ? from.fromMs() : 0);
+      // This node's clock may be wrong, which must not leave out a place, however late it began.
+      long beginsMs = selector.inForce(chosen.get(i), fromMs, fromMs).fromMs();
+      long toMs = selector.toMs(selection, Math.max(loop.wallMs(), beginsMs));
       Verdict.Subject span = selector.inForce(chosen.get(i), fromMs, toMs);
       if (span.fromMs() < span.toMs() && selector.isOwner(shard, chosen.get(i))) {
         rest.add(span);

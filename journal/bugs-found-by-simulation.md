@@ -20,6 +20,8 @@ the bugs are also staged by hand where the table names a test.
 | 10 | 1034275, 1041897 | `VIOLATION_IS_PROMPT` | An agent left a cell and was back in the same millisecond. The shard dropped the new entry as lying within the old stay, so the cell was not hot and the held-back rest waited: 729 and 2,083 ms. Also, only an agent's last stay could make a cell hot, though the middle of an earlier one may be held back | An open stay is dropped only for a later one. Every open stay counts, up to the agent's next. Both seeds, and 1,040,000 to 1,042,999, pass on `5d13aa7` with the fix added | `ContinuationTest` |
 | 11 | 1061846, 1071003 | `ACKNOWLEDGED_SURVIVES` | A misread: nothing was lost. Two replicas missed the replacement of one of them, while the third and the newcomer acknowledged events. One took the other's roll as enough, and said that the log ended | One peer's roll counts only once the control leader has confirmed the placement, by a linearizable read | `RepairTest`, `ControlTest` |
 | 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | the seed only |
+| 13 | 2103664, with changes | `UNAVAILABLE_IS_NOT_ABSENT` | Bug 5 again, for added places. A node whose clock was a day behind named only the mission's first window as unavailable, so an unreachable shard's places that began later were left out | Each place is named for at least its own first window | the seed, in `SimulationTest` |
+| 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | **Open.** The Violation is true of the logs: three robots were in a cell for two. One had been added and then retired from the same window by a roster that left it out, and drove on. The rules count events dated after a retirement; the check's oracle drops them. In a scratch copy whose oracle keeps that agent in service, the seed passes | None, and the seed still fails. Those events are how a wrong Clear gets contradicted, so the system keeps them. The check is unchanged | none |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

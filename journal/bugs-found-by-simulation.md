@@ -22,6 +22,8 @@ the bugs are also staged by hand where the table names a test.
 | 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | the seed only |
 | 13 | 2103664, with changes | `UNAVAILABLE_IS_NOT_ABSENT` | Bug 5 again, for added places. A node whose clock was a day behind named only the mission's first window as unavailable, so an unreachable shard's places that began later were left out | Each place is named for at least its own first window | the seed, in `SimulationTest` |
 | 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | **Open.** The Violation is true of the logs: three robots were in a cell for two. One had been added and then retired from the same window by a roster that left it out, and drove on. The rules count events dated after a retirement; the check's oracle drops them. In a scratch copy whose oracle keeps that agent in service, the seed passes | None, and the seed still fails. Those events are how a wrong Clear gets contradicted, so the system keeps them. The check is unchanged | none |
+| 15 | 2109202, with changes | `CLEAR_IS_COMPLETE` | **Open, in the check.** The Clear is true. The agent's sealed fix was 12.7 m from the cell, 1.5 s before the window's end, at 2 m/s with 4 m of position error, so it blocked nothing. It then gave a fix at 10.0 m and lost its fix. Reach from that later fix, with the error allowed anew and 5 m of outward rounding, touches the window's last 112 ms; from the earlier one it begins 296 ms after. Both bounds are sound. `ChangeHearing` takes its doubts from a `Checker` that has the whole window at once, and so has only the looser one | None. The check should allow a Clear that an earlier sealed fix justifies. The seed fails on `b94792c` | none |
+| 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | **Open, in the check.** The event was on two disks. Node 1 lost power in mid-compaction, and its disk held the event at the restart, before node 2 synced it. `JournalTap.noteRecoverable` looks for such copies only among the first roster's agents, and this agent had joined later | None. That loop should cover `stage.logs()`. With only that changed, in a scratch copy of `b94792c`, the seed passes. | none |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

@@ -24,6 +24,7 @@ the bugs are also staged by hand where the table names a test.
 | 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | **Open.** The Violation is true of the logs: three robots were in a cell for two. One had been added and then retired from the same window by a roster that left it out, and drove on. The rules count events dated after a retirement; the check's oracle drops them. In a scratch copy whose oracle keeps that agent in service, the seed passes | None, and the seed still fails. Those events are how a wrong Clear gets contradicted, so the system keeps them. The check is unchanged | none |
 | 15 | 2109202, with changes | `CLEAR_IS_COMPLETE` | **Open, in the check.** The Clear is true. The agent's sealed fix was 12.7 m from the cell, 1.5 s before the window's end, at 2 m/s with 4 m of position error, so it blocked nothing. It then gave a fix at 10.0 m and lost its fix. Reach from that later fix, with the error allowed anew and 5 m of outward rounding, touches the window's last 112 ms; from the earlier one it begins 296 ms after. Both bounds are sound. `ChangeHearing` takes its doubts from a `Checker` that has the whole window at once, and so has only the looser one | None. The check should allow a Clear that an earlier sealed fix justifies. The seed fails on `b94792c` | none |
 | 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | **Open, in the check.** The event was on two disks. Node 1 lost power in mid-compaction, and its disk held the event at the restart, before node 2 synced it. `JournalTap.noteRecoverable` looks for such copies only among the first roster's agents, and this agent had joined later | None. That loop should cover `stage.logs()`. With only that changed, in a scratch copy of `b94792c`, the seed passes. | none |
+| 17 | 2001985, 2059539 | `REDUNDANCY_RETURNS` | A shard removed a voter while its other members were still fetching their ledgers, or had a wiped or damaged one. The only whole ledger was then on the removed node, which nobody asked | After a fetch goes unanswered, each retry also asks one more node of the cluster, in turn. Still open: a removed node that has restarted since does not answer, and a removal does not wait for the others' ledgers | the seeds only |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

@@ -43,7 +43,7 @@ class SimulationTest {
 
   /** See journal/bugs-found-by-simulation.md. */
   @ParameterizedTest
-  @ValueSource(longs = {2, 161, 294, 429, 531, 1478, 7700, 2072809})
+  @ValueSource(longs = {2, 161, 294, 429, 531, 1478, 7700, 2072809, 2001985, 2059539})
   void aSeedThatFoundABugPasses(long seed) {
     Simulation.run(seed);
   }

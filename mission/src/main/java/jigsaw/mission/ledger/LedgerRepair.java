@@ -2,6 +2,7 @@ package jigsaw.mission.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -29,17 +30,27 @@ public final class LedgerRepair {
   private final String topic;
   private final Loop worker;
   private final Supplier<List<Integer>> others;
+  private final IntSupplier nodeCount;
   private volatile @Nullable Pass pass;
 
-  /** {@code others} gives the shard's other members, on any thread. */
+  /**
+   * {@code others} gives the shard's other members, and {@code nodeCount} the cluster's size, on
+   * any thread.
+   */
   public LedgerRepair(
-      Ledger ledger, Peers peers, int shard, Loop worker, Supplier<List<Integer>> others) {
+      Ledger ledger,
+      Peers peers,
+      int shard,
+      Loop worker,
+      Supplier<List<Integer>> others,
+      IntSupplier nodeCount) {
     this.ledger = ledger;
     this.file = ledger.file();
     this.peers = peers;
     this.topic = "ledger/" + shard;
     this.worker = worker;
     this.others = others;
+    this.nodeCount = nodeCount;
     peers.listen(topic, worker, (node, incarnation, message) -> receive(node, message));
   }
 
@@ -112,6 +123,7 @@ public final class LedgerRepair {
     private Loop.@Nullable Timer retry;
     private boolean trustOwnFile = true;
     private int source;
+    private int outsider = -1;
     private int misfits;
     private long fetchedBytes;
 
@@ -145,12 +157,18 @@ public final class LedgerRepair {
         peers.send(
             nodes.get(source % nodes.size()), topic, header(true, checked.bytes()).toBytes());
       }
+      // Once a member has failed to give, one more node in turn: a former member may have the only
+      // copy.
+      if (outsider >= 0 && outsider != peers.self() && !nodes.contains(outsider)) {
+        peers.send(outsider, topic, header(true, checked.bytes()).toBytes());
+      }
       retry =
           worker.schedule(
               RETRY_MICROS,
               () -> {
                 retry = null;
                 source++;
+                outsider = (outsider + 1) % nodeCount.getAsInt();
                 step();
               });
     }
@@ -168,7 +186,9 @@ public final class LedgerRepair {
         file.write(blocks);
         fetchedBytes += blocks.getLast().end() - offset;
         advance(blocks);
-      } else if (reachesThatFar && ++misfits > 2 * others.get().size()) {
+      } else if (reachesThatFar
+          && others.get().contains(node)
+          && ++misfits > 2 * others.get().size()) {
         // The peers have bytes here but no block, so our blocks end where theirs do not.
         startOver();
       }

@@ -74,7 +74,9 @@ public final class ShardMember implements StateMachine {
                 .filter(node -> node != peers.self())
                 .distinct()
                 .toList();
-    repair = new LedgerRepair(ledger, peers, shard, worker, holders);
+    repair =
+        new LedgerRepair(
+            ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
     clock = new ShardClock(shard, group.loop(), peers, others);
     queries = new QueryServer(shard, peers, group, worker, state, repair, this::fence);
     peers.listen(

@@ -40,7 +40,7 @@ class LedgerTest {
     ledgers.add(new Ledger(host.disk("ledger")));
     repairs.add(
         new LedgerRepair(
-            ledgers.getLast(), host.peers(), 0, host.newWorker("ledger"), () -> others));
+            ledgers.getLast(), host.peers(), 0, host.newWorker("ledger"), () -> others, () -> 3));
   }
 
   @Test

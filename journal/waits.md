@@ -85,6 +85,9 @@ and 11 are not shown to help it. Nine in ten first windows outside the markers' 
 
 **A region's replay misses 10 s, and can miss promise 4.** The stripes were saturated, at 300,000 events a second in run 10.
 The late Violations were all in the returning region, whose live windows most likely needed the last minute of its
-backlog. That leaves last; sending it first has not been tried.
+backlog. That leaves last. Sending it as urgent was tried once, on seed 12, and dropped: the replay took 17.5 s against 18.8,
+and three Violations were still late (10.2 s against 10.5). Two budgets came sooner, but two collections, whose urgent
+events now queued with 600,000 others, came later. So order at the agent is not enough; the nodes' queues need a class
+between urgent and bulk, or more capacity.
 
 **A restarted member replays its Raft log for 12 to 20 s** while its stripes repair. The other two serve meanwhile.

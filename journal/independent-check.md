@@ -14,6 +14,7 @@ work, at a load average of 14 to 75, so the waits are no benchmark.
 | `7a4d577` | `--seed 2 --start +60s` | 1,155,196 | all held | 555 | 96 ms, after the cut |
 | `da84ac9` | `--seed 3 --agents 1500 --rate 10 --start +70s` | 3,358,965 | all held | 682 | 1,262 ms, after the kill |
 | `6191ffe` | `--seed 4 --rate 10 --duration 180s` | 2,012,256 | all held | 364 | 404 ms, after the pause |
+| `4393dd8`, after the last fix to the nodes and agents | the defaults | about 1,155,000 | all held | 554 | 21 ms |
 
 In the third run `swarm` played its lines 4.2 s late at p99 and 5.3 s at worst. No timed Violation shows that, and
 acknowledgements lagged so much only around the faults of several machines, which are not timed. The cause was not found.

@@ -10,6 +10,7 @@ import { WORDS, age, badge, clock, counted, element, part, row } from "./page.js
 /** @import { Agent, Blocker, Explanation, Incident, Piece, Status, Verdict } from "./types.js" */
 
 const TIMELINE_WINDOWS = 30;
+const MARKER_DUE_MS = 1000;
 const MOST_PAGES = 10;
 const MOST_ROWS = 300;
 
@@ -136,7 +137,8 @@ export class Detail {
       why.next_offset = more.next_offset;
     }
     const onTime = (/** @type {Agent & {cause: string}} */ { cause, sealed_ms }) =>
-      cause === "silent" && sealed_ms >= this.board.dueMs;
+      cause === "silent" &&
+      sealed_ms + this.board.mission.window_ms + MARKER_DUE_MS > this.board.nowMs;
     const shares = [...Map.groupBy(events ?? [], (piece) => piece.event.agent).values()].sort(
       (a, b) => amountOf(b) - amountOf(a) || a[0].event.t - b[0].event.t,
     );

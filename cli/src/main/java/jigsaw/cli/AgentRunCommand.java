@@ -8,8 +8,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.RobotAgent;
@@ -22,6 +25,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.InputException;
+import jigsaw.files.Names;
 import jigsaw.files.Spelling;
 import jigsaw.robot.LineFeed;
 import jigsaw.robot.LocalSocket;
@@ -93,7 +97,15 @@ final class AgentRunCommand implements Callable<Integer> {
       names = "--kind",
       paramLabel = "KIND",
       description = "What a camera capture collects. Default: imagery.")
-  private String kind = "imagery";
+  private @Nullable String kind;
+
+  @Option(
+      names = "--camera",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "The MAVLink components that report captures. By default, the autopilot and each camera heard.")
+  private Set<Integer> cameras = new HashSet<>();
 
   @Option(
       names = "--speed",
@@ -128,7 +140,8 @@ final class AgentRunCommand implements Callable<Integer> {
   }
 
   private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
-    MavlinkFeed mavlink = new MavlinkFeed(agent::record, system, kind, AgentRunCommand::say);
+    MavlinkFeed mavlink =
+        new MavlinkFeed(agent::record, system, cameras(mission), AgentRunCommand::say);
     LineFeed lines = new LineFeed(mission, spec(mission), agent::record, agent::alive);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
@@ -143,6 +156,15 @@ final class AgentRunCommand implements Callable<Integer> {
     } else {
       lines.serve(System.in, System.out);
     }
+  }
+
+  private MavlinkFeed.Cameras cameras(Mission mission) {
+    Set<String> known = Names.kindsOf(mission);
+    if (kind != null && !known.contains(kind)) {
+      throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
+    }
+    boolean watched = !spec(mission).kinds().isEmpty() || !cameras.isEmpty();
+    return new MavlinkFeed.Cameras(Objects.requireNonNullElse(kind, "imagery"), watched, cameras);
   }
 
   private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {

@@ -1,6 +1,8 @@
 package jigsaw.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.time.ZoneId;
@@ -92,10 +94,12 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Notes notes = new Notes();
     Tracks tracks = new Tracks();
+    PrintWriter err = new PrintWriter(System.err, true, Charset.defaultCharset());
+    Progress read = new Progress(err, "records read");
     TrackCsv csv = new TrackCsv(headings, timeZone, dateOrder);
     for (Path file : files) {
       Map<String, List<Event>> found =
-          isTlog(file) ? Tlog.tracks(file, kind, notes) : csv.read(file, notes);
+          isTlog(file) ? Tlog.tracks(file, kind, notes, read) : csv.read(file, notes, read);
       if (found.values().stream().allMatch(List::isEmpty)) {
         throw new InputException(file.toString(), 0, "it holds no positions");
       }
@@ -106,7 +110,7 @@ final class ImportCommand implements Callable<Integer> {
       tracks.beginAt(InstantSource.system().millis());
     }
     new StartingMission(zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live)
-        .write(tracks, folder, notes);
+        .write(tracks, folder, notes, new Progress(err, "events written"));
     System.err.printf(
         Locale.ROOT,
         """

@@ -3,6 +3,8 @@ package jigsaw.files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -25,6 +27,14 @@ public final class Names {
     rules = index(mission.rules(), RuleSpec::name);
     rules.put(LIMITS, Verdict.LIMITS);
     places = mission.rules().stream().map(rule -> index(rule.places(), PlaceSpec::name)).toList();
+  }
+
+  /** The data kinds that some rule or agent knows. */
+  public static Set<String> kindsOf(Mission mission) {
+    Set<String> kinds = new TreeSet<>();
+    mission.agents().forEach(agent -> kinds.addAll(agent.kinds()));
+    mission.rules().forEach(rule -> kinds.addAll(rule.kinds()));
+    return kinds;
   }
 
   public String agent(int agent) {

@@ -77,7 +77,7 @@ final class RosterReader {
     if (!readHeader(table.header())) {
       return List.of();
     }
-    if (table.rows().isEmpty()) {
+    if (!table.rows().iterator().hasNext()) {
       findings.error(file, table.header().line(), "the roster has no agents");
     }
     int width = table.header().cells().size();

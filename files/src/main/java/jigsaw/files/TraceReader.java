@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -34,7 +33,7 @@ public final class TraceReader implements TraceSource {
   private final LineSplitter lines;
   private final LineFields fields;
   private final LineDecoder decoder;
-  private final Set<String> kinds = new TreeSet<>();
+  private final Set<String> kinds;
   private final Set<String> remarked = new HashSet<>();
   private final long[] lastSeq;
   private final List<Problem> problems = new ArrayList<>();
@@ -55,8 +54,7 @@ public final class TraceReader implements TraceSource {
     fields = new LineFields(lines);
     decoder = new LineDecoder(fields, mission);
     lastSeq = new long[mission.agents().size()];
-    mission.agents().forEach(agent -> kinds.addAll(agent.kinds()));
-    mission.rules().forEach(rule -> kinds.addAll(rule.kinds()));
+    kinds = Names.kindsOf(mission);
   }
 
   /** A trace in time order. Its events are numbered as they are read. */
@@ -169,10 +167,7 @@ public final class TraceReader implements TraceSource {
     if (event.timeMs() >= mission.endOf(mission.lastWindow())) {
       remark("events from here on are after the mission's end, and have no verdicts");
     } else if (event.type() == EventType.COLLECT && !kinds.contains(label)) {
-      if (Spelling.misspelt(label, kinds) != null) {
-        throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
-      }
-      remark("no rule or agent knows the kind '" + label + "', so collecting it breaks limits");
+      throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER
         && remarked.size() < MAX_REMARKS
         && remarked.add(label)) {

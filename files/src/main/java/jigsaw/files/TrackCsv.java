@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +45,12 @@ public record TrackCsv(
           "lat", List.of("lat", "latitude"),
           "lon", List.of("lon", "longitude", "lng", "long"));
 
+  private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
   private static final int MAX_PROBLEMS = 20;
   private static final int ABSENT = -1;
 
-  /** Each agent's events in the file's order. */
-  public Map<String, List<Event>> read(Path file, Consumer<Problem> notes) {
+  /** Each agent's events in the file's order. {@code progress} hears each one's time. */
+  public Map<String, List<Event>> read(Path file, Consumer<Problem> notes, LongConsumer progress) {
     for (String role : headings.keySet()) {
       if (!USUAL.containsKey(role)) {
         throw new InputException(
@@ -76,8 +79,7 @@ public record TrackCsv(
             "%s; times from '%s'; positions from '%s' and '%s'"
                 .formatted(agents, cell(header, time), cell(header, lat), cell(header, lon))));
 
-    TrackTimes times =
-        new TrackTimes(zone, dateOrder, table.rows().stream().map(row -> cell(row, time)).toList());
+    TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(row -> cell(row, time)));
     Map<String, List<Event>> tracks = new TreeMap<>();
     List<Problem> problems = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
@@ -85,6 +87,7 @@ public record TrackCsv(
         String name = Values.name(agent == ABSENT ? stem : cell(row, agent));
         Event event = position(times.parse(cell(row, time)), cell(row, lat), cell(row, lon));
         tracks.computeIfAbsent(name, _ -> new ArrayList<>()).add(event);
+        progress.accept(event.timeMs());
       } catch (IllegalArgumentException e) {
         String cause = String.valueOf(e.getMessage());
         problems.add(new Problem(file.toString(), row.line(), cause));
@@ -98,7 +101,7 @@ public record TrackCsv(
       throw new InputException(problems);
     }
     if (tracks.size() > 1
-        && tracks.size() == table.rows().size()
+        && tracks.values().stream().allMatch(track -> track.size() == 1)
         && !headings.containsKey("agent")) {
       throw new InputException(
           file.toString(),
@@ -157,7 +160,7 @@ public record TrackCsv(
   }
 
   private static double degrees(String text) {
-    if (!text.matches("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?")) {
+    if (!DEGREES.matcher(text).matches()) {
       throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
     }
     return Double.parseDouble(text.replace(',', '.'));

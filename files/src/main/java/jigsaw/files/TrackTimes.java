@@ -7,10 +7,12 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Times as loggers and spreadsheets write them. Where there are two readings, it asks. */
@@ -35,7 +37,7 @@ public final class TrackTimes {
   private final @Nullable DateOrder order;
 
   /** The samples settle the order of day and month, if it is not given and only one fits. */
-  TrackTimes(@Nullable ZoneId zone, @Nullable DateOrder order, List<String> samples) {
+  TrackTimes(@Nullable ZoneId zone, @Nullable DateOrder order, Stream<String> samples) {
     this.zone = zone;
     this.order = order != null ? order : evidentOrder(samples);
   }
@@ -117,11 +119,11 @@ public final class TrackTimes {
         "from when does the time " + text + " count? It is not a Unix time of 1990 to 2100");
   }
 
-  private static @Nullable DateOrder evidentOrder(List<String> samples) {
+  private static @Nullable DateOrder evidentOrder(Stream<String> samples) {
     boolean dayFirst = false;
     boolean daySecond = false;
-    for (String sample : samples) {
-      Matcher parts = match(sample);
+    for (Iterator<String> each = samples.iterator(); each.hasNext(); ) {
+      Matcher parts = match(each.next());
       if (parts.matches() && parts.group(1).length() <= 2) {
         dayFirst |= Integer.parseInt(parts.group(1)) > 12;
         daySecond |= Integer.parseInt(parts.group(2)) > 12;

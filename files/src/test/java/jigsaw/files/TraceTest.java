@@ -77,6 +77,7 @@ class TraceTest {
         {"agent":"d-17","t":5000,"type":"emit","amont":1}
         {"agent":"d-17","t":5000,"type":"note","text":"%s"}
         {"agent":"18","t":5000,"type":"position","seq":4}
+        {"agent":"d-17","t":5000,"type":"collect","kind":"sonar"}
         """
             .replace("%s", "x".repeat(Event.MAX_TEXT_CHARS));
     assertThatThrownBy(() -> read(bytes(bad)))
@@ -85,6 +86,7 @@ class TraceTest {
             "trace:3: a trace is in time order",
             "trace:5: 'amount' must be a non-negative integer",
             "trace:6: unknown kind 'imagry'; did you mean 'imagery'?",
+            "trace:15: unknown kind 'sonar'; expected one of: ",
             "trace:7: the event has 'latitude'",
             "trace:8: 'lon' is missing",
             "trace:9: not valid JSON",

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TrackCsvTest {
   private static final TrackTimes LONDON =
-      new TrackTimes(ZoneId.of("Europe/London"), null, List.of());
+      new TrackTimes(ZoneId.of("Europe/London"), null, Stream.of());
 
   @ParameterizedTest
   @CsvSource({
@@ -57,10 +58,10 @@ class TrackCsvTest {
 
         2;7;13.04.2027 10:00;;
         """);
-    assertThatThrownBy(() -> new TrackCsv(Map.of(), null, null).read(file, _ -> {}))
+    assertThatThrownBy(() -> new TrackCsv(Map.of(), null, null).read(file, _ -> {}, _ -> {}))
         .hasMessageContaining("a.csv:3: in which time zone")
         .hasMessageNotContaining("a.csv:5");
-    assertThat(new TrackCsv(Map.of(), ZoneId.of("UTC"), null).read(file, _ -> {}))
+    assertThat(new TrackCsv(Map.of(), ZoneId.of("UTC"), null).read(file, _ -> {}, _ -> {}))
         .isEqualTo(
             Map.of(
                 "7",

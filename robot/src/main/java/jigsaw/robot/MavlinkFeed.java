@@ -1,8 +1,9 @@
 package jigsaw.robot;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
+import java.net.SocketTimeoutException;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,9 +18,11 @@ import java.util.function.Consumer;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.core.log.Event;
 import jigsaw.files.Problem;
+import jigsaw.robot.mavlink.CaptureWatch;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.Tlog;
 import jigsaw.robot.mavlink.Vehicle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records one vehicle's MAVLink messages as they arrive. Only events vouch for the feed, so the
@@ -31,19 +34,31 @@ public final class MavlinkFeed {
 
   private static final int MAX_DATAGRAM_BYTES = 65_535;
 
+  private static final int TICK_MS = 100;
+
+  /**
+   * What the vehicle collects.
+   *
+   * @param watched whether a lost packet could hide a capture: not if the roster gives it no kinds
+   * @param components those that report captures, or none to watch each one that could
+   */
+  public record Cameras(String kind, boolean watched, Set<Integer> components) {}
+
   private final Consumer<Event> recorder;
-  private final String kind;
+  private final Cameras cameras;
   private final Consumer<String> notes;
   private final Map<Integer, Vehicle> vehicles = new HashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
+  private @Nullable CaptureWatch watch;
   private int system;
   private long recorded;
   private long refused;
 
-  public MavlinkFeed(Consumer<Event> recorder, int system, String kind, Consumer<String> notes) {
+  public MavlinkFeed(
+      Consumer<Event> recorder, int system, Cameras cameras, Consumer<String> notes) {
     this.recorder = recorder;
     this.system = system;
-    this.kind = kind;
+    this.cameras = cameras;
     this.notes = notes;
   }
 
@@ -51,10 +66,16 @@ public final class MavlinkFeed {
   public void listen(InetSocketAddress address) throws IOException {
     try (DatagramChannel channel = DatagramChannel.open().bind(address)) {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
-      ByteBuffer datagram = ByteBuffer.allocate(MAX_DATAGRAM_BYTES);
+      channel.socket().setSoTimeout(TICK_MS);
+      byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
       while (true) {
-        channel.receive(datagram.clear());
-        Frame.allIn(Arrays.copyOf(datagram.array(), datagram.position())).forEach(this::take);
+        try {
+          DatagramPacket datagram = new DatagramPacket(bytes, bytes.length);
+          channel.socket().receive(datagram);
+          Frame.allIn(Arrays.copyOf(bytes, datagram.getLength())).forEach(this::take);
+        } catch (SocketTimeoutException _) {
+          release();
+        }
       }
     }
   }
@@ -67,29 +88,48 @@ public final class MavlinkFeed {
       long startNanos = System.nanoTime();
       for (; entry != null; entry = log.next()) {
         long dueNanos = (long) ((entry.timeMs() - firstMs) * 1e6 / speed);
-        Thread.sleep(Duration.ofNanos(dueNanos - (System.nanoTime() - startNanos)));
+        for (long leftNanos;
+            (leftNanos = dueNanos - (System.nanoTime() - startNanos)) > 0;
+            release()) {
+          Thread.sleep(Duration.ofNanos(Math.min(leftNanos, TICK_MS * 1_000_000L)));
+        }
         take(entry.frame());
       }
+    }
+    if (watch != null) {
+      watch.finish(InstantSource.system().millis()).forEach(this::record);
     }
     notes.accept(recorded + " events recorded, " + refused + " refused.");
   }
 
   private void take(Frame frame) {
+    long nowMs = InstantSource.system().millis();
     List<Event> events =
         vehicles
-            .computeIfAbsent(frame.system(), _ -> new Vehicle(kind))
-            .eventsOf(frame, InstantSource.system().millis());
-    if (events.isEmpty()) {
-      return;
-    }
-    if (system == ANY_SYSTEM) {
+            .computeIfAbsent(frame.system(), _ -> new Vehicle(cameras.kind()))
+            .eventsOf(frame, nowMs);
+    if (system == ANY_SYSTEM && !events.isEmpty()) {
       system = frame.system();
       notes.accept("Following MAVLink system " + system);
     }
-    if (frame.system() == system) {
+    if (frame.system() != system) {
+      if (!events.isEmpty() && ignored.add(frame.system())) {
+        notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
+      }
+    } else if (cameras.watched()) {
+      if (watch == null) {
+        watch = new CaptureWatch(cameras.components(), nowMs);
+      }
+      watch.hear(frame, nowMs, events);
+    } else {
       events.forEach(this::record);
-    } else if (ignored.add(frame.system())) {
-      notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
+    }
+    release();
+  }
+
+  private void release() {
+    if (watch != null) {
+      watch.release(InstantSource.system().millis()).forEach(this::record);
     }
   }
 

@@ -12,6 +12,7 @@ import jigsaw.files.InputException;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.Problem;
 import jigsaw.files.Times;
+import jigsaw.files.TraceLine;
 import jigsaw.files.TraceWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +28,16 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
   private static final long WINDOW_MS = 10_000;
 
   /** Writes the mission file, the roster, the places and the trace, or nothing. */
-  public void write(Tracks tracks, Path folder, Consumer<Problem> notes) throws IOException {
+  public void write(
+      Tracks tracks, Path folder, Consumer<Problem> notes, Consumer<TraceLine> progress)
+      throws IOException {
     try (NewFiles files = new NewFiles(folder)) {
       Path missionFile = files.add(MISSION);
       Files.writeString(missionFile, yaml(tracks, writePlaces(tracks, files)));
       Files.writeString(files.add("roster.csv"), StartingRoster.csv(tracks));
       Mission mission = MissionFiles.read(missionFile, notes);
       try (TraceWriter trace = TraceWriter.create(files.add(TRACE), mission)) {
-        tracks.inTimeOrder(new Roster(mission)).forEach(trace::write);
+        tracks.inTimeOrder(new Roster(mission), progress.andThen(trace::write));
       }
       files.keep();
     }

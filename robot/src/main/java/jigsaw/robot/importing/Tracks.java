@@ -3,10 +3,13 @@ package jigsaw.robot.importing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -73,13 +76,22 @@ public final class Tracks {
     }
   }
 
-  List<TraceLine> inTimeOrder(Roster roster) {
-    List<TraceLine> lines = new ArrayList<>();
+  void inTimeOrder(Roster roster, Consumer<TraceLine> reader) {
+    record Head(int agent, Event event, Iterator<Event> rest) {}
+    PriorityQueue<Head> heads =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Head head) -> head.event.timeMs())
+                .thenComparingInt(Head::agent));
     byAgent.forEach(
-        (name, track) ->
-            track.forEach(
-                event -> lines.add(new TraceLine.Recorded(roster.agentNamed(name), event))));
-    lines.sort(Comparator.comparingLong(TraceLine::timeMs));
-    return lines;
+        (name, track) -> {
+          Iterator<Event> events = track.iterator();
+          heads.add(new Head(roster.agentNamed(name), events.next(), events));
+        });
+    for (Head head = heads.poll(); head != null; head = heads.poll()) {
+      reader.accept(new TraceLine.Recorded(head.agent, head.event));
+      if (head.rest.hasNext()) {
+        heads.add(new Head(head.agent, head.rest.next(), head.rest));
+      }
+    }
   }
 }

@@ -1,7 +1,10 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.MavlinkDialect;
 import io.dronefleet.mavlink.annotations.MavlinkMessageInfo;
+import io.dronefleet.mavlink.ardupilotmega.ArdupilotmegaDialect;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
@@ -11,29 +14,52 @@ import io.dronefleet.mavlink.serialization.payload.reflection.ReflectionPayloadD
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A MAVLink 1 or 2 message of a type that bears on evidence, with a good checksum. */
-public record Frame(int system, int component, Object message) {
+/**
+ * A MAVLink 1 or 2 packet, with a good checksum if its type is known.
+ *
+ * @param sequence its sender's count of packets, modulo {@link #SEQUENCES}
+ * @param message null unless its type bears on evidence
+ */
+public record Frame(int system, int component, int sequence, @Nullable Object message) {
+  static final int SEQUENCES = 256;
+
   /** How many of a packet's first bytes give its length. */
   static final int PREFIX_BYTES = 3;
 
+  private static final int AUTOPILOT = 1;
+  private static final int FIRST_CAMERA = 100;
+  private static final int LAST_CAMERA = 105;
+  private static final MavlinkDialect DIALECT = new ArdupilotmegaDialect();
   private static final int V1 = 0xFE;
   private static final int V2 = 0xFD;
   private static final int SIGNATURE_BYTES = 13;
   private static final ReflectionPayloadDeserializer PAYLOADS = new ReflectionPayloadDeserializer();
-  private static final Map<Integer, Class<?>> TYPES =
-      Stream.<Class<?>>of(
-              GlobalPositionInt.class,
-              GpsRawInt.class,
-              Gps2Raw.class,
-              CameraImageCaptured.class,
-              CameraFeedback.class)
-          .collect(Collectors.toUnmodifiableMap(type -> info(type).id(), type -> type));
+  private static final Set<Class<?>> TYPES =
+      Set.of(
+          GlobalPositionInt.class,
+          GpsRawInt.class,
+          Gps2Raw.class,
+          CameraImageCaptured.class,
+          CameraFeedback.class,
+          CameraCaptureStatus.class);
+
+  boolean isOfCamera() {
+    return message instanceof CameraImageCaptured
+        || message instanceof CameraFeedback
+        || message instanceof CameraCaptureStatus;
+  }
+
+  /** An autopilot reports for the cameras that are wired to it. */
+  boolean couldReportCaptures() {
+    return component == AUTOPILOT
+        || (component >= FIRST_CAMERA && component <= LAST_CAMERA)
+        || message instanceof GlobalPositionInt;
+  }
 
   /** The frames of a datagram. Whatever else it holds is passed over. */
   public static List<Frame> allIn(byte[] bytes) {
@@ -66,15 +92,18 @@ public record Frame(int system, int component, Object message) {
         Byte.toUnsignedInt(bytes[0]) == V1
             ? MavlinkPacket.fromV1Bytes(bytes)
             : MavlinkPacket.fromV2Bytes(bytes);
-    Class<?> type = TYPES.get(packet.getMessageId());
-    if (type == null || !packet.validateCrc(info(type).crc())) {
+    Class<?> type = DIALECT.resolve(packet.getMessageId());
+    if (type != null && !packet.validateCrc(info(type).crc())) {
       return Optional.empty();
     }
     return Optional.of(
         new Frame(
             packet.getSystemId(),
             packet.getComponentId(),
-            PAYLOADS.deserialize(packet.getPayload(), type)));
+            packet.getSequence(),
+            type != null && TYPES.contains(type)
+                ? PAYLOADS.deserialize(packet.getPayload(), type)
+                : null));
   }
 
   private static MavlinkMessageInfo info(Class<?> type) {

@@ -6,13 +6,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import jigsaw.core.log.Event;
 import jigsaw.files.InputException;
 import jigsaw.files.Problem;
@@ -41,21 +41,20 @@ public final class Tlog implements AutoCloseable {
   }
 
   /** The events of each vehicle in the file, named {@code mav-} and its system id. */
-  public static Map<String, List<Event>> tracks(Path file, String kind, Consumer<Problem> notes)
-      throws IOException {
+  public static Map<String, List<Event>> tracks(
+      Path file, String kind, Consumer<Problem> notes, LongConsumer progress) throws IOException {
     Map<String, List<Event>> tracks = new TreeMap<>();
-    Map<Integer, Vehicle> vehicles = new TreeMap<>();
+    Map<Integer, LoggedVehicle> vehicles = new TreeMap<>();
     try (Tlog log = new Tlog(file, notes)) {
       for (Entry entry = log.next(); entry != null; entry = log.next()) {
-        int system = entry.frame().system();
-        tracks
-            .computeIfAbsent("mav-" + system, _ -> new ArrayList<>())
-            .addAll(
-                vehicles
-                    .computeIfAbsent(system, _ -> new Vehicle(kind))
-                    .eventsOf(entry.frame(), entry.timeMs()));
+        long timeMs = entry.timeMs();
+        progress.accept(timeMs);
+        vehicles
+            .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind, timeMs))
+            .hear(entry.frame(), timeMs);
       }
     }
+    vehicles.forEach((system, vehicle) -> tracks.put("mav-" + system, vehicle.track()));
     return tracks;
   }
 

@@ -1,6 +1,7 @@
 package jigsaw.robot.mavlink;
 
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -26,7 +28,11 @@ public final class Vehicle {
 
   private record Capture(long timeMs, int index, boolean taken) {}
 
+  /** A component's last count of its images, and that count with the captures heard since. */
+  private record Count(long timeMs, int stated, int heard) {}
+
   private final String kind;
+  private final Map<Integer, Count> counts = new HashMap<>();
   private final Map<Source, Reading> receivers = new HashMap<>();
   private final Map<Source, Capture> cameras = new HashMap<>();
   private long firstHeardMs = Long.MAX_VALUE;
@@ -54,7 +60,8 @@ public final class Vehicle {
               new Capture(timeMs, image.imgIdx(), true),
               image.lat(),
               image.lng());
-      default -> List.of();
+      case CameraCaptureStatus status -> count(frame.component(), timeMs, status.imageCount());
+      case null, default -> List.of();
     };
   }
 
@@ -98,13 +105,26 @@ public final class Vehicle {
       }
     }
     if (capture.taken()) {
+      counts.computeIfPresent(
+          camera.component(),
+          (_, count) -> new Count(count.timeMs(), count.stated(), count.heard() + 1));
       Event at = position(capture.timeMs(), latE7, lonE7);
       events.add(Event.collect(at.timeMs(), at.latE7(), at.lonE7(), kind, ""));
     }
     return events;
   }
 
+  private List<Event> count(int component, long timeMs, int stated) {
+    Count last = counts.get(component);
+    // Formatting the camera's storage resets its count.
+    int heard = last == null || stated < last.stated() ? stated : last.heard();
+    counts.put(component, new Count(timeMs, stated, Math.max(heard, stated)));
+    return last != null && stated > heard
+        ? List.of(Event.blind(Math.min(last.timeMs(), timeMs), 0, 0, timeMs))
+        : List.of();
+  }
+
   private static Source source(Frame frame, int id) {
-    return new Source(frame.component(), frame.message().getClass(), id);
+    return new Source(frame.component(), Objects.requireNonNull(frame.message()).getClass(), id);
   }
 }

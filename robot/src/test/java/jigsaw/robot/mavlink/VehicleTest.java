@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.dronefleet.mavlink.MavlinkConnection;
+import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
+import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
 import java.io.ByteArrayOutputStream;
@@ -45,6 +48,54 @@ class VehicleTest {
   }
 
   @Test
+  void eitherReceiversFixWillDo() throws IOException {
+    hear(0, gps(GpsFixType.GPS_FIX_TYPE_NO_FIX));
+    hear(
+        0,
+        Gps2Raw.builder()
+            .timeUsec(BigInteger.ONE)
+            .fixType(GpsFixType.GPS_FIX_TYPE_RTK_FIXED)
+            .build());
+    assertThat(hear(1, POSITION).getFirst().extra()).isEqualTo("{\"gps_fix\":6}");
+    hear(
+        2,
+        Gps2Raw.builder().timeUsec(BigInteger.ONE).fixType(GpsFixType.GPS_FIX_TYPE_NO_FIX).build());
+    assertThat(hear(3, POSITION).getFirst().hasFix()).isFalse();
+  }
+
+  @Test
+  void anAutopilotsCamerasAreNumberedApart() throws IOException {
+    assertThat(hear(100, feedback(0, 1)))
+        .containsExactly(Event.collect(100, 10, 20, "imagery", ""));
+    assertThat(hear(200, feedback(1, 1)))
+        .containsExactly(Event.collect(200, 10, 20, "imagery", ""));
+    assertThat(hear(300, feedback(0, 3)))
+        .containsExactly(Event.blind(100, 0, 0, 300), Event.collect(300, 10, 20, "imagery", ""));
+  }
+
+  @Test
+  void aCountThatRunsAheadOfTheCapturesIsBlind() throws IOException {
+    assertThat(hear(100, CameraCaptureStatus.builder().imageCount(1).build())).isEmpty();
+    hear(200, image(1, 1));
+    assertThat(hear(300, CameraCaptureStatus.builder().imageCount(2).build())).isEmpty();
+    assertThat(hear(400, CameraCaptureStatus.builder().imageCount(3).build()))
+        .containsExactly(Event.blind(300, 0, 0, 400));
+  }
+
+  @Test
+  void aLogDoubtsPacketsLostAfterItsLastCapture() throws IOException {
+    LoggedVehicle logged = new LoggedVehicle("imagery", 0);
+    for (int sequence = 0; sequence < 20; sequence++) {
+      if (sequence != 3 && sequence != 15) {
+        logged.hear(
+            new Frame(1, 1, sequence, sequence == 10 ? image(0, 1) : null), sequence * 500L);
+      }
+    }
+    assertThat(logged.track())
+        .containsExactly(Event.collect(5000, 10, 20, "imagery", ""), Event.blind(7000, 0, 0, 8000));
+  }
+
+  @Test
   void aDamagedPacketGivesNothing() throws IOException {
     byte[] bytes = packet(POSITION);
     bytes[14] ^= 1;
@@ -55,7 +106,8 @@ class VehicleTest {
   void readsARealLog() throws IOException {
     Path file = Path.of("../../shared/data/mavlink/ardusub-small.tlog");
     assumeTrue(Files.exists(file));
-    List<Event> events = Objects.requireNonNull(Tlog.tracks(file, "imagery", _ -> {}).get("mav-1"));
+    List<Event> events =
+        Objects.requireNonNull(Tlog.tracks(file, "imagery", _ -> {}, _ -> {}).get("mav-1"));
     assertThat(events).hasSize(792).anyMatch(event -> !event.hasFix());
     assertThat(events.getLast().lonE7()).isEqualTo(-1_246_305_723);
   }
@@ -72,6 +124,16 @@ class VehicleTest {
 
   private static Object gps(GpsFixType fix) {
     return GpsRawInt.builder().timeUsec(BigInteger.ONE).fixType(fix).build();
+  }
+
+  private static Object feedback(int camera, int index) {
+    return CameraFeedback.builder()
+        .timeUsec(BigInteger.ONE)
+        .camIdx(camera)
+        .imgIdx(index)
+        .lat(10)
+        .lng(20)
+        .build();
   }
 
   private static Object image(int index, int result) {

@@ -88,7 +88,8 @@ final class ShardInbox implements Peers.Receiver {
       if (replicas.squad(squad) != null
           && unanswered.size() < MOST_UNANSWERED
           && unanswered.add(question)) {
-        stripe.scheduler().defer(Priority.LIVE, () -> answer(question));
+        Priority priority = inquiry.window() == Inquiry.RETELLING ? Priority.REPLAY : Priority.LIVE;
+        stripe.scheduler().defer(priority, () -> answer(question));
       }
     }
   }

@@ -129,6 +129,15 @@ public final class ByteReader {
     }
   }
 
+  /** Reads the version of a format whose earlier versions, from 1, can still be read. */
+  public int versionUpTo(int latest, String format) {
+    int found = u8();
+    if (found < 1 || found > latest) {
+      throw new MalformedException(format + " has version " + found + ", not 1 to " + latest);
+    }
+    return found;
+  }
+
   /** A copy of what has been read from an earlier {@link #position} on. */
   public byte[] readSince(int start) {
     return Arrays.copyOfRange(bytes, start, position);

@@ -21,6 +21,7 @@ import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
@@ -30,7 +31,7 @@ import jigsaw.core.verdict.Verdict;
  * #write} and {@link #restore}. Queries change no later record.
  */
 public final class Decider {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long HINT_LEAD_MS = 1000;
@@ -70,6 +71,7 @@ public final class Decider {
 
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
+  private final BitSet retrying = new BitSet();
   private final BitSet maybeHot = new BitSet();
 
   public Decider(Rulebook rulebook, Ownership ownership) {
@@ -96,7 +98,13 @@ public final class Decider {
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
     report.breaches().forEach(limits::accept);
-    report.doubts().forEach(this::accept);
+    for (Doubt doubt : report.doubts()) {
+      if (doubt.cause() == Doubt.RULED_OUT) {
+        retry(doubt);
+      } else {
+        accept(doubt);
+      }
+    }
     for (Fact fact : report.facts()) {
       int docket = docketOf[fact.rule()][fact.place()];
       if (docket != NOT_OWNED) {
@@ -128,6 +136,25 @@ public final class Decider {
     }
   }
 
+  /** Every tier still has the state of the latest windows, so a piece there needs no retrial. */
+  private void retry(Doubt piece) {
+    Fix at = piece.anchor();
+    if (at == null || mission.windowOf(piece.fromMs()) >= now.begun() - Rulebook.SPARE_WINDOWS) {
+      return;
+    }
+    Rule rule = rulebook.rules().get(piece.rule());
+    Box near =
+        Box.around(
+            at.latE7(), at.lonE7(), rule.rangeM(mission.career(piece.agent()).at(at.timeMs())));
+    int[] ofPlace = docketOf[piece.rule()];
+    for (int place = 0; place < ofPlace.length; place++) {
+      if (ofPlace[place] != NOT_OWNED && near.intersects(rule.places().shape(place).box())) {
+        dockets.get(ofPlace[place]).retry(piece);
+        touched.set(ofPlace[place]);
+      }
+    }
+  }
+
   /** Forgets the stream's coverage. Its facts stay. */
   public void closeStream(long stream) {
     coverage.closeStream(stream);
@@ -136,7 +163,7 @@ public final class Decider {
   public void accept(Testimony testimony) {
     int docket = docketOf[testimony.rule()][testimony.place()];
     if (docket != NOT_OWNED) {
-      dockets.get(docket).findings().accept(testimony);
+      dockets.get(docket).accept(testimony);
       touched.set(docket);
     }
   }
@@ -245,6 +272,7 @@ public final class Decider {
   private void index(int i) {
     Docket docket = dockets.get(i);
     gathering.set(i, !docket.findings().gatherings().isEmpty());
+    retrying.set(i, docket.retelling() != null);
     foreseen.set(i, docket.brokenFrom(now.begun()));
     agenda.setBlockingSquad(i, docket.blockingSquad());
   }
@@ -301,6 +329,12 @@ public final class Decider {
     for (int i = gathering.nextSetBit(0); i >= 0; i = gathering.nextSetBit(i + 1)) {
       dockets.get(i).findings().gatherings().forEach(open -> inquiries.add(open.inquiry()));
     }
+    // One at a time, as each makes every squad read its evidence.
+    retrying.stream()
+        .mapToObj(i -> dockets.get(i).retelling())
+        .filter(Objects::nonNull)
+        .limit(1)
+        .forEach(inquiries::add);
     return inquiries;
   }
 
@@ -374,7 +408,7 @@ public final class Decider {
    * #fence} next.
    */
   public void restore(ByteReader in) {
-    in.version(VERSION, "the shard's state");
+    int version = in.versionUpTo(VERSION, "the shard's state");
     advanceTo(in.signed());
     List<Integer> savedPlaces = in.list(ByteReader::index);
     shownTo = now.begun();
@@ -389,7 +423,7 @@ public final class Decider {
       }
       for (int i : Arrays.copyOf(docketOf[rule], savedPlaces.get(rule))) {
         if (i != NOT_OWNED) {
-          dockets.get(i).restore(in);
+          dockets.get(i).restore(in, version);
           agenda.add(i, in.u8());
           touched.set(i, in.bool());
           index(i);

@@ -13,6 +13,8 @@ import jigsaw.core.decide.Findings.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
@@ -45,6 +47,7 @@ final class Docket {
   private final NavigableMap<Long, Proof> violations = new TreeMap<>();
 
   private @Nullable Blockers prepared;
+  private @Nullable Retrial retrial;
   private long settledTo;
   private long announcedTo;
   private int blockingSquad = FleetCoverage.NO_SQUAD;
@@ -119,6 +122,41 @@ final class Docket {
     }
   }
 
+  /** Asks for all that bears on the windows which a ruled-out piece could change. */
+  void retry(Doubt piece) {
+    long fromMs =
+        Math.max(
+            mission.startsMs(),
+            mission.startOf(mission.windowOf(piece.fromMs())) - rule.spec().withinMs());
+    long lastMs =
+        Math.min(
+            rule.lastAffectedMs(piece.throughMs()), Math.max(settledThroughMs(), piece.fromMs()));
+    if (rule.rememberedMs() == 0
+        || fromMs < mission.startOf(findings.keptFrom()) - rule.rememberedMs()) {
+      openRetrial().add(fromMs, mission.endOf(mission.windowOf(lastMs)));
+    }
+  }
+
+  private Retrial openRetrial() {
+    if (retrial == null) {
+      retrial = new Retrial(rule, place, rulebook.roster().squadCount());
+    }
+    return retrial;
+  }
+
+  /** What the squads are to tell again next, if anything. */
+  @Nullable Inquiry retelling() {
+    return retrial != null && retrial.isAsking() ? retrial.inquiry() : null;
+  }
+
+  void accept(Testimony testimony) {
+    if (testimony.window() != Inquiry.RETELLING) {
+      findings.accept(testimony);
+    } else if (retrial != null) {
+      retrial.accept(testimony, settledTo);
+    }
+  }
+
   /** Adds to {@code out} what has been decided since the last call. */
   void decide(Calendar calendar, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
     Calendar now = calendar.before(endWindow);
@@ -176,6 +214,10 @@ final class Docket {
 
   void forgetBefore(long window) {
     prepared = null;
+    if (retrial != null && !retrial.isOverBy(window)) {
+      return;
+    }
+    retrial = null;
     findings.forgetBefore(Math.min(window, settledTo));
     lost.forgetBefore(findings.keptFrom(), findings.reserved());
   }
@@ -231,6 +273,7 @@ final class Docket {
       }
     } else if (missing.isEmpty()) {
       out.add(Verdict.clear(about, false));
+      findings.noteClear(from, to);
     } else {
       out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
     }
@@ -329,16 +372,23 @@ final class Docket {
     findings.write(
         out.varint(settledTo).varint(announcedTo).list(violations.values(), Proof::write));
     lost.write(out);
+    out.bool(retrial != null);
+    if (retrial != null) {
+      retrial.write(out);
+    }
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     int squads = rulebook.roster().squadCount();
     blockingSquad = in.index(squads + 1) - 1;
     likeliestSquad = in.index(Math.max(1, squads));
     settledTo = in.varint();
     announcedTo = in.varint();
     in.list(Proof::read).forEach(proof -> violations.put(proof.from(), proof));
-    findings.restore(in);
+    findings.restore(in, version);
     lost.restore(in);
+    if (version > 1 && in.bool()) {
+      openRetrial().restore(in);
+    }
   }
 }

@@ -21,6 +21,8 @@ import jigsaw.core.verdict.EventRange;
 
 /** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
 final class Findings {
+  private static final int REMEMBERED_CLEAR_RUNS = 64;
+
   private final Rule rule;
   private final Mission mission;
   private final int place;
@@ -36,6 +38,9 @@ final class Findings {
 
   /** Settled windows that a lost agent's spool could still decide, and whose state is kept. */
   private final RangeSet reserved = new RangeSet();
+
+  /** The latest windows that stand as Clear. A fact of any age may prove one wrong. */
+  private final RangeSet clear = new RangeSet();
 
   private long keptFrom;
 
@@ -68,6 +73,11 @@ final class Findings {
         (fromMs, throughMs) -> {
           if (fromMs <= throughMs) {
             changed.add(Math.max(keptFrom, mission.windowOf(fromMs)), mission.windowOf(throughMs));
+            if (fromMs < mission.startOf(keptFrom)) {
+              changed.addAll(
+                  clear.within(
+                      mission.windowOf(fromMs), Math.min(keptFrom, mission.windowOf(throughMs))));
+            }
             if (!reserved.isEmpty()) {
               changed.addAll(
                   reserved.within(mission.windowOf(fromMs), mission.windowOf(throughMs)));
@@ -80,6 +90,13 @@ final class Findings {
     Gathering gathering = gatherings.get(testimony.window());
     if (gathering != null) {
       gathering.accept(testimony);
+    }
+  }
+
+  void noteClear(long from, long to) {
+    clear.add(from, to - 1);
+    if (clear.rangeCount() > REMEMBERED_CLEAR_RUNS) {
+      clear.remove(0, clear.last(0));
     }
   }
 
@@ -123,6 +140,7 @@ final class Findings {
       PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
       if (finding != null) {
         broken.add(window, window);
+        clear.remove(window, window);
         switch (finding) {
           case PlaceState.Proved(List<EventRange> events) -> proved.put(window, events);
           case PlaceState.Counted(Inquiry inquiry) ->
@@ -163,15 +181,19 @@ final class Findings {
     changed.write(out);
     broken.write(out);
     reserved.write(out);
+    clear.write(out);
     out.list(gatherings.values(), Gathering::write);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     keptFrom = in.varint();
     state.restore(in);
     changed.addAll(RangeSet.read(in));
     broken.addAll(RangeSet.read(in));
     reserved.addAll(RangeSet.read(in));
+    if (version > 1) {
+      clear.addAll(RangeSet.read(in));
+    }
     in.list(Gathering::read)
         .forEach(gathering -> gatherings.put(gathering.inquiry().window(), gathering));
   }

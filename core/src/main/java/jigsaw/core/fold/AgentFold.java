@@ -50,6 +50,7 @@ final class AgentFold {
   private final Whereabouts whereabouts;
   private final Sealer sealer;
   private final long countsFromMs;
+  private final long leavesMs;
   private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
   private long strayedSeq;
   private Missing.@Nullable Cause fault;
@@ -60,6 +61,7 @@ final class AgentFold {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.countsFromMs = mission.countsFromMs(agent);
+    this.leavesMs = mission.service(agent).leavesMs();
     this.folders = folders;
     this.source = source;
     this.sink = sink;
@@ -288,6 +290,9 @@ final class AgentFold {
     if (event.timeMs() < sealer.markedEndMs()) {
       reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
     }
+    if (event.timeMs() < sealer.markedEndMs() || event.timeMs() >= leavesMs) {
+      Retelling.announce(rulebook, agent, event, sealer.markedEndMs(), sink);
+    }
   }
 
   private boolean counts(Event event) {
@@ -322,7 +327,7 @@ final class AgentFold {
   }
 
   private void stayed(@Nullable Event last, long untilMs) {
-    long inServiceMs = Math.min(untilMs, mission.service(agent).leavesMs());
+    long inServiceMs = Math.min(untilMs, leavesMs);
     if (last != null && counts(last)) {
       folders.forEach(folder -> folder.stayed(agent, last, inServiceMs));
     }

@@ -97,8 +97,22 @@ final class Lookback {
   /** Skips to the last fix before anything that can matter to the added places. */
   private void locate(EventSource source, Whereabouts live) {
     long sinceMs = rulebook.sinceMsOfPlacesAfter(afterEdition);
+    long before = lastBefore(sinceMs, source, agent, wholeThroughSeq);
+    long seq = Math.min(before, live.firstSeqBlindAt(sinceMs));
+    for (long step = 1; seq > 1 && !isAnchor(source.read(agent, seq, seq), sinceMs); step *= 2) {
+      seq -= step;
+    }
+    firstSeq = Math.max(1, seq);
+    owed.remove(0, firstSeq - 1);
+  }
+
+  /**
+   * The number of the last event before the time, or 0, in a log that is whole up to {@code
+   * throughSeq}.
+   */
+  static long lastBefore(long sinceMs, EventSource source, int agent, long throughSeq) {
     long before = 0;
-    for (long after = wholeThroughSeq + 1; after - before > 1; ) {
+    for (long after = throughSeq + 1; after - before > 1; ) {
       long middle = (before + after) >>> 1;
       EventBatch probe = source.read(agent, middle, middle);
       // What cannot be read may be of any age. If it is needed, the reading waits for its repair.
@@ -108,12 +122,7 @@ final class Lookback {
         after = middle;
       }
     }
-    long seq = Math.min(before, live.firstSeqBlindAt(sinceMs));
-    for (long step = 1; seq > 1 && !isAnchor(source.read(agent, seq, seq), sinceMs); step *= 2) {
-      seq -= step;
-    }
-    firstSeq = Math.max(1, seq);
-    owed.remove(0, firstSeq - 1);
+    return before;
   }
 
   private static boolean isAnchor(@Nullable EventBatch one, long sinceMs) {

@@ -39,6 +39,7 @@ public final class SquadFold {
   private final Rulebook rulebook;
   private final int squad;
   private final EventSource source;
+  private final FoldSink sink;
   private final List<Folder> folders;
   private final List<AgentFold> agents;
 
@@ -52,6 +53,7 @@ public final class SquadFold {
     this.rulebook = rulebook;
     this.squad = squad;
     this.source = source;
+    this.sink = sink;
     this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
     this.agents =
         rulebook.roster().members(squad).stream()
@@ -159,7 +161,16 @@ public final class SquadFold {
   }
 
   public Testimony testify(Inquiry inquiry) {
-    return folders.get(inquiry.rule()).testify(inquiry, new Folded());
+    if (inquiry.window() != Inquiry.RETELLING) {
+      return folders.get(inquiry.rule()).testify(inquiry, new Folded());
+    }
+    Retelling retelling = new Retelling(rulebook, squad, source, sink, inquiry);
+    rulebook
+        .roster()
+        .members(squad)
+        .forEach(agent -> retelling.tell(foldedEvents(agent), coverage(agent)));
+    return new Testimony(
+        inquiry.rule(), inquiry.place(), inquiry.window(), squad, inquiry.toMs(), List.of());
   }
 
   /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */

@@ -21,6 +21,11 @@ public record Doubt(
     long fromMs,
     long throughMs,
     @Nullable Fix anchor) {
+  /**
+   * With this cause it stands for a known piece, at the anchor, that the agent's own marker or its
+   * retirement had ruled out. What is in doubt is then the Clears that have been given.
+   */
+  public static final Missing.Cause RULED_OUT = Missing.Cause.TWO_ACCOUNTS;
 
   public void write(ByteWriter out) {
     out.varint(rule)

@@ -37,7 +37,9 @@ public interface PlaceState {
    */
   boolean isPressedBy(List<Fact> unmerged, long nowMs);
 
-  /** No window that starts in {@code [fromMs, toMs)} will be judged again. */
+  /**
+   * Windows that start in {@code [fromMs, toMs)} are over. To judge one again may miss a breach.
+   */
   void forget(long fromMs, long toMs);
 
   void write(ByteWriter out);

@@ -93,6 +93,11 @@ public abstract class Rule {
     return false;
   }
 
+  /** For how long a {@link PlaceState} can still judge the windows that it is told to forget. */
+  public long rememberedMs() {
+    return 0;
+  }
+
   /** The last instant whose window a piece at the given time can change. */
   public abstract long lastAffectedMs(long pieceMs);
 

@@ -22,6 +22,8 @@ import jigsaw.core.spec.Mission;
 
 /** Broken when every kind has been collected for a site within the lookback. */
 public final class CollectionRule extends Rule {
+  private static final int REMEMBERED_LOOKBACKS = 8;
+
   /** A repeat sighting can wait only if the one before it outlasts the wait. */
   private static final long LAPSE_MARGIN_MS = 2000;
 
@@ -47,6 +49,12 @@ public final class CollectionRule extends Rule {
   @Override
   public boolean needsFix(Event event) {
     return kindOf(event) >= 0 && placeNamedBy(event).length == 0;
+  }
+
+  /** Two sightings of a kind stand for a whole lookback, which would take long to read back. */
+  @Override
+  public long rememberedMs() {
+    return REMEMBERED_LOOKBACKS * spec().withinMs();
   }
 
   @Override

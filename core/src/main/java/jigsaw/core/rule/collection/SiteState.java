@@ -108,11 +108,23 @@ final class SiteState implements PlaceState {
 
   @Override
   public void forget(long fromMs, long toMs) {
+    long rememberedFromMs = toMs - rule.rememberedMs();
     for (NavigableMap<Long, Sighting> held : kinds) {
-      Long latest = held.lowerKey(toMs);
+      Long latest = held.lowerKey(rememberedFromMs);
       if (latest != null && latest >= fromMs) {
-        held.subMap(fromMs, true, latest, rule.lastAffectedMs(latest) < toMs).clear();
+        held.subMap(fromMs, true, latest, rule.lastAffectedMs(latest) < rememberedFromMs).clear();
       }
+      thin(held.subMap(fromMs, true, toMs, false));
+    }
+  }
+
+  /** Keeps the first and last sighting in each lookback's length, which cover what all did. */
+  private void thin(NavigableMap<Long, Sighting> held) {
+    long withinMs = rule.spec().withinMs();
+    for (Long first = held.ceilingKey(0L); first != null; ) {
+      long endMs = (first / withinMs + 1) * withinMs;
+      held.subMap(first, false, Objects.requireNonNull(held.lowerKey(endMs)), false).clear();
+      first = held.ceilingKey(endMs);
     }
   }
 

@@ -53,7 +53,7 @@ public final class Agent {
             Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
-    uplink = new Uplink(group.loop(), group.random(), mission, log, route, new Answers());
+    uplink = new Uplink(group.loop(), group.random(), group.rulebook(), log, route, new Answers());
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
     notary = new Notary(group, log, member.key(), name, batcher::add);

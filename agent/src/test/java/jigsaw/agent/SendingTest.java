@@ -178,6 +178,36 @@ class SendingTest {
   }
 
   @Test
+  void whatLiveWindowsLookBackOnGoesBeforeTheOlderBacklog() {
+    rig.robot.radio().jam();
+    rig.work(100_000);
+    Event old = rig.step();
+    rig.work(20_000);
+    Event recent = rig.step();
+    rig.work(15_000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(squad.arrivals)
+        .containsSubsequence(
+            squad.arrivalOf(recent.seq()), squad.arrivalOf(10), squad.arrivalOf(old.seq()));
+    squad.assertSealed();
+  }
+
+  @Test
+  void slowPongsAloneDoNotShrinkTheBursts() {
+    rig.work(1000);
+    rig.robot.radio().jam();
+    rig.robot.radio().reset();
+    rig.work(200_000);
+    rig.robot.radio().up();
+    rig.world.runUntil(() -> rig.acknowledged.max() > 100, 1000);
+    rig.robot.radio().delay(75_000, 0);
+    rig.idle(2000);
+    assertThat(rig.agent().unacknowledgedEvents()).isZero();
+  }
+
+  @Test
   void aDeafAgentsEventsStillArrive() {
     rig.work(1000);
     rig.robot.radio().deafen();

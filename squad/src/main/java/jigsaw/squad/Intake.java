@@ -1,9 +1,7 @@
 package jigsaw.squad;
 
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import jigsaw.core.bytes.MalformedException;
@@ -18,8 +16,7 @@ import jigsaw.wire.agent.ToAgent;
 
 /**
  * One lane's way from agents' frames to durable evidence. Only so much is under way at once; other
- * frames wait undecoded, in order of arrival but the urgent ones first, and since every link has
- * the same credit that is a fair share for each.
+ * frames are {@link WaitingFrames}.
  */
 final class Intake {
   /** How far ahead of this node's clock input may be dated and still count as due. */
@@ -27,14 +24,11 @@ final class Intake {
 
   private static final long WAITING_BYTES = 32 << 20;
 
-  /** What the bookkeeping for a frame takes, besides its bytes. */
-  private static final int FRAME_OVERHEAD_BYTES = 32;
+  /** What is under way is served in order, so more would only be a queue that nothing can pass. */
+  private static final int MOST_UNDER_WAY = 1024;
 
   /** A log with this many holes takes only events that join what it has. */
   private static final int MOST_RANGES = 16_384;
-
-  /** Urgent frames pass the others, which an agent that calls everything urgent must not starve. */
-  private static final int MOST_URGENT_IN_A_ROW = 64;
 
   private final StripeContext stripe;
   private final Lane lane;
@@ -44,10 +38,8 @@ final class Intake {
   private final Offers offers;
   private final Signatures signatures;
   private final Acknowledgements acknowledgements;
-  private final Deque<Delivery> waiting = new ArrayDeque<>();
-  private final Deque<Delivery> waitingUrgent = new ArrayDeque<>();
-  private int urgentInARow;
-  private long waitingBytes;
+  private final WaitingFrames<Session> waiting;
+  private int underWay;
   private long underWayBytes;
   private boolean stepQueued;
 
@@ -62,6 +54,7 @@ final class Intake {
     this.lane = lane;
     this.priority = lane == Lane.LIVE ? Priority.LIVE : Priority.REPLAY;
     this.underWayLimitBytes = lane == Lane.LIVE ? 2 << 20 : 512 << 10;
+    this.waiting = new WaitingFrames<>(lane);
     this.replicas = replicas;
     this.offers = offers;
     this.signatures = signatures;
@@ -69,46 +62,49 @@ final class Intake {
   }
 
   boolean isBusy() {
-    return underWayBytes > 0;
+    return underWay > 0;
   }
 
   /** Takes a frame of events or markers for which the session had credit. */
   void take(Session session, byte[] frame) {
-    Delivery delivery = new Delivery(session, frame);
-    if (lane == Lane.LIVE && waitingBytes == 0 && underWayBytes < underWayLimitBytes) {
-      delivery.start();
-    } else if (waitingBytes >= WAITING_BYTES) {
+    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom()) {
+      start(session, List.of(frame));
+    } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
     } else {
-      (FromAgent.isUrgent(frame) ? waitingUrgent : waiting).add(delivery);
-      waitingBytes += delivery.bytes();
+      // An agent's frame of the recent past may begin up to a window before it.
+      long recentMs = stripe.rulebook().recentMs() + stripe.mission().windowMs();
+      waiting.add(session, frame, stripe.loop().wallMs() - recentMs);
       queueStep();
     }
   }
 
+  private boolean hasRoom() {
+    return underWay < MOST_UNDER_WAY && underWayBytes < underWayLimitBytes;
+  }
+
   private void queueStep() {
-    if (!stepQueued && waitingBytes > 0 && underWayBytes < underWayLimitBytes) {
+    if (!stepQueued && !waiting.isEmpty() && hasRoom()) {
       stepQueued = true;
       stripe.scheduler().defer(priority, this::step);
     }
   }
 
   private int step() {
+    int entries = waiting.serve(this::start);
     stepQueued = false;
-    boolean urgent =
-        !waitingUrgent.isEmpty() && (waiting.isEmpty() || urgentInARow < MOST_URGENT_IN_A_ROW);
-    urgentInARow = urgent ? Math.min(urgentInARow + 1, MOST_URGENT_IN_A_ROW) : 0;
-    Delivery delivery = (urgent ? waitingUrgent : waiting).removeFirst();
-    waitingBytes -= delivery.bytes();
-    int entries = delivery.session.isOpen() ? delivery.start() : 0;
     queueStep();
     return entries;
   }
 
-  /** One frame, until all its parcels have finished. */
+  private int start(Session session, List<byte[]> frames) {
+    return session.isOpen() ? new Delivery(session).start(frames) : 0;
+  }
+
+  /** Some frames of one link, until all their parcels have finished. */
   private final class Delivery implements Offers.Outcome {
     private final Session session;
-    private final byte[] frame;
+    private int bytes;
     private boolean urgent;
 
     /** Whether it is worth three syncs of its own. */
@@ -116,29 +112,30 @@ final class Intake {
 
     private int unfinished = 1;
 
-    Delivery(Session session, byte[] frame) {
+    Delivery(Session session) {
       this.session = session;
-      this.frame = frame;
     }
 
-    int bytes() {
-      return frame.length + FRAME_OVERHEAD_BYTES;
-    }
-
-    int start() {
-      underWayBytes += bytes();
+    int start(List<byte[]> frames) {
+      for (byte[] frame : frames) {
+        bytes += frame.length;
+      }
+      underWay++;
+      underWayBytes += bytes;
       int entries = 0;
       try {
-        FromAgent message = FromAgent.decode(session.agent.index, frame);
-        if (message instanceof FromAgent.Events events) {
-          urgent = events.urgent();
-          pressing =
-              urgent && (session.isHinted() || session.agent.squad.fold.isNews(events.batch()));
-          entries = events.batch().events().size();
-          takeEvents(events.batch());
-        } else if (message instanceof FromAgent.Markers markers) {
-          entries = markers.markers().size();
-          takeMarkers(markers.markers());
+        for (FromAgent message : FromAgent.decodeJoined(session.agent.index, frames)) {
+          if (message instanceof FromAgent.Events events) {
+            urgent |= events.urgent();
+            pressing =
+                events.urgent()
+                    && (session.isHinted() || session.agent.squad.fold.isNews(events.batch()));
+            entries += events.batch().events().size();
+            takeEvents(events.batch());
+          } else if (message instanceof FromAgent.Markers markers) {
+            entries += markers.markers().size();
+            takeMarkers(markers.markers());
+          }
         }
       } catch (MalformedException e) {
         noteProblem(Problem.Cause.MALFORMED, "it sent an unreadable frame: " + e.getMessage());
@@ -250,8 +247,9 @@ final class Intake {
         session.refuse(ToAgent.Refused.Cause.BUSY, "this node could not make a second copy");
       }
       if (--unfinished == 0) {
-        underWayBytes -= bytes();
-        boolean shortOfCredit = session.release(lane, frame.length);
+        underWay--;
+        underWayBytes -= bytes;
+        boolean shortOfCredit = session.release(lane, bytes);
         acknowledgements.queue(session, urgent || shortOfCredit || lane == Lane.REPLAY);
         queueStep();
       }

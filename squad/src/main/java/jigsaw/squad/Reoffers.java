@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
  * checkpoint after a restart, and whatever no peer answered for.
  */
 final class Reoffers {
-  private static final int MOST_UNANSWERED = 128;
+  /** About as much as agents' replay has under way, so that the two share the peers evenly. */
+  private static final int MOST_UNANSWERED_ENTRIES = 64 << 10;
+
+  /** A parcel counts for at least this many entries. */
+  private static final int LEAST_ENTRIES = 64;
 
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Replicas replicas;
   private final Offers offers;
   private final Deque<AgentReplica> waiting = new ArrayDeque<>();
-  private int unanswered;
+  private int unansweredEntries;
   private boolean stepQueued;
 
   Reoffers(StripeContext stripe, StoredLogs logs, Replicas replicas, Offers offers) {
@@ -32,7 +36,10 @@ final class Reoffers {
     if (waiting.isEmpty()) {
       for (SquadReplica squad : replicas.squads()) {
         if (squad.peersHeard(stripe.nowMs()) > 0) {
-          squad.agents.stream().filter(agent -> !agent.unconfirmed.isEmpty()).forEach(waiting::add);
+          // When all three restart, each begins with other squads and so spares its peers those.
+          squad.agents.stream()
+              .filter(agent -> !agent.unconfirmed.isEmpty())
+              .forEach(squad.speaker ? waiting::addFirst : waiting::addLast);
         }
       }
     }
@@ -40,14 +47,24 @@ final class Reoffers {
   }
 
   private void queueStep() {
-    if (!stepQueued && !waiting.isEmpty() && unanswered < MOST_UNANSWERED) {
+    if (!stepQueued && !waiting.isEmpty() && unansweredEntries < MOST_UNANSWERED_ENTRIES) {
       stepQueued = true;
       stripe.scheduler().defer(Priority.REPLAY, this::step);
     }
   }
 
+  /** As long a step as one of an agent's replay, with which it takes turns. */
   private int step() {
+    int entries = 0;
+    while (entries < Parcel.STEP_EVENTS && !waiting.isEmpty()) {
+      entries += Math.max(LEAST_ENTRIES, offerNext());
+    }
     stepQueued = false;
+    queueStep();
+    return entries;
+  }
+
+  private int offerNext() {
     AgentReplica agent = waiting.getFirst();
     agent.unconfirmed = agent.unconfirmed.minus(agent.durable).sharedWith(logs.held(agent.index));
     Parcel parcel = agent.squad.dropped ? null : readOldest(agent);
@@ -56,7 +73,6 @@ final class Reoffers {
     } else {
       offer(agent, parcel);
     }
-    queueStep();
     return parcel == null ? 0 : parcel.count();
   }
 
@@ -71,14 +87,15 @@ final class Reoffers {
   private void offer(AgentReplica agent, Parcel parcel) {
     agent.unconfirmed.of(parcel.log()).remove(parcel.first(), parcel.last());
     agent.offersFromDisk++;
-    unanswered++;
+    int entries = Math.max(LEAST_ENTRIES, parcel.count());
+    unansweredEntries += entries;
     if (parcel.log() == Log.EVENTS) {
       stripe.count(Counters.Name.EVENTS_OFFERED_FROM_DISK, parcel.count());
     }
     Offers.Outcome outcome =
         answered -> {
           agent.offersFromDisk--;
-          unanswered--;
+          unansweredEntries -= entries;
           queueStep();
         };
     // What was just read may have superseded another account, and not be synced yet.

@@ -1,8 +1,5 @@
 package jigsaw.squad;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import jigsaw.host.Loop;
 
 /**
@@ -19,14 +16,11 @@ final class Scheduler {
   private static final int SLICE_EVENTS = Parcel.STEP_EVENTS;
   private static final int LEAST_JOB_EVENTS = 8;
 
-  /** By priority, what one event costs; the shares are 16 : 4 : 1. */
-  private static final int[] PRICE = {1, 4, 16};
-
   private final Loop loop;
-  private final List<Deque<Job>> queues =
-      List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
-  private final long[] spent = new long[PRICE.length];
-  private long spentByLatest;
+
+  /** The priorities' shares are 16 : 4 : 1. */
+  private final RankedQueue<Job> jobs = new RankedQueue<>(1, 4, 16);
+
   private boolean sliceScheduled;
 
   Scheduler(Loop loop) {
@@ -44,10 +38,7 @@ final class Scheduler {
 
   /** Runs the job in a later slice, after those of its priority. The caller bounds their number. */
   void defer(Priority priority, Job job) {
-    int index = priority.ordinal();
-    // Idle time earns no savings with which to shut the others out.
-    spent[index] = Math.max(spent[index], spentByLatest);
-    queues.get(index).add(job);
+    jobs.add(priority.ordinal(), job);
     scheduleSlice();
   }
 
@@ -60,26 +51,12 @@ final class Scheduler {
   }
 
   private void runSlice() {
-    int next = leastServed();
-    for (int left = SLICE_EVENTS; left > 0 && next >= 0; next = leastServed()) {
-      spentByLatest = spent[next];
-      int events = Math.max(LEAST_JOB_EVENTS, queues.get(next).removeFirst().run());
-      spent[next] += (long) events * PRICE[next];
-      left -= events;
+    for (int left = SLICE_EVENTS; left > 0 && !jobs.isEmpty(); ) {
+      left -= jobs.serve(job -> Math.max(LEAST_JOB_EVENTS, job.run()));
     }
     sliceScheduled = false;
-    if (next >= 0) {
+    if (!jobs.isEmpty()) {
       scheduleSlice();
     }
-  }
-
-  private int leastServed() {
-    int least = -1;
-    for (int i = 0; i < spent.length; i++) {
-      if (!queues.get(i).isEmpty() && (least < 0 || spent[i] < spent[least])) {
-        least = i;
-      }
-    }
-    return least;
   }
 }

@@ -70,6 +70,20 @@ class DurabilityTest {
   }
 
   @Test
+  void liveFramesThatHadToWaitAreStoredAsOneBatch() {
+    TestLink other = cluster.connect(1, 0);
+    cluster.node(0).disk().holdSyncs(500);
+    for (int seq = 1; seq <= 700; seq++) {
+      link.send(TestCluster.positions(0, seq, seq));
+      other.send(TestCluster.positions(1, seq, seq));
+    }
+    cluster.await(
+        () -> link.ackedEvents.containsAll(1, 700) && other.ackedEvents.containsAll(1, 700), 2000);
+    assertThat(cluster.counter(0, Counters.Name.BATCHES_FROM_AGENTS)).isLessThan(1100);
+    assertThat(cluster.evidence(2, 1)).isEqualTo(TestCluster.positions(1, 1, 700).events());
+  }
+
+  @Test
   void aFailedSyncStopsTheNodeUnacknowledged() {
     cluster.node(0).disk().failNextSync();
     EventBatch batch = cluster.emission(0, 1, 1);

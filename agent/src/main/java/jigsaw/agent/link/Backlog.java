@@ -9,9 +9,11 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What waits for the replay lane, and the order in which it goes: urgent events, the rest, markers.
+ * What waits for the replay lane, and the order in which it goes: urgent events, the recent past
+ * that live windows look back on, the rest, markers.
  */
 final class Backlog {
   /** Urgent events this close share a frame, which is cheaper than starting another. */
@@ -44,40 +46,50 @@ final class Backlog {
     Items.remove(urgent, events);
   }
 
-  /** Sends one burst, of what is due, and returns its size. */
-  long sendBurst(Session session, DueGate gate) {
+  /** Sends one burst of what is due, between the two pings that time it. */
+  void sendBurst(Session session, DueGate gate, long recentFromMs) {
     long sentBytes = 0;
     while (session.hasCredit(Lane.REPLAY) && sentBytes < session.pacer.burstBytes()) {
       long frameBytes = Math.min(MAX_FRAME_BYTES, session.pacer.burstBytes() - sentBytes);
-      int length = sendEvents(session, gate, frameBytes);
-      if (length == 0) {
-        length = sendMarkers(session, gate, frameBytes);
-      }
-      if (length == 0) {
+      FromAgent.Events events = takeEvents(gate, recentFromMs, frameBytes);
+      List<Marker> markers = events == null ? takeMarkers(gate, frameBytes) : List.of();
+      if (events == null && markers.isEmpty()) {
         break;
       }
-      sentBytes += length;
+      if (sentBytes == 0) {
+        session.ping();
+      }
+      sentBytes +=
+          events != null
+              ? session.send(events)
+              : session.send(new FromAgent.Markers(Lane.REPLAY, markers));
     }
-    return sentBytes;
+    if (sentBytes > 0) {
+      session.pacer.sent(sentBytes);
+      session.ping();
+    }
   }
 
-  private int sendEvents(Session session, DueGate gate, long frameBytes) {
+  private FromAgent.@Nullable Events takeEvents(DueGate gate, long recentFromMs, long frameBytes) {
     RangeSet events = waiting.events();
     if (events.isEmpty()) {
-      return 0;
+      return null;
     }
     // While the node's clock holds events back, they fall due in order.
     long first = gate.holding() ? Long.MAX_VALUE : firstUrgent();
     boolean isUrgent = first != Long.MAX_VALUE;
-    first = isUrgent ? first : events.first(0);
+    if (!isUrgent && !gate.holding()) {
+      first = events.nextPresent(log.firstSeqSince(recentFromMs));
+    }
+    first = first == Long.MAX_VALUE ? events.first(0) : first;
     long end = events.nextAbsent(first);
     end = isUrgent ? Math.min(end, urgent.nextAbsent(first)) : end;
     EventBatch batch = gate.duePart(log.read(first, end - 1, frameBytes));
     if (batch == null) {
-      return 0;
+      return null;
     }
     events.remove(first, batch.lastSeq());
-    return session.send(new FromAgent.Events(Lane.REPLAY, isUrgent, batch));
+    return new FromAgent.Events(Lane.REPLAY, isUrgent, batch);
   }
 
   private long firstUrgent() {
@@ -88,7 +100,7 @@ final class Backlog {
     return seq;
   }
 
-  private int sendMarkers(Session session, DueGate gate, long frameBytes) {
+  private List<Marker> takeMarkers(DueGate gate, long frameBytes) {
     List<Marker> markers = new ArrayList<>();
     RangeSet windows = waiting.windows();
     while (!windows.isEmpty()
@@ -98,6 +110,6 @@ final class Backlog {
       markers.add(Objects.requireNonNull(log.markers().get(window)));
       windows.remove(window, window);
     }
-    return markers.isEmpty() ? 0 : session.send(new FromAgent.Markers(Lane.REPLAY, markers));
+    return markers;
   }
 }

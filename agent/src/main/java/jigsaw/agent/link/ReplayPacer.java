@@ -1,8 +1,10 @@
 package jigsaw.agent.link;
 
 /**
- * Sizes replay's bursts so that a live event queues behind little of it. A ping follows each burst,
- * and the next burst waits for the pong, whose delay shows how long the link took to carry it.
+ * Sizes replay's bursts so that a live event queues behind little of it. A ping goes before each
+ * burst and one after, and the next burst waits for both pongs. The second one's extra delay is
+ * what the link took to carry the burst. A busy node delays both alike, and small bursts would only
+ * add to its work.
  */
 final class ReplayPacer {
   private static final int MIN_BURST_BYTES = 256;
@@ -12,6 +14,8 @@ final class ReplayPacer {
   private int burstBytes = 1024;
   private long leastRoundTripMs = Long.MAX_VALUE;
   private long carriedBytes;
+  private boolean awaitsFirstPong;
+  private long firstRoundTripMs;
 
   int burstBytes() {
     return burstBytes;
@@ -19,11 +23,17 @@ final class ReplayPacer {
 
   void sent(long bytes) {
     carriedBytes = bytes;
+    awaitsFirstPong = true;
   }
 
   void ponged(long roundTripMs) {
     leastRoundTripMs = Math.min(leastRoundTripMs, roundTripMs);
-    long queueMs = roundTripMs - leastRoundTripMs;
+    if (awaitsFirstPong) {
+      awaitsFirstPong = false;
+      firstRoundTripMs = roundTripMs;
+      return;
+    }
+    long queueMs = roundTripMs - firstRoundTripMs;
     // On a long link, shorter bursts than a round trip would leave it mostly idle.
     long targetMs = Math.max(TARGET_QUEUE_MS, leastRoundTripMs / 2);
     if (carriedBytes > 0) {

@@ -8,7 +8,7 @@ import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.spec.Mission;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Loop;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
@@ -52,6 +52,7 @@ public final class Uplink {
   private final Items unanswered = new Items();
   private final StallWatch oldestEvent = new StallWatch();
   private final StallWatch oldestMarker = new StallWatch();
+  private final long recentMs;
   private long hotRules;
   private boolean running;
 
@@ -59,7 +60,7 @@ public final class Uplink {
   public Uplink(
       Loop loop,
       RandomGenerator random,
-      Mission mission,
+      Rulebook rulebook,
       AgentLog log,
       Route route,
       Listener listener) {
@@ -69,7 +70,8 @@ public final class Uplink {
     replicas = new Replicas(route, loop, random, new Answers());
     failover = new Failover(replicas, random);
     backlog = new Backlog(log);
-    gate = new DueGate(loop, mission);
+    gate = new DueGate(loop, rulebook.mission());
+    recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
     starter =
         new Alarm(
@@ -246,11 +248,7 @@ public final class Uplink {
 
   private void replay(Session session) {
     if (!session.awaitsPong() && hasBacklog()) {
-      long sentBytes = backlog.sendBurst(session, gate);
-      if (sentBytes > 0) {
-        session.pacer.sent(sentBytes);
-        session.ping();
-      }
+      backlog.sendBurst(session, gate, loop.wallMs() - recentMs);
     }
   }
 

@@ -127,6 +127,11 @@ public final class AgentLog {
     return new EventBatch(agent, events);
   }
 
+  /** Where the held events from that time on begin, or up to a window sooner. */
+  public long firstSeqSince(long timeMs) {
+    return held.firstSeqSince(timeMs);
+  }
+
   /** Gives every event still held, in order. */
   public void forEachHeld(Consumer<Event> reader) {
     held.chunks().forEach(chunk -> chunk.events().forEach(reader));

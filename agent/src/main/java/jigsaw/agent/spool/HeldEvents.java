@@ -56,6 +56,18 @@ final class HeldEvents {
         : Objects.requireNonNull(chunks.floorEntry(seq)).getValue();
   }
 
+  /** The first number of the newest chunks that hold events from that time on. */
+  long firstSeqSince(long timeMs) {
+    long firstSeq = tailCount > 0 ? tailLast.seq() - tailCount + 1 : Long.MAX_VALUE;
+    for (Chunk chunk : chunks.descendingMap().values()) {
+      if (chunk.lastTimeMs() < timeMs) {
+        break;
+      }
+      firstSeq = chunk.firstSeq();
+    }
+    return firstSeq;
+  }
+
   /** Drops the chunks that touch {@code [first, last]} and lie wholly in the set. */
   void release(long first, long last, RangeSet done) {
     Long start = chunks.floorKey(first);

@@ -12,16 +12,21 @@ import jigsaw.core.rule.collection.CollectionRule;
 import jigsaw.core.rule.occupancy.OccupancyRule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
 
 /** A mission made ready to evaluate. Immutable and thread-safe. */
 public final class Rulebook implements Fact.Reader {
   /** State outlives the last marker by this much, to catch events written behind a marker. */
   public static final int SPARE_WINDOWS = 3;
 
+  /** A longer lookback holds most of any backlog, so that nothing is gained by favouring it. */
+  private static final long LONGEST_RECENT_LOOKBACK_MS = 300_000;
+
   private final Mission mission;
   private final Roster roster;
   private final Reach reach;
   private final List<Rule> rules;
+  private final long recentMs;
 
   public Rulebook(Mission mission) {
     this.mission = mission;
@@ -29,6 +34,13 @@ public final class Rulebook implements Fact.Reader {
     this.reach = new Reach(mission);
     this.rules =
         IntStream.range(0, mission.rules().size()).mapToObj(i -> compile(mission, i)).toList();
+    this.recentMs =
+        2 * mission.windowMs()
+            + mission.rules().stream()
+                .mapToLong(RuleSpec::withinMs)
+                .filter(withinMs -> withinMs <= LONGEST_RECENT_LOOKBACK_MS)
+                .max()
+                .orElse(0);
   }
 
   public Mission mission() {
@@ -41,6 +53,11 @@ public final class Rulebook implements Fact.Reader {
 
   public Reach reach() {
     return reach;
+  }
+
+  /** How far back the last two windows look. That much of a backlog travels ahead of the rest. */
+  public long recentMs() {
+    return recentMs;
   }
 
   public List<Rule> rules() {

@@ -1,10 +1,13 @@
 package jigsaw.wire.agent;
 
+import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.Marker;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
@@ -26,6 +29,47 @@ public sealed interface FromAgent {
   /** Whether the frame holds urgent events, without reading them. */
   static boolean isUrgent(byte[] frame) {
     return frame.length > 0 && (frame[0] & ~1) == EVENTS + 2;
+  }
+
+  /** The time of the frame's first event, without reading the rest; 0 if it has no such event. */
+  static long firstTimeMs(byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    try {
+      if ((in.u8() & ~3) != EVENTS) {
+        return 0;
+      }
+      long firstSeq = in.varint();
+      in.count();
+      return EventCodec.read(firstSeq, EventCodec.ORIGIN, in).timeMs();
+    } catch (MalformedException e) {
+      return 0;
+    }
+  }
+
+  /** Reads frames of one lane, and joins the batches that continue each other. */
+  static List<FromAgent> decodeJoined(int agent, List<byte[]> frames) {
+    if (frames.size() == 1) {
+      return List.of(decode(agent, frames.getFirst()));
+    }
+    List<FromAgent> messages = new ArrayList<>();
+    List<Event> run = new ArrayList<>();
+    int runIndex = 0;
+    for (byte[] frame : frames) {
+      FromAgent message = decode(agent, frame);
+      if (message instanceof Events next) {
+        if (run.isEmpty() || next.batch.firstSeq() != run.getLast().seq() + 1) {
+          run = new ArrayList<>();
+          runIndex = messages.size();
+          messages.add(next);
+        }
+        run.addAll(next.batch.events());
+        boolean urgent = next.urgent || ((Events) messages.get(runIndex)).urgent;
+        messages.set(runIndex, new Events(next.lane, urgent, new EventBatch(agent, run)));
+      } else {
+        messages.add(message);
+      }
+    }
+    return messages;
   }
 
   /**

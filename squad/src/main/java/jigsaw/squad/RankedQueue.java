@@ -1,0 +1,56 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** Work in ranks. Those that have some share the service in fixed proportions, so none starves. */
+final class RankedQueue<T> {
+  private final int[] prices;
+  private final List<Deque<T>> ranks = new ArrayList<>();
+  private final long[] spent;
+  private long spentByLatest;
+  private int size;
+
+  /** By rank, what a unit of work costs. A rank's share is the inverse of its price. */
+  RankedQueue(int... prices) {
+    this.prices = prices;
+    this.spent = new long[prices.length];
+    for (int rank = 0; rank < prices.length; rank++) {
+      ranks.add(new ArrayDeque<>());
+    }
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  void add(int rank, T item) {
+    // Idle time earns no savings with which to shut the others out.
+    spent[rank] = Math.max(spent[rank], spentByLatest);
+    ranks.get(rank).add(item);
+    size++;
+  }
+
+  /** Gives the next item to {@code work}, and returns the units that this says it took. */
+  int serve(ToIntFunction<T> work) {
+    int rank = leastServed();
+    spentByLatest = spent[rank];
+    size--;
+    int units = work.applyAsInt(ranks.get(rank).removeFirst());
+    spent[rank] += (long) units * prices[rank];
+    return units;
+  }
+
+  private int leastServed() {
+    int least = -1;
+    for (int rank = 0; rank < spent.length; rank++) {
+      if (!ranks.get(rank).isEmpty() && (least < 0 || spent[rank] < spent[least])) {
+        least = rank;
+      }
+    }
+    return least;
+  }
+}

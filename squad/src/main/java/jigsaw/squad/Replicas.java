@@ -138,6 +138,7 @@ final class Replicas {
 
   void drop(SquadReplica squad) {
     squad.dropped = true;
+    squad.fold.foldDeferred();
     squad.reports.release();
     squads.remove(squad.index);
     squad.agents.forEach(agent -> agents[agent.index] = null);
@@ -201,15 +202,18 @@ final class Replicas {
       agent.unconfirmed.add(parcel);
       return null;
     }
+    if (urgent) {
+      agent.squad.fold.foldDeferredOf(agent.index);
+    }
     reports.beginFolding(urgent, parcel.firstTimeMs(stripe.mission()));
     for (Parcel run : parcel.without(differing)) {
-      fold(agent, run);
+      fold(agent, run, urgent);
     }
     reports.endFolding();
     return differing;
   }
 
-  private void fold(AgentReplica agent, Parcel parcel) {
+  private void fold(AgentReplica agent, Parcel parcel, boolean urgent) {
     RangeSet durable = agent.durable.of(parcel.log());
     if (durable.containsAll(parcel.first(), parcel.last())) {
       return;
@@ -221,7 +225,11 @@ final class Replicas {
                 ? 0
                 : durable.within(parcel.first(), parcel.last()).size();
         stripe.count(Counters.Name.EVENTS_DURABLE, parcel.count() - known);
-        agent.squad.fold.fold(batch);
+        if (urgent || agent.squad.reports.isSpeaking()) {
+          agent.squad.fold.fold(batch);
+        } else {
+          agent.squad.fold.foldLater(batch);
+        }
       }
       case Parcel.OfMarker(Marker marker) -> agent.squad.fold.fold(marker);
     }

@@ -25,6 +25,10 @@ final class SquadReports implements FoldSink {
     return held;
   }
 
+  boolean isSpeaking() {
+    return speaking;
+  }
+
   /** Returns whether it has only now begun to speak. */
   boolean setSpeaking(boolean speaks) {
     boolean begins = speaks && !speaking;

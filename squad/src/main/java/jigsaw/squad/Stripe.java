@@ -211,7 +211,10 @@ final class Stripe implements PeerChannels.Listener {
       if (!squad.reconciled) {
         context.steadiness().upset();
       }
-      tookOver |= squad.reports.setSpeaking(squad.speaker || !steady || !squad.arePeersSteady());
+      if (squad.reports.setSpeaking(squad.speaker || !steady || !squad.arePeersSteady())) {
+        squad.fold.foldDeferred();
+        tookOver = true;
+      }
       if ((ticks + (long) TICKS_PER_REPORT * squad.index) % TICKS_PER_RELEASE == 0) {
         squad.reports.release();
       }

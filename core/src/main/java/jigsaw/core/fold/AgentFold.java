@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AgentFold {
   private static final int MOST_EVENTS_PER_READ = 4096;
+  private static final int MOST_EVENTS_READ_AT_ONCE = 256;
 
   /** Every place that an agent blocks repeats its gaps, so any more are named as one. */
   private static final int MOST_REPORTED_RANGES = 32;
@@ -85,6 +86,12 @@ final class AgentFold {
   /** Folds the events that are not folded yet. */
   void fold(EventBatch batch) {
     long strayedBefore = strayedSeq;
+    // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
+    if (batch.firstSeq() > sealer.nextSeq()
+        && batch.firstSeq() - sealer.nextSeq() <= MOST_EVENTS_READ_AT_ONCE
+        && log.numbers().containsAll(sealer.nextSeq(), batch.firstSeq() - 1)) {
+      catchUp(MOST_EVENTS_READ_AT_ONCE);
+    }
     long from = log.numbers().nextAbsent(batch.firstSeq());
     while (from <= batch.lastSeq()) {
       long through = Math.min(batch.lastSeq(), log.numbers().nextPresent(from) - 1);
@@ -189,8 +196,8 @@ final class AgentFold {
   }
 
   /** Tells the shards what a blocker lacks now, if that has changed. */
-  void reportIfUnsealedAt(long timeMs) {
-    if (unreported && sealer.markedEndMs() < timeMs) {
+  void reportIfChanged() {
+    if (unreported) {
       reportCoverage();
     }
   }

@@ -49,6 +49,8 @@ public final class SquadFold {
   /** By slot, the latest latitude and longitude, side by side so that a search reads one array. */
   private final int[] positions;
 
+  private final Deferred deferred;
+
   public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
     this.rulebook = rulebook;
     this.squad = squad;
@@ -60,27 +62,58 @@ public final class SquadFold {
             .map(agent -> new AgentFold(rulebook, agent, folders, source, sink))
             .toList();
     this.positions = new int[2 * agents.size()];
+    this.deferred = new Deferred(agents.size());
   }
 
   public void fold(EventBatch batch) {
-    of(batch.agent()).fold(batch);
+    current(batch.agent()).fold(batch);
     noteChange(rulebook.roster().slotOf(batch.agent()));
   }
 
+  /**
+   * Takes events whose facts are not needed yet, as another replica reports them. They are folded
+   * with their agent's next few, or before anything that depends on them.
+   */
+  public void foldLater(EventBatch batch) {
+    int slot = rulebook.roster().slotOf(batch.agent());
+    if (deferred.add(slot, batch)) {
+      notePosition(slot, batch.last());
+    } else {
+      fold(batch);
+    }
+  }
+
+  /** Folds all that {@link #foldLater} has kept. */
+  public void foldDeferred() {
+    IntStream.range(0, agents.size()).forEach(this::foldDeferredIn);
+  }
+
+  public void foldDeferredOf(int agent) {
+    foldDeferredIn(rulebook.roster().slotOf(agent));
+  }
+
+  private void foldDeferredIn(int slot) {
+    EventBatch batch = deferred.take(slot);
+    if (batch != null) {
+      agents.get(slot).fold(batch);
+      noteChange(slot);
+    }
+  }
+
   public void fold(Marker marker) {
-    of(marker.agent()).fold(marker);
+    current(marker.agent()).fold(marker);
     noteChange(rulebook.roster().slotOf(marker.agent()));
   }
 
   /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */
   public boolean isNews(EventBatch batch) {
-    Event before = of(batch.agent()).log().edge(batch.firstSeq() - 1);
+    Event before = current(batch.agent()).log().edge(batch.firstSeq() - 1);
     return folders.stream().anyMatch(folder -> folder.isNews(batch, before));
   }
 
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
   public void twoAccounts(int agent, long seq) {
-    of(agent).twoAccounts(seq);
+    current(agent).twoAccounts(seq);
   }
 
   /**
@@ -139,7 +172,9 @@ public final class SquadFold {
     RangeSet owedSeconds = new RangeSet();
     for (int member : rulebook.roster().members(squad)) {
       AgentFold agent = of(member);
-      agent.reportIfUnsealedAt(dueMs);
+      if (agent.markedEndMs() < dueMs) {
+        current(member).reportIfChanged();
+      }
       Service service = mission.service(member);
       if (agent.owesThePast()) {
         // A total that was dropped halfway would start again from nothing.
@@ -157,10 +192,12 @@ public final class SquadFold {
 
   /** Reports every agent's coverage, as a new stream needs. */
   public void reportAllCoverage() {
+    foldDeferred();
     agents.forEach(AgentFold::reportCoverage);
   }
 
   public Testimony testify(Inquiry inquiry) {
+    foldDeferred();
     if (inquiry.window() != Inquiry.RETELLING) {
       return folders.get(inquiry.rule()).testify(inquiry, new Folded());
     }
@@ -199,6 +236,7 @@ public final class SquadFold {
    * Writes a checkpoint. It is whole only with all that the sink has taken and not yet delivered.
    */
   public void write(ByteWriter out) {
+    foldDeferred();
     out.u8(VERSION)
         .varint(rulebook.mission().edition())
         .varint(folders.size())
@@ -232,9 +270,20 @@ public final class SquadFold {
     }
     Event latest = agent.log().tail();
     if (latest != null) {
-      positions[2 * slot] = latest.latE7();
-      positions[2 * slot + 1] = latest.lonE7();
+      deferred.followFrom(slot, latest.seq());
+      notePosition(slot, latest);
     }
+  }
+
+  private void notePosition(int slot, Event latest) {
+    positions[2 * slot] = latest.latE7();
+    positions[2 * slot + 1] = latest.lonE7();
+  }
+
+  /** The agent's state, with nothing deferred. */
+  private AgentFold current(int agent) {
+    foldDeferredOf(agent);
+    return of(agent);
   }
 
   private Shape shapeOf(long hotKey) {

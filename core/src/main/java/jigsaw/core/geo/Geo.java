@@ -43,17 +43,17 @@ public final class Geo {
   }
 
   /** Metres in one unit of latitude. */
-  static double northM(double lat) {
+  public static double northM(double lat) {
     return lookUp(NORTH_M, lat);
   }
 
   /** Metres in one unit of longitude. */
-  static double eastM(double lat) {
+  public static double eastM(double lat) {
     return lookUp(EAST_M, lat);
   }
 
   /** A difference of longitudes, taken the short way round. */
-  static double wrapped(double east) {
+  public static double wrapped(double east) {
     return Math.abs(east) <= FULL_TURN / 2 ? east : east - Math.copySign(FULL_TURN, east);
   }
 

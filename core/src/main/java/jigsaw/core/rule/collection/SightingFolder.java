@@ -62,8 +62,8 @@ final class SightingFolder implements Folder {
         && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS;
   }
 
-  private static long key(int site, int kind) {
-    return (long) site << 20 | kind;
+  private long key(int site, int kind) {
+    return (long) site * rule.spec().kinds().size() + kind;
   }
 
   private void report(int site, int kind, Sighting seen) {

@@ -286,7 +286,7 @@ components:
         first: {type: integer}
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired]}
     Event:
       type: object
       required: [agent, seq, t, type]

@@ -18,6 +18,7 @@ const CAUSES = {
   blind: "blind",
   no_fix: "no fix",
   declared_lost: "declared lost",
+  expired: "expired",
   future_dated: "clock ahead",
   bad_signature: "bad signature",
   other_mission: "another mission",

@@ -70,6 +70,8 @@ public final class VerdictText {
       case TWO_ACCOUNTS -> awaits + ": it gave two accounts of its log after " + since;
       case BLIND -> "lost: " + agent + " was blind from " + since;
       case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;
+      case EXPIRED ->
+          "lost: the evidence of " + agent + " up to #" + missing.last() + " has expired";
       case NO_FIX -> "lost: " + agent + " had no fix from " + since;
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };

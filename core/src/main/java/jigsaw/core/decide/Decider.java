@@ -19,6 +19,7 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
+import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
@@ -382,6 +383,21 @@ public final class Decider {
   /** The end of an owned place's last settled window. */
   public long settledThroughMs(int rule, int place) {
     return dockets.get(docketOf[rule][place]).settledThroughMs();
+  }
+
+  /** The evidence that any record after those given so far could name or rest on. */
+  public Needs needs() {
+    Needs needs = new Needs();
+    needs.holdFrom(mission.startOf(Math.min(keptFrom, now.ended())));
+    dockets.forEach(docket -> docket.addNeeds(needs));
+    limits.addNeeds(needs);
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      // Nothing else waits for these, so their spools may be arriving only now.
+      if (mission.service(agent).leaves()) {
+        needs.holdFrom(agent, coverage.of(agent).sealedSeq() + 1);
+      }
+    }
+    return needs;
   }
 
   /** The most that any replica has reported of the agent. */

@@ -15,6 +15,7 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
+import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
@@ -103,6 +104,15 @@ final class Docket {
   }
 
   void accept(Doubt doubt) {
+    boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
+    long to = mission.windowOf(rule.lastAffectedMs(doubt.throughMs())) + 1;
+    // Every agent raises this one, so a few are named and the rest must be cheap.
+    if (expired
+        && ((to <= settledTo && findings.reserved().isEmpty())
+            || lost.covers(doubt.cause(), openIn(0, to)))) {
+      return;
+    }
+
     AgentSpec agent = mission.career(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
     long earliestMs =
         rule.spec().scope() == RuleSpec.Scope.FLEET
@@ -110,14 +120,17 @@ final class Docket {
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
       long from = mission.windowOf(Math.max(earliestMs, doubt.fromMs()));
-      long to = mission.windowOf(rule.lastAffectedMs(doubt.throughMs())) + 1;
-      RangeSet open = findings.reserved().within(from, to - 1);
-      open.add(Math.max(settledTo, from), Math.min(to, endWindow) - 1);
+      RangeSet open = openIn(from, to);
       for (int i = 0; i < open.rangeCount(); i++) {
         lost.add(
             open.first(i),
             open.last(i) + 1,
-            new Missing(doubt.agent(), doubt.seq(), doubt.seq(), doubt.fromMs(), doubt.cause()));
+            new Missing(
+                doubt.agent(),
+                expired ? 1 : doubt.seq(),
+                doubt.seq(),
+                doubt.fromMs(),
+                doubt.cause()));
       }
     }
   }
@@ -155,6 +168,13 @@ final class Docket {
     } else if (retrial != null) {
       retrial.accept(testimony, settledTo);
     }
+  }
+
+  /** The windows in {@code [from, to)} whose answer can still change. */
+  private RangeSet openIn(long from, long to) {
+    RangeSet open = findings.reserved().within(from, to - 1);
+    open.add(Math.max(settledTo, from), Math.min(to, endWindow) - 1);
+    return open;
   }
 
   /** Adds to {@code out} what has been decided since the last call. */
@@ -212,13 +232,21 @@ final class Docket {
     return records;
   }
 
+  void addNeeds(Needs needs) {
+    findings.addNeeds(needs);
+    if (retrial != null) {
+      needs.holdFrom(0);
+    }
+  }
+
   void forgetBefore(long window) {
     prepared = null;
     if (retrial != null && !retrial.isOverBy(window)) {
       return;
     }
     retrial = null;
-    findings.forgetBefore(Math.min(window, settledTo));
+    // Facts keep coming for a place that has ended.
+    findings.forgetBefore(settledTo >= endWindow ? window : Math.min(window, settledTo));
     lost.forgetBefore(findings.keptFrom(), findings.reserved());
   }
 
@@ -333,7 +361,9 @@ final class Docket {
   private boolean atRisk(Verdict.Subject about, List<Missing> missing) {
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
-      if (range.cause() == Missing.Cause.STRAYED || range.cause() == Missing.Cause.FOLDING) {
+      if (range.cause() == Missing.Cause.STRAYED
+          || range.cause() == Missing.Cause.FOLDING
+          || range.cause() == Missing.Cause.EXPIRED) {
         return true;
       }
       suspects.merge(

@@ -14,6 +14,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
+import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
@@ -170,6 +171,29 @@ final class Findings {
         broken.remove(over.first(i), over.last(i));
       }
     }
+  }
+
+  /** Adds the evidence of every window that may still be judged. */
+  void addNeeds(Needs needs) {
+    long lookbackMs = rule.spec().withinMs();
+    for (int i = 0; i < reserved.rangeCount(); i++) {
+      needs.keep(
+          mission.startOf(reserved.first(i) - 1) - lookbackMs, mission.endOf(reserved.last(i) + 1));
+    }
+    gatherings.values().forEach(open -> needs.holdFrom(open.inquiry().fromMs()));
+    long keptFromMs = mission.startOf(keptFrom);
+    if (keptFromMs < rule.span(place).toMs()) {
+      needs.holdFrom(keptFromMs - lookbackMs);
+    }
+    state.forEachEarlierPiece(
+        keptFromMs,
+        (events, lasting) -> {
+          if (lasting && keptFromMs < rule.span(place).toMs()) {
+            needs.holdFrom(events.agent(), events.first());
+          } else if (!lasting && !reserved.isEmpty()) {
+            needs.keep(events);
+          }
+        });
   }
 
   long keptFrom() {

@@ -10,6 +10,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
+import jigsaw.core.retain.Needs;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
@@ -51,6 +52,12 @@ final class LimitsDocket {
   /** The events, of which some broke their agent's limits, prove a Clear wrong. */
   void contradicted(Verdict.Subject clear, List<EventRange> events) {
     unblamed.add(new Contradiction(clear, events));
+  }
+
+  /** Adds the events that records will name and the feed does not yet. */
+  void addNeeds(Needs needs) {
+    unpublished.forEach(breach -> breach.events().forEach(needs::keep));
+    unblamed.forEach(contradiction -> contradiction.events().forEach(needs::keep));
   }
 
   /** The window after the last one with a published breach. */

@@ -36,6 +36,15 @@ final class LostSpans {
     spans.add(new Span(from, to, missing));
   }
 
+  /** Whether all these windows are already blocked for that cause. */
+  boolean covers(Missing.Cause cause, RangeSet windows) {
+    RangeSet left = windows.copy();
+    spans.stream()
+        .filter(span -> span.missing().cause() == cause)
+        .forEach(span -> left.remove(span.from(), span.to() - 1));
+    return left.isEmpty();
+  }
+
   List<Missing> at(long window) {
     return spans.isEmpty()
         ? List.of()

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -57,6 +58,11 @@ final class AgentFold {
   private Missing.@Nullable Cause fault;
   private boolean unreported;
 
+  /**
+   * Landmarks were checked with their neighbours when they arrived, so they raise no breach now.
+   */
+  private boolean skipping;
+
   AgentFold(Rulebook rulebook, int agent, List<Folder> folders, EventSource source, FoldSink sink) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
@@ -102,6 +108,26 @@ final class AgentFold {
     if (strayedSeq > strayedBefore) {
       reportCoverage();
     }
+  }
+
+  /** Takes all up to the base as folded and sealed. Nothing after it may have been folded. */
+  void skipTo(Base base) {
+    ExpiredDoubt.raise(rulebook, base, sink);
+    skipping = true;
+    for (Event landmark : base.landmarks()) {
+      if (landmark.seq() >= sealer.nextSeq() && counts(landmark)) {
+        limits.accept(landmark);
+        whereabouts.accept(landmark);
+      }
+    }
+    skipping = false;
+    if (!base.landmarks().isEmpty()) {
+      log.skipTo(base.landmarks().getLast());
+    }
+    windows.add(0, base.marker().window());
+    sealer.skipTo(base);
+    reportSealedStay();
+    reportCoverage();
   }
 
   void fold(Marker marker) {
@@ -346,6 +372,9 @@ final class AgentFold {
   }
 
   private void breached(Breach breach, Event event) {
+    if (skipping) {
+      return;
+    }
     sink.breach(breach);
     if (voidsReach(breach.limit(), event)) {
       strayedSeq = Math.max(strayedSeq, event.seq());

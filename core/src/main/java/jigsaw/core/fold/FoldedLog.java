@@ -53,6 +53,13 @@ final class FoldedLog {
     }
   }
 
+  /** Records all events up to this one, of which none after it is folded. */
+  void skipTo(Event last) {
+    numbers.add(1, last.seq());
+    edges.clear();
+    tail = last;
+  }
+
   void write(ByteWriter out) {
     numbers.write(out);
     StoredEvents.writeOptional(tail, out.list(edges.values(), StoredEvents::write));

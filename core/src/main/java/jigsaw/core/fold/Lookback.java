@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -33,6 +34,7 @@ final class Lookback {
   private final long wholeThroughSeq;
 
   private final Whereabouts whereabouts;
+  private final FoldSink sink;
   private long firstSeq = UNLOCATED;
 
   Lookback(
@@ -48,6 +50,7 @@ final class Lookback {
     this.afterEdition = afterEdition;
     this.throughEdition = throughEdition;
     this.owed = owed;
+    this.sink = sink;
     this.wholeThroughSeq = wholeThroughSeq;
     this.whereabouts = new Whereabouts(rulebook, agent, sink);
   }
@@ -66,6 +69,11 @@ final class Lookback {
     if (firstSeq == UNLOCATED) {
       locate(source, live);
       return maxEvents;
+    }
+    Base base = source.base(agent);
+    if (base != null && owed.first(0) <= base.lastSeq()) {
+      skipTo(base);
+      return 1;
     }
     long from = owed.first(0);
     EventBatch batch = source.read(agent, from, Math.min(owed.last(0), from + maxEvents - 1));
@@ -89,6 +97,18 @@ final class Lookback {
     return batch.events().size();
   }
 
+  private void skipTo(Base base) {
+    ExpiredDoubt.raise(rulebook, base, sink);
+    for (Event landmark : base.landmarks()) {
+      if (landmark.seq() >= owed.first(0)
+          && landmark.seq() <= wholeThroughSeq
+          && landmark.timeMs() >= rulebook.mission().countsFromMs(agent)) {
+        whereabouts.accept(landmark);
+      }
+    }
+    owed.remove(0, base.lastSeq());
+  }
+
   private boolean isAdded(Rule rule, int place) {
     int edition = rule.span(place).edition();
     return edition > afterEdition && edition <= throughEdition;
@@ -98,20 +118,24 @@ final class Lookback {
   private void locate(EventSource source, Whereabouts live) {
     long sinceMs = rulebook.sinceMsOfPlacesAfter(afterEdition);
     long before = lastBefore(sinceMs, source, agent, wholeThroughSeq);
+    long floor = baseSeq(source, agent);
     long seq = Math.min(before, live.firstSeqBlindAt(sinceMs));
-    for (long step = 1; seq > 1 && !isAnchor(source.read(agent, seq, seq), sinceMs); step *= 2) {
+    for (long step = 1;
+        seq > Math.max(1, floor) && !isAnchor(source.read(agent, seq, seq), sinceMs);
+        step *= 2) {
       seq -= step;
     }
-    firstSeq = Math.max(1, seq);
+    firstSeq = seq <= floor ? 1 : seq;
     owed.remove(0, firstSeq - 1);
   }
 
   /**
-   * The number of the last event before the time, or 0, in a log that is whole up to {@code
-   * throughSeq}.
+   * The number of the last event before the time, but not before its base, in a log that is whole
+   * up to {@code throughSeq}.
    */
   static long lastBefore(long sinceMs, EventSource source, int agent, long throughSeq) {
-    long before = 0;
+    // Kept events lie between expired ones, where a search would lose its way.
+    long before = Math.min(baseSeq(source, agent), throughSeq);
     for (long after = throughSeq + 1; after - before > 1; ) {
       long middle = (before + after) >>> 1;
       EventBatch probe = source.read(agent, middle, middle);
@@ -123,6 +147,11 @@ final class Lookback {
       }
     }
     return before;
+  }
+
+  private static long baseSeq(EventSource source, int agent) {
+    Base base = source.base(agent);
+    return base == null ? 0 : base.lastSeq();
   }
 
   private static boolean isAnchor(@Nullable EventBatch one, long sinceMs) {

@@ -6,6 +6,7 @@ import java.util.Deque;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -118,6 +119,18 @@ final class Sealer {
     }
     markedEndMs = endMs;
     return Outcome.SEALED;
+  }
+
+  /**
+   * Goes on from the base as if its marker had just sealed, after {@link Whereabouts} has done so.
+   */
+  void skipTo(Base base) {
+    latest = base.landmarks().isEmpty() ? null : base.landmarks().getLast();
+    chain = new DigestChain(mission.windowMs(), base.marker().digest());
+    hashedSeq = base.lastSeq();
+    markedEndMs = mission.endOf(base.marker().window());
+    boundaries.clear();
+    boundaries.add(new Boundary(latest, base.marker().digest(), whereabouts.anchor()));
   }
 
   private void closeSegment() {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Shape;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -103,6 +104,22 @@ public final class SquadFold {
   public void fold(Marker marker) {
     current(marker.agent()).fold(marker);
     noteChange(rulebook.roster().slotOf(marker.agent()));
+  }
+
+  /** Starts a log from its base. Nothing after the base may have been folded. */
+  public void skipTo(Base base) {
+    of(base.agent()).skipTo(base);
+    noteChange(rulebook.roster().slotOf(base.agent()));
+  }
+
+  /**
+   * Whether the log is sealed through the base, so that this fold needs nothing that expires with
+   * it.
+   */
+  public boolean hasPassed(Base base) {
+    Coverage coverage = coverage(base.agent());
+    return coverage.sealedSeq() >= base.lastSeq()
+        && coverage.markedEndMs() >= rulebook.mission().endOf(base.marker().window());
   }
 
   /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */

@@ -14,4 +14,9 @@ public interface EventSource {
 
   /** At least the agent's stored events with times in {@code [fromMs, toMs)}, each once. */
   void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches);
+
+  /** Where the agent's log begins, or null if none of it has expired. */
+  default @Nullable Base base(int agent) {
+    return null;
+  }
 }

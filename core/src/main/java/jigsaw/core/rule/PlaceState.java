@@ -42,9 +42,19 @@ public interface PlaceState {
    */
   void forget(long fromMs, long toMs);
 
+  /** Gives the events from before that time and its lookback that a proof could still name. */
+  default void forEachEarlierPiece(long timeMs, EarlierPieces pieces) {}
+
   void write(ByteWriter out);
 
   void restore(ByteReader in);
+
+  /**
+   * Takes events; {@code lasting} says that they matter to the time asked about, or a later one.
+   */
+  interface EarlierPieces {
+    void accept(EventRange events, boolean lasting);
+  }
 
   /** Takes a span of time, both ends included. */
   interface Span {

@@ -26,7 +26,9 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     NO_FIX,
     DECLARED_LOST,
     /** Its squad is still reading the past for a place that a change has added. */
-    FOLDING
+    FOLDING,
+    /** It was received and has since been deleted, and this place never saw it. */
+    EXPIRED
   }
 
   public void write(ByteWriter out) {

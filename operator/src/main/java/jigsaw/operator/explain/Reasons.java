@@ -20,6 +20,7 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       case NO_FIX -> "it had no fix within reach from " + since;
       case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
+      case EXPIRED -> "its evidence up to that number had expired before this place could read it";
       case STRAYED -> "its unsealed events break its limits, so it could be anywhere";
       case WRONG_DIGEST -> "its marker does not match its events, and " + reach(coverage);
       case TWO_ACCOUNTS -> "it gave two accounts of its log, and " + reach(coverage);

@@ -145,6 +145,19 @@ final class CellState implements PlaceState {
   }
 
   @Override
+  public void forEachEarlierPiece(long timeMs, EarlierPieces pieces) {
+    agents.forEach(
+        (agent, stays) ->
+            stays.stream()
+                .filter(stay -> stay.fromMs() < timeMs)
+                .forEach(
+                    stay ->
+                        pieces.accept(
+                            new EventRange(agent, stay.firstSeq(), stay.lastSeq()),
+                            stay.toMs() >= timeMs)));
+  }
+
+  @Override
   public void write(ByteWriter out) {
     Columns columns = new Columns();
     out.list(

@@ -1,0 +1,85 @@
+package jigsaw.core.log;
+
+import java.util.List;
+import java.util.zip.CRC32C;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/**
+ * Where an agent's log begins once its older part has expired. It is evidence, not fold state, so
+ * it means the same on every replica and under every version of the mission.
+ *
+ * @param marker a marker that sealed the log; its digest carries the chain on
+ * @param throughMs no event up to the marker is dated later
+ * @param landmarks the events up to the marker that say where the agent was and whether it was
+ *     blind, in order; the marker's last event is among them
+ * @param keptEvents numbers up to the marker that do not expire, in whole windows
+ * @param keptWindows earlier markers that do not expire, as they seal those events
+ */
+public record Base(
+    Marker marker,
+    long throughMs,
+    List<Event> landmarks,
+    RangeSet keptEvents,
+    RangeSet keptWindows) {
+  /** The {@link #version} of a log from which nothing has expired. */
+  public static final long NO_VERSION = 0;
+
+  private static final int CHECKSUM_BITS = 24;
+
+  /** A base that says nothing but what the marker signs. */
+  public static Base bare(Marker marker) {
+    // Dated before any mission, so no rule or limit reads it.
+    List<Event> last =
+        marker.lastSeq() == 0
+            ? List.of()
+            : List.of(Event.position(0, 0, 0).stamped(marker.lastSeq(), 0));
+    return new Base(marker, 0, last, new RangeSet(), new RangeSet());
+  }
+
+  public int agent() {
+    return marker.agent();
+  }
+
+  public long lastSeq() {
+    return marker.lastSeq();
+  }
+
+  public RangeSet expiredEvents() {
+    return RangeSet.of(1, lastSeq()).minus(keptEvents);
+  }
+
+  public RangeSet expiredWindows() {
+    return RangeSet.of(0, marker.window() - 1).minus(keptWindows);
+  }
+
+  /** Orders an agent's bases by their markers, and those of one marker in some agreed way. */
+  public long version() {
+    ByteWriter out = new ByteWriter();
+    write(out);
+    CRC32C crc = new CRC32C();
+    crc.update(out.array(), 0, out.size());
+    return (marker.window() + 1) << CHECKSUM_BITS | (crc.getValue() & ((1 << CHECKSUM_BITS) - 1));
+  }
+
+  public void write(ByteWriter out) {
+    marker.write(out.varint(agent()));
+    out.varint(throughMs)
+        .list(landmarks, (event, to) -> new EventBatch(agent(), List.of(event)).write(to));
+    keptEvents.write(out);
+    keptWindows.write(out);
+  }
+
+  public static Base read(ByteReader in) {
+    Marker marker = Marker.read(in.index(), in);
+    long throughMs = in.varint();
+    List<Event> landmarks = in.list(from -> EventBatch.read(marker.agent(), from).first());
+    if (throughMs < 0
+        || throughMs > Event.MAX_TIME_MS
+        || marker.lastSeq() != (landmarks.isEmpty() ? 0 : landmarks.getLast().seq())) {
+      throw new MalformedException("a log's base does not fit its marker");
+    }
+    return new Base(marker, throughMs, landmarks, RangeSet.read(in), RangeSet.read(in));
+  }
+}

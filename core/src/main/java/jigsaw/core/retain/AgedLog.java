@@ -1,0 +1,17 @@
+package jigsaw.core.retain;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.log.Marker;
+import org.jspecify.annotations.Nullable;
+
+/** One agent's stored log after its base, as far as it can be read. */
+public interface AgedLog {
+  /** The events up to this number all arrived long enough ago to expire. */
+  long agedThroughSeq();
+
+  /** The next marker that arrived long enough ago, in the order of windows, or null. */
+  @Nullable Marker nextAgedMarker();
+
+  /** The event, whatever its age, or null. Reading in order is cheap. */
+  @Nullable Event event(long seq);
+}

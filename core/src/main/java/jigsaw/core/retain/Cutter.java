@@ -1,0 +1,178 @@
+package jigsaw.core.retain;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import jigsaw.core.log.Base;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds an agent's next {@link Base}. It reads and hashes all that would expire, so a base stands
+ * only on a marker that it has itself matched with the stored events.
+ */
+public final class Cutter {
+  /** Bounds one call's time and memory. What is left waits for the next. */
+  private static final long MOST_EVENTS = 1 << 20;
+
+  private static final int MOST_MARKERS = 1 << 16;
+
+  /** How far to look for the fix that follows a base. */
+  private static final int LOOK_AHEAD_EVENTS = 4096;
+
+  /** The events from one matched marker to the next, of which there may be none. */
+  private record Step(long afterWindow, long window, EventRange events, long firstMs, long lastMs) {
+    boolean isIdle() {
+      return events.last() < events.first();
+    }
+  }
+
+  private final Mission mission;
+  private final Coverage sealed;
+  private final Base from;
+  private final AgedLog log;
+  private final Needs needs;
+  private final DigestChain chain;
+  private final Landmarks landmarks;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** The base at the last matched marker, before it is known what stays. */
+  private Base reached;
+
+  private long seq;
+  private long firstMs = Long.MAX_VALUE;
+  private long lastMs;
+
+  private Cutter(Mission mission, Coverage sealed, Base from, AgedLog log, Needs needs) {
+    this.mission = mission;
+    this.sealed = sealed;
+    this.from = from;
+    this.log = log;
+    this.needs = needs;
+    chain = new DigestChain(mission.windowMs(), from.marker().digest());
+    landmarks = new Landmarks(mission.countsFromMs(sealed.agent()));
+    from.landmarks().forEach(landmarks::accept);
+    reached = from;
+    seq = from.lastSeq();
+  }
+
+  /**
+   * A base after the present one, or null if nothing more may expire.
+   *
+   * @param sealed how far this replica has sealed the log
+   */
+  public static @Nullable Base next(
+      Mission mission, Coverage sealed, @Nullable Base present, AgedLog log, Needs needs) {
+    Marker origin =
+        new Marker(sealed.agent(), -1, 0, new byte[DigestChain.BYTES], true, new byte[0]);
+    Cutter cutter =
+        new Cutter(mission, sealed, present == null ? Base.bare(origin) : present, log, needs);
+    cutter.walk();
+    return cutter.steps.isEmpty() ? null : cutter.withWhatStays();
+  }
+
+  private void walk() {
+    // Two windows are left for the fix that follows the base.
+    long beforeMs = needs.fromMs() - 2 * mission.windowMs();
+    long lastSeq =
+        Math.min(
+            Math.min(sealed.sealedSeq(), log.agedThroughSeq()), needs.fromSeq(sealed.agent()) - 1);
+    while (steps.size() < MOST_MARKERS && (steps.isEmpty() || seq - from.lastSeq() < MOST_EVENTS)) {
+      Marker marker = log.nextAgedMarker();
+      if (marker == null
+          || mission.endOf(marker.window()) > Math.min(beforeMs, sealed.markedEndMs())) {
+        return;
+      }
+      while (seq < marker.lastSeq() && marker.lastSeq() <= lastSeq) {
+        Event event = log.event(seq + 1);
+        if (event == null || event.timeMs() >= beforeMs) {
+          return;
+        }
+        accept(event);
+      }
+      if (seals(marker)) {
+        stepTo(marker);
+      }
+    }
+  }
+
+  private void accept(Event event) {
+    chain.add(event);
+    landmarks.accept(event);
+    seq = event.seq();
+    firstMs = Math.min(firstMs, event.timeMs());
+    lastMs = Math.max(lastMs, event.timeMs());
+  }
+
+  /** A later marker may have sealed the log although this one is wrong, or has events behind it. */
+  private boolean seals(Marker marker) {
+    if (marker.lastSeq() != seq || !Arrays.equals(chain.peek(), marker.digest())) {
+      return false;
+    }
+    Event next = log.event(seq + 1);
+    return seq == sealed.sealedSeq() || (next != null && !chain.continues(next));
+  }
+
+  private void stepTo(Marker marker) {
+    long endMs = mission.endOf(marker.window());
+    EventRange events = new EventRange(marker.agent(), reached.lastSeq() + 1, seq);
+    steps.add(new Step(reached.marker().window(), marker.window(), events, firstMs, lastMs));
+    long throughMs = Math.max(reached.throughMs(), Math.max(lastMs, endMs - 1));
+    reached =
+        new Base(marker, throughMs, landmarks.at(endMs), from.keptEvents(), from.keptWindows());
+    chain.close();
+    firstMs = Long.MAX_VALUE;
+    lastMs = 0;
+  }
+
+  /**
+   * Events stay in whole steps, with the markers before and after, so that they can be verified.
+   */
+  private Base withWhatStays() {
+    RangeSet events = from.keptEvents().copy();
+    RangeSet windows = from.keptWindows().copy();
+    RangeSet nameable = new RangeSet();
+    if (!isFollowedByAFix()) {
+      reached.landmarks().forEach(landmark -> nameable.add(landmark.seq(), landmark.seq()));
+    }
+    for (Step step : steps) {
+      if (step.isIdle()) {
+        continue;
+      }
+      EventRange own = step.events();
+      boolean stays =
+          needs.keeps(own, step.firstMs(), step.lastMs())
+              || nameable.intersects(own.first(), own.last());
+      // The last marker after a kept event proves how long the agent stayed there.
+      if (step.afterWindow() >= 0 && (stays || events.contains(own.first() - 1))) {
+        windows.add(step.afterWindow(), step.afterWindow());
+      }
+      if (stays) {
+        events.add(own.first(), own.last());
+        windows.add(step.window(), step.window());
+      }
+    }
+    return new Base(reached.marker(), reached.throughMs(), reached.landmarks(), events, windows);
+  }
+
+  /** Until every shard has heard of the next fix, a breach of limits may yet name a landmark. */
+  private boolean isFollowedByAFix() {
+    long lastSeq = Math.min(sealed.sealedSeq(), reached.lastSeq() + LOOK_AHEAD_EVENTS);
+    for (long next = reached.lastSeq() + 1; next <= lastSeq; next++) {
+      Event event = log.event(next);
+      if (event == null || event.timeMs() >= needs.fromMs()) {
+        return false;
+      }
+      if (event.hasFix()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -6,6 +6,7 @@ import jigsaw.agent.link.Uplink;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers an agent's new events and markers, and passes them to its uplink once they are synced.
@@ -22,10 +23,18 @@ final class Batcher {
   /** What is this far behind the wall clock belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
+  /** Items that wait for the sync after this many, which later ones of their sort may join. */
+  private record Flush(Items items, boolean urgent, boolean live, long sync) {}
+
   private final GroupParts group;
   private final Uplink uplink;
   private final Alarm alarm;
   private Items gathered = new Items();
+  private @Nullable Flush waiting;
+
+  /** The urgency for which the alarm is set, so that further such events need no clock. */
+  private @Nullable Urgency timedFor;
+
   private long newestMs;
   private int syncsAwaited;
 
@@ -45,6 +54,10 @@ final class Batcher {
     if (urgency == Urgency.NOW) {
       uplink.flagUrgent(event.seq());
     }
+    if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
+      return;
+    }
+    timedFor = urgency;
     if (!isLive()) {
       alarm.ringWithin(PAST_MS);
     } else if (urgency == Urgency.NOW) {
@@ -73,6 +86,16 @@ final class Batcher {
     Items items = gathered;
     boolean live = isLive();
     gathered = new Items();
+    timedFor = null;
+    long sync = group.spool().syncsBegun();
+    if (waiting != null
+        && waiting.sync == sync
+        && waiting.urgent == urgent
+        && waiting.live == live) {
+      waiting.items.addAll(items);
+      return;
+    }
+    waiting = new Flush(items, urgent, live, sync);
     syncsAwaited++;
     group
         .spool()

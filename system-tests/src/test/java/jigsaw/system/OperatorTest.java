@@ -31,7 +31,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.operator.explain.Explainer;
-import jigsaw.operator.proof.LogLines;
+import jigsaw.files.LogLines;
 import jigsaw.operator.proof.Prover;
 import jigsaw.operator.proof.Verifier;
 import org.junit.jupiter.api.AfterAll;

@@ -17,7 +17,7 @@ public record Items(RangeSet events, RangeSet windows) {
     windows.remove(0, windows.max());
   }
 
-  void addAll(Items other) {
+  public void addAll(Items other) {
     events.addAll(other.events);
     windows.addAll(other.windows);
   }

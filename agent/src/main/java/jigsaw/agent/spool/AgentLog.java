@@ -151,8 +151,15 @@ public final class AgentLog {
     return slot;
   }
 
-  void add(Event event) {
-    held.add(event);
+  Event last() {
+    return last == null ? EventCodec.ORIGIN : last;
+  }
+
+  /** Also encodes the event into the record, relative to the last. */
+  void add(Event event, ByteWriter record) {
+    int start = record.size();
+    EventCodec.write(event, last(), record);
+    held.add(event, record.array(), start, record.size() - start);
     chain.add(event);
     last = event;
     boolean hasUntil = event.type() == EventType.BLIND || event.type() == EventType.OFF;

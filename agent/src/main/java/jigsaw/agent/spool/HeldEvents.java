@@ -21,9 +21,13 @@ final class HeldEvents {
   private int tailCount;
   private long chunkBytes;
 
-  /** Adds the event that follows the last one added. */
-  void add(Event event) {
-    EventCodec.write(event, tailLast, tail);
+  /** Adds the event that follows the last one added, given also as bytes relative to that one. */
+  void add(Event event, byte[] encoded, int offset, int length) {
+    if (tailCount == 0) {
+      EventCodec.write(event, EventCodec.ORIGIN, tail);
+    } else {
+      tail.raw(encoded, offset, length);
+    }
     tailLast = event;
     tailCount++;
     if (tail.size() >= CHUNK_BYTES) {

@@ -38,6 +38,7 @@ public final class Spool {
   private final List<Runnable> urgentWaiters = new ArrayList<>();
   private final List<Runnable> lazyWaiters = new ArrayList<>();
   private long generation;
+  private long syncsBegun;
   private long diskBytes;
   private long nextCompactionCheckNanos;
   private boolean syncing;
@@ -91,8 +92,7 @@ public final class Spool {
   /** Numbers the event, which has its final time. */
   public Event append(AgentLog log, Event event, long timeMs) {
     Event numbered = event.stamped(log.lastSeq() + 1, timeMs);
-    log.add(numbered);
-    SpoolFormat.writeEvent(log, numbered, unwritten);
+    log.add(numbered, SpoolFormat.beginEvent(log, unwritten));
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();
     }
@@ -102,6 +102,11 @@ public final class Spool {
   /** Closes the log's next window. */
   public void mark(AgentLog log, boolean withinLimits) {
     SpoolFormat.writeMarker(log, log.mark(withinLimits), unwritten);
+  }
+
+  /** While this stays the same, a task that waits for a sync also covers what is appended later. */
+  public long syncsBegun() {
+    return syncsBegun;
   }
 
   /** Runs the task, later, once all that has been appended so far is durable. */
@@ -157,6 +162,7 @@ public final class Spool {
     }
     syncDue = false;
     syncing = true;
+    syncsBegun++;
     List<Runnable> urgent = List.copyOf(urgentWaiters);
     List<Runnable> lazy = List.copyOf(lazyWaiters);
     urgentWaiters.clear();

@@ -7,14 +7,22 @@ import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 
 /** What a spool's snapshots and log records hold. */
 final class SpoolFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Its snapshots are the same, and its logs have no {@link #NEXT_EVENT}. */
+  private static final int RELEASED_VERSION = 1;
+
+  private static final int MARKER = 0;
+  private static final int WHOLE_EVENT = 1;
+
+  /** An event relative to its agent's last. */
+  private static final int NEXT_EVENT = 2;
 
   private SpoolFormat() {}
 
@@ -30,7 +38,10 @@ final class SpoolFormat {
   }
 
   static void restore(Mission mission, List<AgentLog> logs, ByteReader in) {
-    in.version(VERSION, "the spool");
+    int version = in.u8();
+    if (version != VERSION && version != RELEASED_VERSION) {
+      throw new MalformedException("the spool has version " + version + ", not " + VERSION);
+    }
     String identity = in.text();
     if (!identity.equals(identity(mission))) {
       throw new MalformedException("it belongs to " + identity + ", not " + identity(mission));
@@ -42,22 +53,26 @@ final class SpoolFormat {
     logs.forEach(log -> log.restore(in));
   }
 
-  static void writeEvent(AgentLog log, Event event, ByteWriter out) {
-    EventCodec.write(event, EventCodec.ORIGIN, out.varint(log.slot()).bool(true));
+  /** Begins the record that the event, encoded relative to the log's last, completes. */
+  static ByteWriter beginEvent(AgentLog log, ByteWriter out) {
+    return out.varint(log.slot()).u8(NEXT_EVENT);
   }
 
   /** The rest of a marker follows from the log before it. */
   static void writeMarker(AgentLog log, Marker marker, ByteWriter out) {
-    out.varint(log.slot()).bool(false).bool(marker.withinLimits());
+    out.varint(log.slot()).u8(MARKER).bool(marker.withinLimits());
   }
 
   static void replay(List<AgentLog> logs, ByteReader block) {
     while (block.remaining() > 0) {
       AgentLog log = logs.get(block.index(logs.size()));
-      if (block.bool()) {
-        log.add(EventCodec.read(log.lastSeq() + 1, EventCodec.ORIGIN, block));
-      } else {
-        log.mark(block.bool());
+      switch (block.u8()) {
+        case MARKER -> log.mark(block.bool());
+        case WHOLE_EVENT ->
+            log.add(EventCodec.read(log.lastSeq() + 1, EventCodec.ORIGIN, block), new ByteWriter());
+        case NEXT_EVENT ->
+            log.add(EventCodec.read(log.lastSeq() + 1, log.last(), block), new ByteWriter());
+        default -> throw new MalformedException("the spool's log has an unknown record");
       }
     }
   }

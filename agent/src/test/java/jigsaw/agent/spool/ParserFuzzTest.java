@@ -39,8 +39,7 @@ class ParserFuzzTest {
       if (seq == 4) {
         SpoolFormat.writeMarker(log, log.mark(true), out);
       }
-      log.add(event);
-      SpoolFormat.writeEvent(log, event, out);
+      log.add(event, SpoolFormat.beginEvent(log, out));
     }
     return out.toBytes();
   }

@@ -1,21 +1,21 @@
 package jigsaw.judge.oracle;
 
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
 import jigsaw.core.log.Event;
 
 /** All that one agent recorded, in columns: about 20 bytes an event. */
 public final class AgentLog {
-  private final Map<Event, Event> contents;
+  private final Contents contents;
   private long[] timesMs = new long[16];
   private int[] latsE7 = new int[16];
   private int[] lonsE7 = new int[16];
-  private Event[] content = new Event[16];
+  private int[] content = new int[16];
   private int size;
 
-  AgentLog(Map<Event, Event> sharedContents) {
+  AgentLog(Contents sharedContents) {
     contents = sharedContents;
   }
 
@@ -30,10 +30,7 @@ public final class AgentLog {
     timesMs[size] = e.timeMs();
     latsE7[size] = e.latE7();
     lonsE7[size] = e.lonE7();
-    Event bare = new Event(0, 0, e.type(), 0, 0, e.value(), e.label(), e.site(), e.extra());
-    // A plain look first, because the other takes a lock that all threads would want.
-    Event known = contents.get(bare);
-    content[size++] = known != null ? known : contents.computeIfAbsent(bare, same -> same);
+    content[size++] = contents.codeOf(e);
   }
 
   public int size() {
@@ -47,12 +44,27 @@ public final class AgentLog {
   /** The event with this number, from 1 through {@link #size}. */
   public Event event(int seq) {
     int i = seq - 1;
-    Event e = content[i];
+    Event e = contents.get(content[i]);
     return new Event(
         seq, timesMs[i], e.type(), latsE7[i], lonsE7[i], e.value(), e.label(), e.site(), e.extra());
   }
 
   public List<Event> events() {
-    return IntStream.rangeClosed(1, size).mapToObj(this::event).toList();
+    return events(1, size);
+  }
+
+  /** A view that builds each event when it is asked for. */
+  List<Event> events(int firstSeq, int lastSeq) {
+    return new AbstractList<>() {
+      @Override
+      public Event get(int index) {
+        return event(firstSeq + Objects.checkIndex(index, size()));
+      }
+
+      @Override
+      public int size() {
+        return lastSeq - firstSeq + 1;
+      }
+    };
   }
 }

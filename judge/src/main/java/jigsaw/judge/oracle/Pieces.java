@@ -76,10 +76,9 @@ public final class Pieces {
     List<Bounded> visits = new ArrayList<>();
     for (long window = markers.firstWindow(); window <= markers.lastWindow() + 1; window++) {
       List<Event> events =
-          IntStream.rangeClosed(
-                  markers.lastSeq(agent, window - 1) + 1, markers.lastSeq(agent, window))
-              .mapToObj(trace.log(agent)::event)
-              .toList();
+          trace
+              .log(agent)
+              .events(markers.lastSeq(agent, window - 1) + 1, markers.lastSeq(agent, window));
       if (rule.type() == Rule.Type.COLLECTION) {
         addSightings(agent, window, events, visits);
       } else {
@@ -102,7 +101,11 @@ public final class Pieces {
 
   private void addRunsInside(int agent, long window, List<Event> events, List<Bounded> visits) {
     Envelope box = new Envelope();
-    events.stream().filter(Event::hasFix).forEach(e -> box.expandToInclude(e.lonE7(), e.latE7()));
+    for (Event event : events) {
+      if (event.hasFix()) {
+        box.expandToInclude(event.lonE7(), event.latE7());
+      }
+    }
     for (int place : rule.placesTouching(box)) {
       int start = 0;
       for (int i = 0; i <= events.size(); i++) {
@@ -137,18 +140,20 @@ public final class Pieces {
 
   private void weigh(Visit visit, Held held, Tally tally) {
     long withinMs = rule.spec().withinMs();
+    AgentLog log = trace.log(visit.agent);
     for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
-      if (!held.event(visit.agent, seq)) {
+      Event event = log.event(seq);
+      if ((rule.type() == Rule.Type.BUDGET && event.type() != EventType.EMIT)
+          || !held.event(visit.agent, seq)) {
         continue;
       }
-      Event event = trace.log(visit.agent).event(seq);
       long t = event.timeMs();
       switch (rule.type()) {
         case COLLECTION ->
             tally.add(t, t + withinMs + 1, rule.spec().kinds().indexOf(event.label()), 1);
         case BUDGET -> {
           // The contract's whole second s stands here for the second that ends at s.
-          if (event.type() == EventType.EMIT && event.value() > 0) {
+          if (event.value() > 0) {
             tally.add(t - t % 1000, t - t % 1000 + withinMs, Tally.ADDS_UP, event.value());
           }
         }

@@ -1,8 +1,6 @@
 package jigsaw.judge.oracle;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 
@@ -13,7 +11,7 @@ public final class Trace {
 
   public Trace(Mission mission) {
     this.mission = mission;
-    Map<Event, Event> contents = new ConcurrentHashMap<>();
+    Contents contents = new Contents();
     logs = mission.agents().stream().map(agent -> new AgentLog(contents)).toList();
   }
 

@@ -72,4 +72,27 @@ class GroundTest {
     }
     assertThat(breaches).isBetween(100, 4900);
   }
+
+  @Test
+  void theyAlsoAgreeOnDenseNoisyTracksNearTheLimit() {
+    int breaches = 0;
+    for (int walk = 0; walk < 10; walk++) {
+      Track track = new Track(20);
+      List<Spot> spots = new ArrayList<>();
+      double eastM = 0;
+      for (int step = 0; step < 1000; step++) {
+        eastM += 0.2 * (1 + 0.9 * Math.sin(step / (20.0 + 10 * walk)));
+        Spot spot =
+            Spot.at(Field.lat(random.nextDouble(2)), Field.lon(eastM + random.nextDouble(2)));
+        track.add(step * 10L, spot);
+        spots.add(spot);
+        boolean outran =
+            IntStream.range(0, step)
+                .anyMatch(i -> spots.get(i).metresTo(spot) > 0.2 * (spots.size() - 1 - i) + 15);
+        assertThat(track.outranAny(15)).isEqualTo(outran);
+        breaches += outran ? 1 : 0;
+      }
+    }
+    assertThat(breaches).isBetween(100, 9900);
+  }
 }

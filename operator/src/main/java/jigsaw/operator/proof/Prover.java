@@ -16,6 +16,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
+import jigsaw.files.LogLines;
 import jigsaw.files.VerdictJson;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -29,6 +29,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
+import jigsaw.files.LogLines;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
 import jigsaw.wire.keys.KeyRing;

@@ -10,8 +10,8 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Json;
+import jigsaw.files.LogLines;
 import jigsaw.files.TraceWriter;
-import jigsaw.operator.proof.LogLines;
 import jigsaw.squad.EvidencePage;
 
 /** One agent's durable events, as trace lines. */

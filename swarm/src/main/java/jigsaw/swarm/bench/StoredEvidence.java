@@ -12,6 +12,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.AckLine;
+import jigsaw.files.LogLines;
 import jigsaw.files.TraceLine;
 import jigsaw.files.TraceReader;
 import jigsaw.judge.EvidenceAudit;
@@ -19,6 +20,11 @@ import jigsaw.swarm.play.Portion;
 
 /** Holds what agents were told, and what the cluster now gives back, against what they recorded. */
 final class StoredEvidence {
+  /**
+   * A longer log is read as it was signed, which is a tenth of the bytes, up to its last marker.
+   */
+  private static final int DENSE_EVENTS = 8000;
+
   /** Also hears each acknowledgement. */
   interface Listener {
     void acknowledged(int agent, long firstSeq, long lastSeq, long atMs);
@@ -53,14 +59,27 @@ final class StoredEvidence {
     IntStream.range(0, mission.agents().size())
         .parallel()
         .filter(portion::holds)
-        .forEach(agent -> download(latest, mission, agent, audit));
+        .forEach(agent -> download(latest, mission, agent, truth.trace().log(agent).size(), audit));
     return audit;
   }
 
   private static void download(
-      ClusterClient client, Mission mission, int agent, EvidenceAudit audit) {
+      ClusterClient client, Mission mission, int agent, int logSize, EvidenceAudit audit) {
+    long[] nextSeq = {1};
+    if (logSize > DENSE_EVENTS) {
+      for (String line : client.signedLog(agent, Long.MAX_VALUE)) {
+        LogLines.read(
+            line,
+            mission.agents().size(),
+            batch -> {
+              batch.events().forEach(event -> audit.stored(batch.agent(), event));
+              nextSeq[0] = batch.lastSeq() + 1;
+            },
+            _ -> {});
+      }
+    }
     StringBuilder lines = new StringBuilder();
-    client.evidence(agent, line -> lines.append(line).append('\n'));
+    client.evidence(agent, nextSeq[0], Long.MAX_VALUE, line -> lines.append(line).append('\n'));
     var in = new ByteArrayInputStream(lines.toString().getBytes(StandardCharsets.UTF_8));
     try (TraceReader reader = TraceReader.evidence(in, "the stored evidence", mission)) {
       while (reader.next() instanceof TraceLine.Recorded stored) {

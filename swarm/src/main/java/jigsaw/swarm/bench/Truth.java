@@ -14,8 +14,10 @@ import jigsaw.swarm.play.Portion;
 /** What the agents recorded and what their links did, as the judge takes them. */
 public record Truth(Trace trace, LinkHistory links) {
 
-  /** Few enough for their logs' ends to stay in the cache. */
-  private static final int AGENTS_PER_PART = 200;
+  /** Small parts share a dark squad's long logs among the cores. */
+  private static final int AGENTS_PER_PART = 8;
+
+  private static final int SLICE_MS = 3_600_000;
 
   /** Reads the sources side by side. Each agent's lines must all be in one of them. */
   public static Truth read(Mission mission, List<Supplier<TraceSource>> sources) {
@@ -33,10 +35,11 @@ public record Truth(Trace trace, LinkHistory links) {
             .<Supplier<TraceSource>>mapToObj(
                 part ->
                     () ->
-                        scenario.trace(
+                        scenario.bursts(
                             agent ->
                                 portion.holds(agent)
-                                    && agent / portion.count() / AGENTS_PER_PART == part))
+                                    && agent / portion.count() / AGENTS_PER_PART == part,
+                            SLICE_MS))
             .toList());
   }
 

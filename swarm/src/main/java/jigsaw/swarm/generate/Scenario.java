@@ -75,25 +75,36 @@ public final class Scenario {
 
   /** Exactly the lines of the whole trace that concern these agents. */
   public TraceSource trace(IntPredicate agents) {
-    List<AgentLog> logs =
-        members.stream()
-            .filter(member -> agents.test(member.index))
-            .map(
-                member ->
-                    new AgentLog(
-                        member,
-                        routes.get(member.index),
-                        budgets,
-                        mission.startsMs(),
-                        workload.eventsPerS()))
-            .toList();
-    List<TraceLine.LinkChange> links =
-        links().stream()
-            .map(link -> link.withAgents(link.agents().stream().filter(agents::test).toList()))
-            .filter(link -> !link.agents().isEmpty())
-            .toList();
     int sliceMs = (int) Math.ceil(1000 / workload.eventsPerS());
-    return new MergedLogs(logs, links, mission.startsMs(), mission.endsMs(), sliceMs);
+    return new MergedLogs(
+        logs(agents), links(agents), mission.startsMs(), mission.endsMs(), sliceMs);
+  }
+
+  /** The same lines in order for each agent and link, but among them only from slice to slice. */
+  public TraceSource bursts(IntPredicate agents, int sliceMs) {
+    return new BurstLogs(
+        logs(agents), links(agents), mission.startsMs(), mission.endsMs(), sliceMs);
+  }
+
+  private List<AgentLog> logs(IntPredicate agents) {
+    return members.stream()
+        .filter(member -> agents.test(member.index))
+        .map(
+            member ->
+                new AgentLog(
+                    member,
+                    routes.get(member.index),
+                    budgets,
+                    mission.startsMs(),
+                    workload.eventsPerS()))
+        .toList();
+  }
+
+  private List<TraceLine.LinkChange> links(IntPredicate agents) {
+    return links().stream()
+        .map(link -> link.withAgents(link.agents().stream().filter(agents::test).toList()))
+        .filter(link -> !link.agents().isEmpty())
+        .toList();
   }
 
   /** Writes the mission's files, the planted tasks and the workload; returns the mission file. */

@@ -25,6 +25,9 @@ public record Workload(
   public static final String FILE_NAME = "workload.json";
   static final long WINDOW_MS = 10_000;
 
+  private static final double DENSE_EVENTS_PER_S = 100;
+  private static final int DENSE_BURST_MS = 50;
+
   /** Changes whenever the same workload would give another trace. */
   private static final int VERSION = 1;
 
@@ -37,6 +40,14 @@ public record Workload(
         liveFromMs >= 3_600_000 && liveFromMs < Event.MAX_TIME_MS / 2, "the start is out of range");
     liveFromMs = Math.ceilDiv(liveFromMs, WINDOW_MS) * WINDOW_MS;
     durationMs = Math.ceilDiv(durationMs, WINDOW_MS) * WINDOW_MS;
+  }
+
+  /**
+   * How much of its log an agent is handed at once, at the end of that time. Dense logs come in
+   * bursts, as from a sensor's buffer; the delay counts in every wait.
+   */
+  public int burstMs() {
+    return eventsPerS >= DENSE_EVENTS_PER_S ? DENSE_BURST_MS : 1;
   }
 
   public long endsMs() {

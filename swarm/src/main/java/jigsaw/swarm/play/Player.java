@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.TraceLine;
@@ -33,23 +34,26 @@ final class Player {
   private final AgentGroup group;
   private final Map<Integer, Unit> units;
   private final ReadAhead trace;
+  private final int burstMs;
   private final TraceClock clock;
   private final Tally tally;
   private final long liveFromMs;
   private final long pastUntilMs = System.currentTimeMillis();
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private long window;
+  private int linesInTurn;
   private int itemsSinceLook;
   private boolean waiting;
   private boolean live;
 
-  Player(Share.Cast cast, Mission mission, ReadAhead trace, Tally tally, Run run) {
+  Player(Share.Cast cast, Mission mission, ReadAhead trace, int burstMs, Tally tally, Run run) {
     loop = cast.loop();
     group = cast.group();
     units = cast.units();
     clock = cast.clock();
     this.mission = mission;
     this.trace = trace;
+    this.burstMs = burstMs;
     this.tally = tally;
     liveFromMs = run.liveFromMs();
     // A workload states when it is live. A file is live once the player has reached the present.
@@ -69,7 +73,7 @@ final class Player {
   }
 
   private void play() {
-    for (int turn = 0; turn < LINES_PER_TURN; turn++) {
+    for (linesInTurn = 0; linesInTurn < LINES_PER_TURN; ) {
       if (!step()) {
         return;
       }
@@ -84,7 +88,7 @@ final class Player {
       loop.schedule(POLL_MICROS / 2, this::play);
       return false;
     }
-    long lineMs = line == null ? Long.MAX_VALUE : line.timeMs();
+    long lineMs = line == null ? Long.MAX_VALUE : (line.timeMs() / burstMs + 1) * burstMs - 1;
     long windowEndMs = window <= mission.lastWindow() ? mission.endOf(window) : Long.MAX_VALUE;
     long dueMs = Math.min(lineMs, windowEndMs);
     if (dueMs == Long.MAX_VALUE) {
@@ -111,19 +115,19 @@ final class Player {
       return true;
     }
     trace.advance();
+    int lines = line instanceof TraceLine.Recorded first ? recordBurst(first, dueMs) : 1;
+    linesInTurn += lines;
     if (dueMs >= liveFromMs && live) {
-      tally.lateMicros.recordValue(lateMicros);
+      tally.lateMicros.recordValueWithCount(lateMicros, lines);
     } else if (dueMs >= liveFromMs) {
-      tally.catchUpLines++;
+      tally.catchUpLines += lines;
     }
-    return switch (line) {
-      case TraceLine.Recorded recorded -> record(recorded);
-      case TraceLine.LinkChange change -> changeLinks(change, past);
-    };
+    return !(line instanceof TraceLine.LinkChange change) || changeLinks(change, past);
   }
 
   private void endWindow(boolean past) {
     window++;
+    linesInTurn++;
     itemsSinceLook += ITEMS_PER_MARKER * units.size();
     for (Unit unit : units.values()) {
       unit.agent().alive();
@@ -133,14 +137,30 @@ final class Player {
     }
   }
 
-  private boolean record(TraceLine.Recorded line) {
-    if (unit(line.agent()).agent().record(line.event()) == null) {
+  /** Records the line and those of its agent that follow and are due with it, and counts them. */
+  private int recordBurst(TraceLine.Recorded first, long dueMs) {
+    Agent agent = unit(first.agent()).agent();
+    record(agent, first);
+    int lines = 1;
+    while (lines < LINES_PER_TURN
+        && group.accepting()
+        && trace.peek() instanceof TraceLine.Recorded next
+        && next.agent() == first.agent()
+        && next.timeMs() <= dueMs) {
+      trace.advance();
+      record(agent, next);
+      lines++;
+    }
+    tally.events += lines;
+    itemsSinceLook += lines;
+    return lines;
+  }
+
+  private void record(Agent agent, TraceLine.Recorded line) {
+    if (agent.record(line.event()) == null) {
       throw new IllegalStateException(
           mission.agents().get(line.agent()).name() + " has no room in its spool for the trace");
     }
-    tally.events++;
-    itemsSinceLook++;
-    return true;
   }
 
   private boolean changeLinks(TraceLine.LinkChange change, boolean past) {

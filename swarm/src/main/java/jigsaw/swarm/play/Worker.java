@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -41,13 +42,15 @@ public final class Worker {
 
     Path workload = run.folder().resolve(Workload.FILE_NAME);
     Scenario scenario = run.generated() ? new Scenario(Workload.read(workload)) : null;
+    int burstMs = scenario == null ? 1 : scenario.workload().burstMs();
     List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
     for (int share : run.layout().sharesOf(process)) {
+      IntPredicate own = agent -> run.layout().shareOf(agent) == share;
       TraceSource trace =
           scenario == null
               ? TraceParts.open(run.folder(), share)
-              : scenario.trace(agent -> run.layout().shareOf(agent) == share);
-      tallies.add(new Share(stage, share).play(trace));
+              : burstMs == 1 ? scenario.trace(own) : scenario.bursts(own, burstMs);
+      tallies.add(new Share(stage, share).play(trace, burstMs));
     }
     output.send(WorkerOutput.Kind.READY, "");
 

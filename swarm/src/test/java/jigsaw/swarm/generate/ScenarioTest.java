@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.check.Checker;
@@ -27,6 +29,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ScenarioTest {
   private static final long LIVE_MS = 1_799_128_800_000L;
+
+  @Test
+  void burstsHoldEachAgentsLinesAndKeepToTheirSlices() {
+    Scenario scenario =
+        new Scenario(
+            Preset.named("demo").workload(1, LIVE_MS).withAgents(24).withDurationMs(60_000));
+    List<TraceLine> bursts = linesOf(scenario.bursts(_ -> true, 500));
+    assertThat(bursts).isSortedAccordingTo(Comparator.comparingLong(line -> line.timeMs() / 500));
+    Collector<TraceLine, ?, Map<Integer, List<TraceLine>>> byAgent =
+        Collectors.groupingBy(
+            line -> line instanceof TraceLine.Recorded event ? event.agent() : -1);
+    assertThat(bursts.stream().collect(byAgent))
+        .isEqualTo(linesOf(scenario.trace()).stream().collect(byAgent))
+        .containsKey(-1);
+  }
+
+  private static List<TraceLine> linesOf(TraceSource source) {
+    return Stream.generate(() -> Optional.ofNullable(source.next()))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .toList();
+  }
 
   @ParameterizedTest
   @CsvSource({

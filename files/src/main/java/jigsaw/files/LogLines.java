@@ -1,4 +1,4 @@
-package jigsaw.operator.proof;
+package jigsaw.files;
 
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
@@ -6,7 +6,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
-import jigsaw.files.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Events and markers as JSON lines that keep the exact bytes which the agent hashed and signed. */
@@ -22,7 +21,7 @@ public final class LogLines {
   }
 
   /** Gives the line to one of the consumers. */
-  static void read(
+  public static void read(
       String line, int agentCount, Consumer<EventBatch> events, Consumer<Marker> markers) {
     JsonNode json = Json.MAPPER.readTree(line);
     int agent = json.path("agent").asInt(-1);

@@ -125,7 +125,7 @@ class RecordingTest {
   @Test
   void acknowledgedEventsGiveTheirSpaceBack() {
     rig.robot.radio().jam();
-    rig.work(900_000);
+    rig.work(2_400_000);
     long jammedBytes = rig.robot.disk().usedBytes();
     rig.robot.radio().up();
     rig.work(10_000);

@@ -1,12 +1,11 @@
 package jigsaw.client;
 
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.bytes.Sha256;
 
 /**
  * What a node needs to admit operators. It never needs the admin token itself.
@@ -26,13 +25,8 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
   }
 
   public static String sha256(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return HexFormat.of()
+        .formatHex(Sha256.newDigest().digest(token.getBytes(StandardCharsets.UTF_8)));
   }
 
   public static OperatorTokens parse(String text) {

@@ -3,13 +3,12 @@ package jigsaw.simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
-import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.store.DiskStore;
@@ -39,7 +38,7 @@ final class JournalTap {
       noteRecoverable();
     }
     stage.copies().restarted(node, stage.world().nowMicros());
-    return new TappedHost(host, this);
+    return Forwarding.withDisks(host, TappedDisk::new);
   }
 
   /**
@@ -62,68 +61,29 @@ final class JournalTap {
     }
   }
 
-  private record TappedHost(Host host, JournalTap tap) implements Host {
-    @Override
-    public Loop newLoop(String name) {
-      return host.newLoop(name);
+  private final class TappedDisk extends Forwarding.ToDisk {
+    TappedDisk(Disk disk) {
+      super(disk);
     }
 
-    @Override
-    public Loop newWorker(String name) {
-      return host.newWorker(name);
-    }
-
-    @Override
-    public Disk disk(String folder) {
-      return new TappedDisk(host.disk(folder), tap);
-    }
-
-    @Override
-    public RandomGenerator newRandom() {
-      return host.newRandom();
-    }
-  }
-
-  private record TappedDisk(Disk disk, JournalTap tap) implements Disk {
     @Override
     public DiskFile open(String name) {
-      DiskFile file = disk.open(name);
-      return name.startsWith("journal-") ? tap.new Journal(file) : file;
-    }
-
-    @Override
-    public List<String> list() {
-      return disk.list();
+      DiskFile file = super.open(name);
+      return name.startsWith("journal-") ? new Journal(file) : file;
     }
 
     @Override
     public void rename(String from, String to) {
-      tap.compactedSinceLastWrite |= to.startsWith("index-");
-      disk.rename(from, to);
-    }
-
-    @Override
-    public void delete(String name) {
-      disk.delete(name);
-    }
-
-    @Override
-    public void syncFolder() {
-      disk.syncFolder();
-    }
-
-    @Override
-    public long freeBytes() {
-      return disk.freeBytes();
+      compactedSinceLastWrite |= to.startsWith("index-");
+      super.rename(from, to);
     }
   }
 
-  private final class Journal implements DiskFile, JournalFrame.Records {
-    private final DiskFile file;
+  private final class Journal extends Forwarding.ToFile implements JournalFrame.Records {
     private final List<Copies.Item> unsynced = new ArrayList<>();
 
     Journal(DiskFile file) {
-      this.file = file;
+      super(file);
       journals.add(this);
     }
 
@@ -136,12 +96,12 @@ final class JournalTap {
         JournalFrame.replay(frame, salt, this);
         compactedSinceLastWrite = false;
       }
-      file.write(offset, bytes);
+      super.write(offset, bytes);
     }
 
     @Override
     public void sync() {
-      file.sync();
+      super.sync();
       noteSynced();
     }
 
@@ -153,26 +113,6 @@ final class JournalTap {
     @Override
     public void add(Marker marker, boolean supersedes) {
       unsynced.add(Copies.Item.marker(marker.agent(), marker.window()));
-    }
-
-    @Override
-    public int read(long offset, ByteBuffer into) {
-      return file.read(offset, into);
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void close() {
-      file.close();
     }
 
     void noteSynced() {

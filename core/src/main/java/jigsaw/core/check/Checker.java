@@ -15,10 +15,10 @@ import jigsaw.core.log.EventSource;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +54,9 @@ public final class Checker {
             .toList();
     this.decider = new Decider(rulebook, Ownership.ALL);
     this.lookbackMs =
-        mission.rules().stream()
-            .filter(rule -> rule.type().equals("budget"))
-            .mapToLong(RuleSpec::withinMs)
+        rulebook.rules().stream()
+            .filter(Rule::raisesInquiries)
+            .mapToLong(rule -> rule.spec().withinMs())
             .max()
             .orElse(0);
   }

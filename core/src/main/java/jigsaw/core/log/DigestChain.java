@@ -1,8 +1,8 @@
 package jigsaw.core.log;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Sha256;
 
 /**
  * The digest that markers sign. It starts as 32 zero bytes. Each segment, a run of consecutive
@@ -14,7 +14,7 @@ public final class DigestChain {
   private static final int FLUSH_BYTES = 192;
 
   private final long windowMs;
-  private final MessageDigest sha256;
+  private final MessageDigest sha256 = Sha256.newDigest();
   private final ByteWriter unhashed = new ByteWriter(FLUSH_BYTES + 64);
   private byte[] closed;
   private Event previous = EventCodec.ORIGIN;
@@ -30,11 +30,6 @@ public final class DigestChain {
   public DigestChain(long windowMs, byte[] digest) {
     this.windowMs = windowMs;
     this.closed = digest;
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
   }
 
   /** Whether the event would extend the open segment rather than start one. */

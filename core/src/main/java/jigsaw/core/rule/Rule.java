@@ -83,6 +83,11 @@ public abstract class Rule {
     return Places.NONE;
   }
 
+  /** Whether its facts name no events, so that a proof is gathered from the squads as ranges. */
+  public boolean raisesInquiries() {
+    return false;
+  }
+
   /** Whether merely being somewhere is a piece. */
   public boolean countsPresence() {
     return false;

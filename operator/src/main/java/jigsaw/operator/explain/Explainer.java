@@ -110,7 +110,7 @@ public final class Explainer {
             line -> {
               ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
               if (rule == null
-                  || !rule.spec().type().equals("budget")
+                  || !rule.raisesInquiries()
                   || emitsInside(event, rule, verdict.place())) {
                 events.addObject().put("squad", squad).set("event", event);
               }

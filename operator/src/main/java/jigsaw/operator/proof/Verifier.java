@@ -1,7 +1,6 @@
 package jigsaw.operator.proof;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.bytes.Sha256;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
@@ -108,16 +108,12 @@ public final class Verifier implements EventSource {
   }
 
   public static String fingerprint(Mission mission, KeyRing ring) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(MissionCodec.encode(mission));
-      if (!ring.changed().isEmpty()) {
-        digest.update(ring.encode());
-      }
-      return HexFormat.of().formatHex(digest.digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
+    MessageDigest digest = Sha256.newDigest();
+    digest.update(MissionCodec.encode(mission));
+    if (!ring.changed().isEmpty()) {
+      digest.update(ring.encode());
     }
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   private void accept(EventBatch batch) {

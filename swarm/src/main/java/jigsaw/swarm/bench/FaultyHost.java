@@ -7,11 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 
@@ -20,7 +19,7 @@ import jigsaw.host.Loop;
  * writing the file that the system property {@link #PROPERTY} names. It only ever makes a disk
  * worse.
  */
-public final class FaultyHost implements Host {
+public final class FaultyHost {
   static final String PROPERTY = "jigsaw.diskFaults";
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
@@ -47,12 +46,9 @@ public final class FaultyHost implements Host {
     }
   }
 
-  private final Host host;
   private volatile State state = State.HEALTHY;
 
-  private FaultyHost(Host host) {
-    this.host = host;
-  }
+  private FaultyHost() {}
 
   /** The host itself, unless the benchmark has asked for disk faults. */
   public static Host ifAskedFor(Host host) {
@@ -60,29 +56,9 @@ public final class FaultyHost implements Host {
     if (file == null) {
       return host;
     }
-    FaultyHost faulty = new FaultyHost(host);
+    FaultyHost faulty = new FaultyHost();
     faulty.follow(Path.of(file), host.newWorker("disk-faults"));
-    return faulty;
-  }
-
-  @Override
-  public Loop newLoop(String name) {
-    return host.newLoop(name);
-  }
-
-  @Override
-  public Loop newWorker(String name) {
-    return host.newWorker(name);
-  }
-
-  @Override
-  public RandomGenerator newRandom() {
-    return host.newRandom();
-  }
-
-  @Override
-  public Disk disk(String folder) {
-    return new FaultyDisk(host.disk(folder));
+    return Forwarding.withDisks(host, disk -> faulty.new FaultyDisk(disk));
   }
 
   private void follow(Path file, Loop worker) {
@@ -101,84 +77,45 @@ public final class FaultyHost implements Host {
     }
   }
 
-  private final class FaultyDisk implements Disk {
-    private final Disk disk;
-
+  private final class FaultyDisk extends Forwarding.ToDisk {
     FaultyDisk(Disk disk) {
-      this.disk = disk;
+      super(disk);
     }
 
     @Override
     public DiskFile open(String name) {
-      return new FaultyFile(disk.open(name));
-    }
-
-    @Override
-    public List<String> list() {
-      return disk.list();
-    }
-
-    @Override
-    public void rename(String from, String to) {
-      disk.rename(from, to);
-    }
-
-    @Override
-    public void delete(String name) {
-      disk.delete(name);
+      return new FaultyFile(super.open(name));
     }
 
     @Override
     public void syncFolder() {
       delaySync();
-      disk.syncFolder();
+      super.syncFolder();
     }
 
     @Override
     public long freeBytes() {
-      return Math.min(state.freeBytes, disk.freeBytes());
+      return Math.min(state.freeBytes, super.freeBytes());
     }
   }
 
-  private final class FaultyFile implements DiskFile {
-    private final DiskFile file;
-
+  private final class FaultyFile extends Forwarding.ToFile {
     FaultyFile(DiskFile file) {
-      this.file = file;
+      super(file);
     }
 
     @Override
     public void write(long offset, ByteBuffer bytes) {
-      if (state == State.FULL && offset + bytes.remaining() > file.size()) {
+      if (state == State.FULL && offset + bytes.remaining() > size()) {
         throw new UncheckedIOException(new IOException("No space left on device"));
       }
-      file.write(offset, bytes);
-    }
-
-    @Override
-    public int read(long offset, ByteBuffer into) {
-      return file.read(offset, into);
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
+      super.write(offset, bytes);
     }
 
     @Override
     public void sync() {
       delaySync();
-      file.sync();
-    }
-
-    @Override
-    public void close() {
-      file.close();
+      super.sync();
     }
   }
 }

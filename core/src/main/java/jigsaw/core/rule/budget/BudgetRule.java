@@ -30,6 +30,11 @@ public final class BudgetRule extends Rule {
   }
 
   @Override
+  public boolean raisesInquiries() {
+    return true;
+  }
+
+  @Override
   public boolean needsFix(Event event) {
     return emits(event);
   }

@@ -35,6 +35,7 @@ final class Channel {
     RAFT,
     READ,
     READ_INDEX,
+    READY,
     /** Says nothing, but makes a peer that still addresses an earlier run send a challenge. */
     RESTARTED
   }

@@ -47,6 +47,7 @@ final class Member {
   private final RaftTransport transport;
   private final RaftNodeImpl node;
   private final Reads reads;
+  private final Readiness readiness;
   private final RandomGenerator random;
   private final Runnable afterStep;
   private long appliedIndex;
@@ -77,12 +78,14 @@ final class Member {
                 .setStateMachine(applier)
                 .setStore(new StoreAdapter(parts.store, tasks))
                 .build();
+    readiness = new Readiness(parts.channel, parts.loop, heartbeatMs);
     reads = new Reads(node, parts.channel, tasks, random);
   }
 
   void start() {
     transport.connect(node);
     reads.start();
+    readiness.start();
     tasks.afterEach(this::afterTask);
     whenDone(node.start(), tasks, index -> {}, () -> {});
   }
@@ -125,6 +128,11 @@ final class Member {
     }
     if (leading() && !changing) {
       moveTowards(wanted);
+    } else if (serving()
+        && node.state().role() != RaftRole.LEADER
+        && leader() != Group.NO_LEADER
+        && !Replacement.isReached(node.state(), applier.goal())) {
+      readiness.tell(leader(), applier.goal());
     }
   }
 
@@ -174,7 +182,7 @@ final class Member {
 
   private void moveTowards(Goal wanted) {
     Goal goal = applier.goal();
-    Members next = Replacement.nextStep(node.state(), goal, transport);
+    Members next = Replacement.nextStep(node.state(), goal, readiness);
     Optional<Endpoint> successor = Replacement.successor(node.state(), goal, transport, random);
     Runnable done = () -> changing = false;
     changing = true;

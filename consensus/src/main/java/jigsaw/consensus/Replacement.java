@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's next step towards a {@link Goal}. The old member leaves first, because until then
- * any restart would wait for it at the gate. The new one then joins, catches up, and only then
- * votes.
+ * any restart would wait for it at the gate, but not before a majority of those that stay have
+ * whole ledgers. The new one then joins, catches up, fetches the ledger, and only then votes.
  */
 final class Replacement {
   private static final int CAUGHT_UP_WITHIN_ENTRIES = 100;
@@ -19,7 +19,7 @@ final class Replacement {
   private Replacement() {}
 
   /** The members after the next change, or null if there is none to make yet. */
-  static @Nullable Members nextStep(RaftState state, Goal goal, Transport transport) {
+  static @Nullable Members nextStep(RaftState state, Goal goal, Readiness readiness) {
     Members now = Members.of(state.effectiveGroupMembers());
     int self = Endpoint.nodeOf(state.localEndpoint());
     // A leader that is to leave hands over instead, unless it must first give a successor a vote.
@@ -29,14 +29,16 @@ final class Replacement {
       return null;
     }
     for (int node : now.all()) {
-      if (!now.voters().contains(node) && goal.members().contains(node) && caughtUp(state, node)) {
+      if (!now.voters().contains(node)
+          && goal.members().contains(node)
+          && caughtUp(state, node)
+          && readiness.isReady(node, goal)) {
         return new Members(0, now.all(), with(now.voters(), node));
       }
     }
     for (int node : without(now.all(), self)) {
       List<Integer> voters = without(now.voters(), node);
-      long present =
-          voters.stream().filter(v -> v == self || transport.isReachable(new Endpoint(v))).count();
+      long present = voters.stream().filter(v -> v == self || readiness.isReady(v, goal)).count();
       if (!goal.members().contains(node) && voters.size() >= 2 && present > voters.size() / 2) {
         return new Members(0, without(now.all(), node), voters);
       }
@@ -47,6 +49,12 @@ final class Replacement {
       }
     }
     return null;
+  }
+
+  static boolean isReached(RaftState state, Goal goal) {
+    Members now = Members.of(state.effectiveGroupMembers());
+    return goal.members().isEmpty()
+        || (now.voters().containsAll(goal.members()) && goal.members().containsAll(now.all()));
   }
 
   /** If the leader itself is to leave: a voter that stays, to lead and then remove it. */

@@ -128,6 +128,32 @@ class GroupTest {
   }
 
   @Test
+  void noMemberLeavesOrJoinsTheVotersWhileALedgerIsShort() {
+    cluster = new SimCluster(1, 20);
+    int leader = settle();
+    int wiped = (leader + 1) % 3;
+    int leaving = (leader + 2) % 3;
+    assertThat(cluster.commit(30)).isTrue();
+    world().runFor(100);
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    world().machine(wiped).disk().wipe();
+    world().machine(wiped).restart();
+    world().runFor(1_000);
+    cluster.place(List.of(leader, wiped, 3));
+    cluster.addMachine();
+    world().runFor(2_000);
+    assertThat(cluster.group(leader).status().voters()).contains(leaving);
+
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger") && to == 3);
+    world().runFor(2_000);
+    assertThat(cluster.group(leader).status().voters()).containsOnly(leader, wiped);
+
+    world().network().dropIf((from, to, topic, message) -> false);
+    world().runFor(2_000);
+    assertThat(cluster.group(leader).status().voters()).containsOnly(leader, wiped, 3);
+  }
+
+  @Test
   void theWholeGroupSurvivesAPowerCut() {
     cluster = new SimCluster(1, 20);
     for (int round = 1; round <= 10; round++) {

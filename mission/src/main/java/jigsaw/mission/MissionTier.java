@@ -12,6 +12,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.ledger.FormerLedger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.QueryService;
@@ -64,10 +65,11 @@ public final class MissionTier {
     this.settings = settings;
     this.placement = placement;
     loop = host.newLoop("queries");
+    Loop worker = host.newWorker("roll-ups");
     queries =
         new QueryService(
             loop,
-            host.newWorker("roll-ups"),
+            worker,
             peers,
             () -> known,
             () -> this.placement,
@@ -75,8 +77,10 @@ public final class MissionTier {
             host.newRandom().nextLong());
     IntStream.range(0, placement.shardCount())
         .forEach(
-            shard ->
-                Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard)));
+            shard -> {
+              Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard));
+              FormerLedger.offer(host, peers, shard, worker);
+            });
     join();
   }
 

@@ -237,6 +237,38 @@ class MissionTierTest {
     cluster.world.runFor(500);
     cluster.world.machine(2).crash();
     cluster.tiers.remove(2);
+    replaceNodeTwo(cluster);
+    cluster.world.network().isolate(3);
+    List<Feed.Item> own = cluster.watch(3, cluster.queries().start());
+    cluster.world.runFor(3000);
+    assertThat(own).isNotEmpty().isEqualTo(whole);
+  }
+
+  @Test
+  void aRemovedMemberThatHasRestartedStillGivesItsLedger() {
+    Cluster cluster = new Cluster(7, 1, 30);
+    runTo(cluster, 33_000);
+    List<Feed.Item> whole = cluster.watch(cluster.outsider, cluster.queries().start());
+    cluster.world.runFor(500);
+    replaceNodeTwo(cluster);
+    cluster.world.machine(2).restart();
+    cluster.world.runFor(1000);
+    assertThat(cluster.tier(2).groups()).isEmpty();
+
+    cluster
+        .world
+        .network()
+        .dropIf((from, to, topic, _) -> topic.startsWith("ledger") && from != 2 && to != 2);
+    cluster.world.machine(1).disk().wipe();
+    cluster.world.machine(1).restart();
+    cluster.awaitServing();
+    cluster.world.network().isolate(1);
+    List<Feed.Item> own = cluster.watch(1, cluster.queries().start());
+    cluster.world.runFor(3000);
+    assertThat(own).isNotEmpty().isEqualTo(whole);
+  }
+
+  private static void replaceNodeTwo(Cluster cluster) {
     Placement old = cluster.placement;
     cluster.placement =
         new Placement(
@@ -250,10 +282,6 @@ class MissionTierTest {
     cluster.tiers.values().forEach(tier -> tier.apply(cluster.placement));
     cluster.awaitServing();
     cluster.world.runFor(2000);
-    cluster.world.network().isolate(3);
-    List<Feed.Item> own = cluster.watch(3, cluster.queries().start());
-    cluster.world.runFor(3000);
-    assertThat(own).isNotEmpty().isEqualTo(whole);
   }
 
   @Test

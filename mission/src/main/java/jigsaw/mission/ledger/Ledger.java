@@ -37,6 +37,10 @@ public final class Ledger {
     file = new LedgerFile(disk);
   }
 
+  public static String folderOf(int shard) {
+    return "ledger-" + shard;
+  }
+
   /** How many records the feed has. */
   public long records() {
     return records;

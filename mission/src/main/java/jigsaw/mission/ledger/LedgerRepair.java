@@ -47,7 +47,7 @@ public final class LedgerRepair {
     this.ledger = ledger;
     this.file = ledger.file();
     this.peers = peers;
-    this.topic = "ledger/" + shard;
+    this.topic = topicOf(shard);
     this.worker = worker;
     this.others = others;
     this.nodeCount = nodeCount;
@@ -94,26 +94,57 @@ public final class LedgerRepair {
 
   private void receive(int node, byte[] message) {
     ByteReader in = new ByteReader(message);
-    in.version(FORMAT, "a message about a ledger");
-    boolean request = in.bool();
-    long offset = in.varint();
-    if (offset < 0) {
-      throw new MalformedException("a ledger has no byte " + offset);
-    }
+    Header header = Header.read(in);
     Pass now = pass;
-    if (request) {
-      ByteWriter out = header(false, offset).bool(file.sizeBytes() > offset);
-      file.read(offset, SLICE_BYTES).forEach(block -> block.write(out));
-      peers.send(node, topic, out.toBytes());
+    if (header.request) {
+      peers.send(node, topic, answer(file, header.offset));
     } else if (now != null) {
       boolean reachesThatFar = in.bool();
       now.onFetched(
-          node, offset, reachesThatFar, ByteBuffer.wrap(message, in.position(), in.remaining()));
+          node,
+          header.offset,
+          reachesThatFar,
+          ByteBuffer.wrap(message, in.position(), in.remaining()));
     }
   }
 
-  private static ByteWriter header(boolean request, long offset) {
-    return new ByteWriter().u8(FORMAT).bool(request).varint(offset);
+  /** For a node that is no member. {@code file} gives null if it has no ledger. */
+  static void onlyAnswer(Peers peers, int shard, Loop worker, Supplier<@Nullable LedgerFile> file) {
+    peers.listen(
+        topicOf(shard),
+        worker,
+        (node, _, message) -> {
+          Header header = Header.read(new ByteReader(message));
+          LedgerFile kept = header.request ? file.get() : null;
+          if (kept != null) {
+            peers.send(node, topicOf(shard), answer(kept, header.offset));
+          }
+        });
+  }
+
+  private static String topicOf(int shard) {
+    return "ledger/" + shard;
+  }
+
+  private static byte[] answer(LedgerFile file, long offset) {
+    ByteWriter out = new Header(false, offset).write().bool(file.sizeBytes() > offset);
+    file.read(offset, SLICE_BYTES).forEach(block -> block.write(out));
+    return out.toBytes();
+  }
+
+  private record Header(boolean request, long offset) {
+    static Header read(ByteReader in) {
+      in.version(FORMAT, "a message about a ledger");
+      Header header = new Header(in.bool(), in.varint());
+      if (header.offset < 0) {
+        throw new MalformedException("a ledger has no byte " + header.offset);
+      }
+      return header;
+    }
+
+    ByteWriter write() {
+      return new ByteWriter().u8(FORMAT).bool(request).varint(offset);
+    }
   }
 
   private final class Pass {
@@ -155,12 +186,14 @@ public final class LedgerRepair {
       List<Integer> nodes = others.get();
       if (!nodes.isEmpty()) {
         peers.send(
-            nodes.get(source % nodes.size()), topic, header(true, checked.bytes()).toBytes());
+            nodes.get(source % nodes.size()),
+            topic,
+            new Header(true, checked.bytes()).write().toBytes());
       }
       // Once a member has failed to give, one more node in turn: a former member may have the only
       // copy.
       if (outsider >= 0 && outsider != peers.self() && !nodes.contains(outsider)) {
-        peers.send(outsider, topic, header(true, checked.bytes()).toBytes());
+        peers.send(outsider, topic, new Header(true, checked.bytes()).write().toBytes());
       }
       retry =
           worker.schedule(

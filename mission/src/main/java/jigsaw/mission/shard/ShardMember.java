@@ -64,7 +64,7 @@ public final class ShardMember implements StateMachine {
     group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
     worker = host.newWorker("ledger-" + shard);
     stripes = new Stripes(peers, placement);
-    Ledger ledger = new Ledger(host.disk("ledger-" + shard));
+    Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
     state = new ShardState(shard, origin, known, ledger);
     edicts = new Edicts(group, state, known);
     // While the members change, the only whole ledgers may be those of voters that are to leave.

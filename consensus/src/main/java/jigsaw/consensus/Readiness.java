@@ -1,0 +1,43 @@
+package jigsaw.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.host.Loop;
+
+/**
+ * Which members have a whole ledger, while the members are changing. Raft's own indexes do not say
+ * so, because a member takes entries while it is still fetching what its snapshot refers to.
+ */
+final class Readiness {
+  private record Word(long placementVersion, long heardNanos) {}
+
+  private final Channel channel;
+  private final Loop loop;
+  private final long lifeNanos;
+  private final Map<Integer, Word> words = new HashMap<>();
+
+  Readiness(Channel channel, Loop loop, int heartbeatMs) {
+    this.channel = channel;
+    this.loop = loop;
+    lifeNanos = Member.TIMEOUT_BEATS * heartbeatMs * 1_000_000L;
+  }
+
+  void start() {
+    channel.on(
+        Channel.Kind.READY,
+        (node, in) -> words.put(node, new Word(in.varint(), loop.monotonicNanos())));
+  }
+
+  /** Says that this member serves, and has applied the goal. */
+  void tell(int leader, Goal applied) {
+    channel.send(leader, Channel.Kind.READY, out -> out.varint(applied.placementVersion()));
+  }
+
+  /** Whether the node has just said so of this goal. */
+  boolean isReady(int node, Goal goal) {
+    Word word = words.get(node);
+    return word != null
+        && word.placementVersion >= goal.placementVersion()
+        && loop.monotonicNanos() - word.heardNanos < lifeNanos;
+  }
+}

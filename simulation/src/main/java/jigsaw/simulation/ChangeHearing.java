@@ -1,7 +1,5 @@
 package jigsaw.simulation;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +7,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Statement;
-import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
@@ -30,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeHearing {
   private record Cell(int rule, int place, long window) {}
 
-  /** {@code lost} holds the windows that blind spells and lost fixes leave in doubt. */
-  private record Reference(Mission mission, Oracle oracle, List<Verdict> lost) {}
+  private record Reference(Mission mission, Oracle oracle) {}
 
   private final Stage stage;
   private final Mission mission;
@@ -113,17 +109,16 @@ final class ChangeHearing {
         .get((int) (cell.window - mission.firstWindow()));
   }
 
+  /** Whether a blind spell or a lost fix could hide a piece. */
   private boolean isLost(Cell cell) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     long startMs = mission.startOf(cell.window);
-    return reference.lost.stream()
-        .anyMatch(
-            v ->
-                v.rule() == there.rule
-                    && v.place() == there.place
-                    && v.fromMs() <= startMs
-                    && startMs < v.toMs());
+    return reference
+        .oracle
+        .blockers(there.rule)
+        .mustDoubt(there.place, cell.window)
+        .anyMatch(loss -> !mission.service(loss.agent()).isOverBy(startMs));
   }
 
   private Cell within(Mission stated, Cell cell) {
@@ -164,41 +159,31 @@ final class ChangeHearing {
             firstRows,
             mission.areas(),
             Statement.rulesAt(mission, sinceMs));
+    return new Reference(stated, new Oracle(truth(stated)));
+  }
+
+  /** Events count after their agent has left, too, but nothing else proves its presence then. */
+  private Trace truth(Mission stated) {
     Trace truth = new Trace(stated);
-    List<Map.Entry<Integer, Event>> inTime = new ArrayList<>();
-    for (int agent = 0; agent < firstRows.size(); agent++) {
+    for (int agent = 0; agent < stated.agents().size(); agent++) {
       Service service = mission.service(agent);
+      long goneMs = service.leavesMs();
       for (Event event : stage.logs().get(agent).events().values()) {
-        if (event.timeMs() >= service.joinsMs() && !service.isOverBy(event.timeMs())) {
-          // An off proves no presence after its agent has left.
-          long untilMs = Math.min(event.value(), service.leavesMs());
+        if (event.timeMs() >= service.joinsMs()) {
+          goneMs = Math.max(goneMs, event.timeMs());
           truth.add(
               agent,
               event.type() == EventType.OFF
-                  ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), untilMs)
+                  ? Event.off(
+                      event.timeMs(), event.latE7(), event.lonE7(), Math.min(event.value(), goneMs))
                   : event);
-          inTime.add(Map.entry(agent, event));
         }
       }
       if (service.leaves()) {
-        // From then on it is nowhere.
-        truth.add(agent, Event.position(service.leavesMs(), 0, 0));
+        truth.add(agent, Event.position(goneMs, 0, 0));
       }
     }
-    List<Verdict> lost = new ArrayList<>();
-    Checker checker =
-        new Checker(
-            stated,
-            verdict -> {
-              if (verdict.missing().stream()
-                  .anyMatch(gap -> !mission.service(gap.agent()).leaves())) {
-                lost.add(verdict);
-              }
-            });
-    inTime.sort(Comparator.comparingLong(entry -> entry.getValue().timeMs()));
-    inTime.forEach(entry -> checker.accept(entry.getKey(), entry.getValue()));
-    checker.finish();
-    return new Reference(stated, new Oracle(truth), lost);
+    return truth;
   }
 
   private PlaceSpec placeOf(Cell cell) {

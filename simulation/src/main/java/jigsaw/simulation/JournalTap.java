@@ -52,7 +52,7 @@ final class JournalTap {
     for (int stripe = 0; stripe < stage.setup().placement().stripes(); stripe++) {
       EvidenceStore store =
           DiskStore.open(scratch.host(), scratch.host().newLoop("audit"), "stripe-" + stripe);
-      for (int agent = 0; agent < stage.setup().agentCount(); agent++) {
+      for (int agent = 0; agent < stage.logs().size(); agent++) {
         for (Copies.Item item :
             Copies.Item.all(agent, store.heldEvents(agent), store.heldWindows(agent))) {
           stage.copies().synced(item, node, stage.world().nowMicros());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
@@ -63,7 +64,7 @@ public final class Limits {
         checkFix(event, first);
       }
       if (event.type() == EventType.COLLECT) {
-        checkCollect(event, first);
+        checkCollect(event, first, events);
       } else if (event.type() == EventType.EMIT) {
         long window = mission.windowOf(event.timeMs());
         if (emittedByWindow.merge(window, event.value(), Limits::cappedSum) > agent.maxEmit()) {
@@ -97,22 +98,20 @@ public final class Limits {
     }
   }
 
-  private void checkCollect(Event event, boolean first) {
+  private void checkCollect(Event event, boolean first, List<Event> events) {
     if (!agent.kinds().contains(event.label())) {
       add(Limit.KIND, event, true);
     }
     for (Rule rule : rules) {
       int site = rule.type() == Rule.Type.COLLECTION ? rule.placeNamed(event.site()) : -1;
       if (site >= 0 && lastFix != null) {
-        double allowedM = agent.sensorRangeM();
-        if (!event.hasFix()) {
-          allowedM += mission.positionErrorM();
-          allowedM +=
-              agent.maxSpeedMps() * (double) Math.max(0, event.timeMs() - lastFix.timeMs()) / 1000;
-        }
+        double allowedM = event.hasFix() ? agent.sensorRangeM() : reachM(lastFix, event);
         double metres = rule.shape(site).metresFrom(lastFix.latE7(), lastFix.lonE7());
         boolean owed = event.hasFix() || (first && metres > Reach.rounded(allowedM));
         checkDistance(Limit.SENSOR_RANGE, event, metres, allowedM, owed);
+      }
+      if (site >= 0 && !event.hasFix() && outranAnyFix(rule.shape(site), event, events)) {
+        add(Limit.SENSOR_RANGE, event, false);
       }
       if (site >= 0 && !event.hasFix() && area != null) {
         double allowedM = mission.positionErrorM() + agent.sensorRangeM();
@@ -121,6 +120,23 @@ public final class Limits {
         }
       }
     }
+  }
+
+  /** Reach from an earlier fix binds too, so a later fix among the named events undoes no proof. */
+  private boolean outranAnyFix(Shape site, Event collect, List<Event> events) {
+    Stream<Fix> fixes =
+        events.stream()
+            .takeWhile(event -> event.seq() < collect.seq())
+            .filter(Event::hasFix)
+            .map(Markers::lastFixOf);
+    return Stream.concat(Stream.ofNullable(agent.start()), fixes)
+        .anyMatch(fix -> site.metresFrom(fix.latE7(), fix.lonE7()) > under(reachM(fix, collect)));
+  }
+
+  private double reachM(Fix fix, Event collect) {
+    return agent.sensorRangeM()
+        + mission.positionErrorM()
+        + agent.maxSpeedMps() * (double) Math.max(0, collect.timeMs() - fix.timeMs()) / 1000;
   }
 
   private void checkDistance(

@@ -28,19 +28,22 @@ final class RecordedLog {
   }
 
   void record(Event event) {
-    Event numbered = event.stamped(++lastSeq, event.timeMs());
-    chain.add(numbered);
-    unfolded.add(numbered);
-    if (numbered.type() == EventType.EMIT) {
-      emits.add(numbered);
-    }
+    lastSeq++;
+    unfolded.add(event.seq() == lastSeq ? event : event.stamped(lastSeq, event.timeMs()));
   }
 
   /** Folds what was recorded, with a marker for the window. */
   void foldThrough(long window, SquadFold fold) {
     if (!unfolded.isEmpty()) {
+      // Here and not as they are recorded, so that one agent's state stays in the cache.
+      for (Event event : unfolded) {
+        chain.add(event);
+        if (event.type() == EventType.EMIT) {
+          emits.add(event);
+        }
+      }
       fold.fold(new EventBatch(agent, unfolded));
-      unfolded = new ArrayList<>();
+      unfolded = new ArrayList<>(unfolded.size());
     }
     fold.fold(
         new Marker(agent, window, lastSeq, chain.close(), true, new byte[Marker.SIGNATURE_BYTES]));

@@ -42,6 +42,7 @@ final class FakeSquad {
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
   long welcomeDelayMs;
+  long pongDelayMs;
   int futureRejections;
   boolean conflicting;
 
@@ -124,7 +125,8 @@ final class FakeSquad {
               welcomeDelayMs * 1000,
               () -> link.send(new ToAgent.Welcome(world.wallMs(), grant()).encode()));
         }
-        case FromAgent.Ping _ -> link.send(new ToAgent.Pong().encode());
+        case FromAgent.Ping _ ->
+            loop.schedule(pongDelayMs * 1000, () -> link.send(new ToAgent.Pong().encode()));
         case FromAgent.Events sent -> {
           charge(sent.lane(), frame);
           if (queueingReplay && sent.lane() == Lane.REPLAY) {

@@ -208,6 +208,41 @@ class SendingTest {
   }
 
   @Test
+  void anAgentGetsThroughAQueueOfHandshakesThatOutlastsItsFirstPatience() {
+    rig.work(1000);
+    squad.welcomeDelayMs = 12_000;
+    rig.robot.radio().reset();
+    Event waiting = rig.cross();
+    rig.idle(25_000);
+    assertThat(rig.acknowledged.contains(waiting.seq())).isTrue();
+  }
+
+  @Test
+  void aBacklogStopsMovingBetweenReplicasWhosePongsAreSlow() {
+    rig.robot.radio().jam();
+    rig.work(5000);
+    squad.queueingReplay = true;
+    squad.pongDelayMs = 1500;
+    rig.robot.radio().up();
+    rig.work(30_000);
+    assertThat(squad.queuedReplay)
+        .filteredOn(sent -> sent.batch().firstSeq() == 1)
+        .hasSizeLessThan(4);
+  }
+
+  @Test
+  void afterLosingAllReplicasAnAgentGoesHomeWithoutWaitingForItToWarmUp() {
+    rig.work(5000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.work(20_000);
+    rig.world.machine(1).restart();
+    rig.work(1000);
+    rig.world.machine(0).restart();
+    rig.work(5000);
+    assertThat(squad.arrivals.getLast().node()).isZero();
+  }
+
+  @Test
   void aDeafAgentsEventsStillArrive() {
     rig.work(1000);
     rig.robot.radio().deafen();

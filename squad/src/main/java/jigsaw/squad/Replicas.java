@@ -284,7 +284,7 @@ final class Replicas {
     for (SquadReplica squad : squads.values()) {
       if (squad.fold.mayBeBehind() && !squad.catchingUp) {
         squad.catchingUp = true;
-        stripe.scheduler().defer(Priority.REPLAY, () -> catchUp(squad));
+        stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> catchUp(squad));
       }
     }
   }
@@ -295,7 +295,7 @@ final class Replicas {
     if (!squad.catchingUp) {
       return 0;
     }
-    stripe.scheduler().defer(Priority.REPLAY, () -> catchUp(squad));
+    stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> catchUp(squad));
     return Parcel.STEP_EVENTS;
   }
 }

@@ -4,7 +4,7 @@ import jigsaw.host.Loop;
 
 /**
  * Runs a stripe's deferred work in short slices, between which the loop serves its sockets. Busy
- * priorities share the slices in fixed proportions, so none starves.
+ * queues share the time in fixed proportions, so none starves.
  */
 final class Scheduler {
   /** A short piece of work. */
@@ -13,14 +13,24 @@ final class Scheduler {
     int run();
   }
 
+  /** The kinds of deferred work. Their shares are 16 : 8 : 4 : 2 : 1. */
+  enum Queue {
+    LIVE,
+    INQUIRIES,
+    REPLAY,
+    SEALING,
+    BULK
+  }
+
+  /** A job that takes longer than this for each event is charged for its time instead. */
+  private static final int EVENT_NANOS = 1000;
+
   private static final int SLICE_EVENTS = Parcel.STEP_EVENTS;
   private static final int LEAST_JOB_EVENTS = 8;
 
   private final Loop loop;
 
-  /** The priorities' shares are 16 : 4 : 1. */
-  private final RankedQueue<Job> jobs = new RankedQueue<>(1, 4, 16);
-
+  private final RankedQueue<Job> jobs = new RankedQueue<>(1, 2, 4, 8, 16);
   private boolean sliceScheduled;
 
   Scheduler(Loop loop) {
@@ -36,9 +46,19 @@ final class Scheduler {
     }
   }
 
-  /** Runs the job in a later slice, after those of its priority. The caller bounds their number. */
   void defer(Priority priority, Job job) {
-    jobs.add(priority.ordinal(), job);
+    defer(
+        switch (priority) {
+          case LIVE -> Queue.LIVE;
+          case REPLAY -> Queue.REPLAY;
+          case BULK -> Queue.BULK;
+        },
+        job);
+  }
+
+  /** Runs the job in a later slice, after those in its queue. The caller bounds their number. */
+  void defer(Queue queue, Job job) {
+    jobs.add(queue.ordinal(), job);
     scheduleSlice();
   }
 
@@ -50,9 +70,16 @@ final class Scheduler {
     }
   }
 
+  private int runAndCharge(Job job) {
+    long startNanos = loop.monotonicNanos();
+    int events = Math.max(LEAST_JOB_EVENTS, job.run());
+    return Math.clamp(
+        (loop.monotonicNanos() - startNanos) / EVENT_NANOS, events, Integer.MAX_VALUE);
+  }
+
   private void runSlice() {
     for (int left = SLICE_EVENTS; left > 0 && !jobs.isEmpty(); ) {
-      left -= jobs.serve(job -> Math.max(LEAST_JOB_EVENTS, job.run()));
+      left -= jobs.serve(this::runAndCharge);
     }
     sliceScheduled = false;
     if (!jobs.isEmpty()) {

@@ -88,8 +88,11 @@ final class ShardInbox implements Peers.Receiver {
       if (replicas.squad(squad) != null
           && unanswered.size() < MOST_UNANSWERED
           && unanswered.add(question)) {
-        Priority priority = inquiry.window() == Inquiry.RETELLING ? Priority.REPLAY : Priority.LIVE;
-        stripe.scheduler().defer(priority, () -> answer(question));
+        Scheduler.Queue queue =
+            inquiry.window() == Inquiry.RETELLING
+                ? Scheduler.Queue.SEALING
+                : Scheduler.Queue.INQUIRIES;
+        stripe.scheduler().defer(queue, () -> answer(question));
       }
     }
   }

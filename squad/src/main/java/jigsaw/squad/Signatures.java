@@ -16,11 +16,13 @@ import jigsaw.wire.keys.KeyRing;
 import jigsaw.wire.keys.VerifyingKey;
 
 /**
- * Checks agents' signatures away from the stripe's loop, and answers on it. Backlogs have their own
- * worker, so that they delay neither a new link nor a live marker.
+ * Checks agents' signatures away from the stripe's loop, and answers on it. New links, live markers
+ * and backlogs each have their own worker, so that none delays another. The first has the priority
+ * of the handshakes, which would otherwise outrun it until their agents give up.
  */
 final class Signatures {
   private final StripeContext stripe;
+  private final Loop helloWorker;
   private final Loop liveWorker;
   private final Loop replayWorker;
   private final Map<String, Optional<VerifyingKey>> keys = new ConcurrentHashMap<>();
@@ -29,6 +31,7 @@ final class Signatures {
   Signatures(StripeContext stripe, Host host, Supplier<KeyRing> ring) {
     this.ring = ring;
     this.stripe = stripe;
+    this.helloWorker = host.newWorker("hellos-" + stripe.index());
     this.liveWorker = host.newBackgroundWorker("signatures-" + stripe.index());
     this.replayWorker = host.newBackgroundWorker("replay-signatures-" + stripe.index());
   }
@@ -42,7 +45,7 @@ final class Signatures {
   void check(
       int agent, FromAgent.Hello hello, byte[] binding, Consumer<Optional<String>> authentic) {
     List<String> candidates = linkKeys(agent, stripe.loop().wallMs());
-    liveWorker.execute(
+    helloWorker.execute(
         () -> {
           Optional<String> signed =
               candidates.stream()

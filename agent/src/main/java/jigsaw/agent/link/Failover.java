@@ -92,6 +92,10 @@ final class Failover {
       awayUntilMs = nowMs + AWAY_MS + random.nextLong(AWAY_MS);
       warmUpMs = WARM_UP_MS + random.nextLong(WARM_UP_MS);
     }
+    if (next == null) {
+      // With every link gone, the replica that answers first is no warmer than home.
+      warmUpMs = 0;
+    }
     active = next;
   }
 }

@@ -15,10 +15,12 @@ final class LiveFlights {
   /** One flush's events and markers. */
   record Flight(Items items, boolean urgent, long firstSentMs, long sentMs) {
     long lateAtMs(Session session, Failover failover) {
+      return sentMs + failover.stretch(patienceMs(session));
+    }
+
+    long patienceMs(Session session) {
       long batchingMs = items.events().isEmpty() ? MARKER_PATIENCE_MS : ToAgent.Ack.PATIENCE_MS;
-      return sentMs
-          + failover.stretch(
-              urgent ? session.patienceMs() : batchingMs + 3 * session.roundTripMs());
+      return urgent ? session.patienceMs() : batchingMs + 3 * session.roundTripMs();
     }
   }
 
@@ -29,10 +31,16 @@ final class LiveFlights {
     flights.add(flight);
   }
 
-  /** Returns whether this completed a flight. */
-  boolean answered(Items items) {
-    flights.forEach(flight -> flight.items.removeAll(items));
-    return flights.removeIf(flight -> flight.items.isEmpty());
+  /** Returns whether this completed a flight that was never late. */
+  boolean answered(Items items, Session session, long nowMs) {
+    boolean inTime = false;
+    for (Flight flight : flights) {
+      boolean early = nowMs - flight.firstSentMs <= flight.patienceMs(session);
+      flight.items.removeAll(items);
+      inTime |= early && flight.items.isEmpty();
+    }
+    flights.removeIf(flight -> flight.items.isEmpty());
+    return inTime;
   }
 
   long lateAtMs(Session session, Failover failover) {

@@ -16,6 +16,9 @@ final class Redialer {
   /** Giving up a handshake sooner would add to the storm that delays it. */
   private static final long HANDSHAKE_MS = 8000;
 
+  /** A node with a longer queue would greet only callers that have left, so patience doubles. */
+  private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
+
   private static final long LAST_CHANCE_MS = 5;
 
   final int node;
@@ -25,6 +28,7 @@ final class Redialer {
   private long restUntilMs = Long.MIN_VALUE;
   private long lastChanceMs;
   private int calls;
+  private int handshakeDoublings;
   private long callingSinceMs;
   private long roundTripMs;
 
@@ -63,7 +67,9 @@ final class Redialer {
   long expiresMs() {
     return call == null
         ? Long.MAX_VALUE
-        : Math.max(lastChanceMs, call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
+        : Math.max(
+            lastChanceMs,
+            call.dialledMs + (call.reached() ? HANDSHAKE_MS << handshakeDoublings : unansweredMs));
   }
 
   /**
@@ -81,6 +87,15 @@ final class Redialer {
     roundTripMs = Math.max(1, Objects.requireNonNull(call).roundTripMs());
     call = null;
     calls = 0;
+    handshakeDoublings = 0;
+  }
+
+  /** Ends a call that has expired. */
+  void giveUp() {
+    if (call != null && call.reached()) {
+      handshakeDoublings = Math.min(handshakeDoublings + 1, MAX_HANDSHAKE_DOUBLINGS);
+    }
+    hangUp();
   }
 
   void hangUp() {

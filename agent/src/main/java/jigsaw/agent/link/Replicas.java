@@ -39,6 +39,8 @@ final class Replicas implements Session.Owner {
     void lost(Session session);
   }
 
+  final Suspicion suspicion = new Suspicion();
+
   private final Loop loop;
   private final Dialer dialer;
   private final RandomGenerator random;
@@ -224,12 +226,14 @@ final class Replicas implements Session.Owner {
       Session present = sessionAt(redialer.node);
       boolean wanted = lacking > 0 || (wantHome && redialer.equals(redialers.getFirst()));
       boolean answering = present != null && present.healthy(nowMs);
-      if (answering || redialer.expired(nowMs)) {
+      if (answering) {
         redialer.hangUp();
+      } else if (redialer.expired(nowMs)) {
+        redialer.giveUp();
       }
       if (wanted && !answering && redialer.call() == null) {
         if (nowMs >= redialer.restUntilMs()) {
-          redialer.dial(new Session(redialer.node, loop, this), dialer);
+          redialer.dial(new Session(redialer.node, loop, suspicion, this), dialer);
         } else {
           nextMs = Math.min(nextMs, redialer.restUntilMs());
         }

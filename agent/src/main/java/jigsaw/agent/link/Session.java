@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** One connection to one replica, from dialling to its end: credit, round trips and silence. */
 final class Session implements Link.Handler {
   private static final long MIN_PATIENCE_MS = 100;
-  private static final long MIN_SUSPICION_MS = 400;
   private static final int MAX_OPEN_PINGS = 64;
 
   /** What a session tells. It has already taken note itself. */
@@ -37,6 +36,7 @@ final class Session implements Link.Handler {
   final ReplayPacer pacer = new ReplayPacer();
 
   private final Loop loop;
+  private final Suspicion suspicion;
   private final Owner owner;
   private final long[] sentBytes = new long[2];
   private final long[] limitBytes = new long[2];
@@ -52,7 +52,8 @@ final class Session implements Link.Handler {
   private long roundTripMs;
   private long hotRules;
 
-  Session(int node, Loop loop, Owner owner) {
+  Session(int node, Loop loop, Suspicion suspicion, Owner owner) {
+    this.suspicion = suspicion;
     this.node = node;
     this.loop = loop;
     this.owner = owner;
@@ -112,7 +113,7 @@ final class Session implements Link.Handler {
 
   /** From when the link counts as jammed or its node as gone, unless a pong comes first. */
   long suspectFromMs() {
-    return awaitsPong() ? askedMs() + Math.max(MIN_SUSPICION_MS, patienceMs()) : Long.MAX_VALUE;
+    return awaitsPong() ? askedMs() + Math.max(suspicion.afterMs(), patienceMs()) : Long.MAX_VALUE;
   }
 
   boolean healthy(long nowMs) {
@@ -164,7 +165,7 @@ final class Session implements Link.Handler {
       case ToAgent.Welcome welcome -> {
         welcomed = true;
         // A Hello waits for a signature check, so it only bounds the first round trips.
-        roundTripMs = Math.min(heardMs - helloMs, MIN_SUSPICION_MS);
+        roundTripMs = Math.min(heardMs - helloMs, Suspicion.LEAST_MS);
         grant(welcome.credit());
       }
       case ToAgent.Ack ack -> {

@@ -220,7 +220,8 @@ public final class Uplink {
     }
     if (Objects.requireNonNull(failover.active()).healthy(nowMs)) {
       for (Session other : replicas.open()) {
-        if (!other.healthy(nowMs)) {
+        if (!other.healthy(nowMs) && !other.outstanding.isEmpty()) {
+          replicas.suspicion.resent();
           requeue(other);
         }
       }
@@ -284,7 +285,11 @@ public final class Uplink {
         return;
       }
       settle(items);
-      if (flights.answered(items) && session.equals(failover.active())) {
+      if (unanswered.isEmpty()) {
+        replicas.suspicion.caughtUp();
+      }
+      if (flights.answered(items, session, Alarm.nowMs(loop))
+          && session.equals(failover.active())) {
         failover.answeredInTime();
       }
       log.acknowledge(items.events(), items.windows());
@@ -293,7 +298,7 @@ public final class Uplink {
 
     private void reject(Session session, ToAgent.Reject reject) {
       Items items = new Items(reject.events(), reject.windows()).common(unanswered);
-      flights.answered(items);
+      flights.answered(items, session, Alarm.nowMs(loop));
       if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
         gate.rejectedAt(reject.wallMs());
         session.outstanding.removeAll(items);

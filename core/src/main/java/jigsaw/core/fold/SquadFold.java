@@ -30,7 +30,7 @@ import jigsaw.core.spec.Service;
  * authentic, durable markers, in any order; repeats are skipped.
  */
 public final class SquadFold {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Markers are due this long after their window's end. */
   private static final long MARKER_GRACE_MS = 1000;
@@ -268,11 +268,11 @@ public final class SquadFold {
    * @throws MalformedException if it cannot be used, so that the squad must be folded anew
    */
   public void restore(ByteReader in) {
-    in.version(VERSION, "the squad's fold");
+    int version = in.versionUpTo(VERSION, "the squad's fold");
     int edition = in.index(rulebook.mission().edition() + 1);
     List<Folder> savedFolders = folders.subList(0, in.index(folders.size() + 1));
     List<AgentFold> savedAgents = agents.subList(0, in.index(agents.size() + 1));
-    savedFolders.forEach(folder -> folder.restore(in));
+    savedFolders.forEach(folder -> folder.restore(in, version));
     savedAgents.forEach(agent -> agent.restore(in));
     if (edition < rulebook.mission().edition()) {
       savedAgents.forEach(agent -> agent.followFrom(edition));

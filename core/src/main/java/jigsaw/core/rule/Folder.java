@@ -43,7 +43,8 @@ public interface Folder {
 
   default void write(ByteWriter out) {}
 
-  default void restore(ByteReader in) {}
+  /** Reads what a checkpoint of that version of the squad's fold holds. */
+  default void restore(ByteReader in, int version) {}
 
   /** The events that the squad has folded. */
   interface FoldedEvents {

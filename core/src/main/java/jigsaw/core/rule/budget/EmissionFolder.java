@@ -119,12 +119,16 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
-  public void restore(ByteReader in) {
+  public void restore(ByteReader in, int version) {
     latestSecond = in.varint();
     if (latestSecond < 0 || latestSecond > Event.MAX_TIME_MS / 1000) {
       throw new MalformedException("no event can be dated at second " + latestSecond);
     }
-    tallies.restore(in);
-    tallies.forgetEventsBefore(latestSecond + 1);
+    tallies.restoreTotals(in);
+    if (version == 1) {
+      tallies.forgetEventsBefore(latestSecond + 1);
+    } else {
+      tallies.restoreEvents(in);
+    }
   }
 }

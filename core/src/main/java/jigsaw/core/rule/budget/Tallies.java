@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
@@ -22,7 +23,7 @@ final class Tallies {
   private static final int ZONE_BITS = 24;
 
   private final NavigableMap<Long, Tally> tallies = new TreeMap<>();
-  private long eventsFromSecond = Long.MIN_VALUE;
+  private long eventsFromSecond;
 
   /** The tallies last used, by zone and second, which spare most searches of the tree. */
   private final @Nullable Tally[] recent = new Tally[32];
@@ -80,7 +81,7 @@ final class Tallies {
   }
 
   boolean knowsEventsFrom(long second) {
-    return second >= eventsFromSecond;
+    return Math.max(0, second) >= eventsFromSecond;
   }
 
   /**
@@ -116,10 +117,7 @@ final class Tallies {
   /** Keeps only the totals of earlier seconds. */
   void forgetEventsBefore(long second) {
     if (second > eventsFromSecond) {
-      for (Tally tally :
-          tallies
-              .subMap(key(Math.max(0, eventsFromSecond), 0), key(Math.max(0, second), 0))
-              .values()) {
+      for (Tally tally : tallies.subMap(key(eventsFromSecond, 0), key(second, 0)).values()) {
         tally.extents = new long[0];
         tally.used = 0;
       }
@@ -136,16 +134,39 @@ final class Tallies {
     Arrays.fill(recent, null);
   }
 
-  /** Writes the totals only: an inquiry after a restart reads the events from disk. */
+  /** Writes the totals, then their events, which inquiries would else each read from the disk. */
   void write(ByteWriter out) {
     out.list(
         tallies.entrySet(),
         (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue().total));
+    out.varint(eventsFromSecond);
+    for (Tally tally : tallies.values()) {
+      out.varint(tally.used / 3);
+      for (int at = 0; at < tally.used; at += 3) {
+        long first = tally.extents[at + 1];
+        out.varint(tally.extents[at]).varint(first).varint(tally.extents[at + 2] - first);
+      }
+    }
   }
 
-  void restore(ByteReader in) {
+  void restoreTotals(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
       tallies.computeIfAbsent(in.varint(), Tally::new).total = in.varint();
+    }
+  }
+
+  void restoreEvents(ByteReader in) {
+    eventsFromSecond = in.varint();
+    if (eventsFromSecond < 0 || eventsFromSecond > Event.MAX_TIME_MS / 1000 + 1) {
+      throw new MalformedException("no event can be dated at second " + eventsFromSecond);
+    }
+    for (Tally tally : tallies.values()) {
+      for (int left = in.count(); left > 0; left--) {
+        int agent = in.index();
+        long first = in.varint();
+        tally.include(agent, first);
+        tally.include(agent, first + in.varint());
+      }
     }
   }
 

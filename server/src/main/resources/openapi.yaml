@@ -89,6 +89,7 @@ paths:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
         - {name: rollup, in: query, schema: {enum: [rule, mission, region, squad, agent]}}
+        - {name: missing, in: query, description: "With false, open verdicts name no blockers and every Unknown is at risk", schema: {type: boolean}}
       responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}, default: {$ref: "#/components/responses/Error"}}
   /v1/evidence:
     get:

@@ -116,7 +116,7 @@ export class Board {
     );
     await stream(
       "verdicts",
-      { from: dueMs },
+      { from: dueMs, missing: "false" },
       (line) => line.heartbeat || line.answer === "unknown" || this.accept(line),
     );
     return cursor;

@@ -57,6 +57,11 @@ final class BenchCommand implements Callable<Integer> {
       description = "The load is beyond the cluster: Violations may be late, but nothing else.")
   private boolean overload;
 
+  @Option(
+      names = "--console",
+      description = "Keep a console open on each node, and send every alert to a webhook.")
+  private boolean console;
+
   @Option(names = "--nodes", paramLabel = "N", description = "Node processes (default: 3).")
   private int nodes = 3;
 
@@ -195,6 +200,7 @@ final class BenchCommand implements Callable<Integer> {
           processes,
           faults.stream().map(fault -> NodeFault.parse(fault, nodes)).toList(),
           overload,
+          console,
           jvmOptions,
           nodeCpus,
           swarmCpus,

@@ -1,5 +1,6 @@
 package jigsaw.client;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -205,6 +206,11 @@ public final class ClusterClient {
   /** The same from one node, with no second try. */
   public ObjectNode documentOf(int node, String path, String... parameters) throws IOException {
     return requests.get(node, NodeRequests.target(path, parameters));
+  }
+
+  /** The body of one node's answer, unparsed. The caller closes it. */
+  public BufferedReader open(int node, String path, String... parameters) throws IOException {
+    return requests.open(node, NodeRequests.target(path, parameters));
   }
 
   /** An agent's log, exactly as signed, through its first marker from the window on or its last. */

@@ -1,15 +1,14 @@
 package jigsaw.client;
 
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
+import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
-import jigsaw.wire.Cursor;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,25 +22,13 @@ import tools.jackson.databind.JsonNode;
 public record PackedRecords(int shard, long first, int count, int version, String base64) {
   private static final int FORMAT = 1;
 
-  /** Packs the items that follow a cursor. */
-  public static List<PackedRecords> of(Cursor after, List<Feed.Item> items, int version) {
-    List<PackedRecords> packed = new ArrayList<>();
-    for (int shard = 0; shard < after.positions().size(); shard++) {
-      long first = after.positions().get(shard);
-      RecordCodec records = new RecordCodec();
-      for (Feed.Item item : items) {
-        if (item.cursor().positions().get(shard) > first + records.count()) {
-          records.add(item.verdict());
-        }
-      }
-      if (records.count() > 0) {
-        ByteWriter out = new ByteWriter(records.sizeBytes() + 16).u8(FORMAT);
-        records.writeTo(out);
-        String base64 = Base64.getEncoder().encodeToString(out.toBytes());
-        packed.add(new PackedRecords(shard, first, records.count(), version, base64));
-      }
-    }
-    return packed;
+  /** The whole block as the ledger has it, so it may begin before the reader's cursor. */
+  public static PackedRecords of(Feed.Part part, int version) {
+    FeedBlock block = part.block();
+    ByteWriter out = new ByteWriter(block.payload().length).u8(FORMAT);
+    block.writeRecords(out);
+    String base64 = Base64.getEncoder().encodeToString(out.toBytes());
+    return new PackedRecords(part.shard(), block.firstPosition(), block.count(), version, base64);
   }
 
   static PackedRecords parse(String line) {

@@ -1,9 +1,10 @@
 package jigsaw.consensus;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,19 +12,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands between MicroRaft and the {@link StateMachine}. Committed entries wait here until
  * MicroRaft's task is over, where an exception is not swallowed, and for as long as a restore is
- * still fetching the ledger. A snapshot is therefore a state plus the entries that wait.
+ * still fetching the ledger.
+ *
+ * <p>MicroRaft wants a snapshot at once, and a state takes long to encode. A snapshot is therefore
+ * the last state that was captured, plus the entries since.
  */
 final class Applier implements io.microraft.statemachine.StateMachine {
   private static final int FORMAT = 1;
 
+  /** A backlog is applied in slices, or the others would take this member for dead meanwhile. */
+  private static final long SLICE_NANOS = 2_000_000;
+
+  private static final int SLICE_ENTRIES = 64;
+
+  /** A snapshot copies the entries since the capture, so large ones bring the next forward. */
+  private static final long MAX_BYTES_BETWEEN_CAPTURES = 8 << 20;
+
   private record Committed(long index, byte[] data) {}
 
   private final StateMachine machine;
+  private final Member.Parts parts;
   private final RaftTasks tasks;
   private final Runnable onInstall;
+  private final Captures captures;
+  private final List<Committed> appliedSinceCapture = new ArrayList<>();
   private final ArrayDeque<Committed> waiting = new ArrayDeque<>();
-  private long waitingBytes;
+  private Chunks captured;
+  private long bytesSinceCapture;
   private long bytesSinceSnapshot;
+  private long waitingBytes;
+  private boolean sliceScheduled;
   private Goal goal = Goal.NONE;
 
   /** The state of the restore that is not complete yet. */
@@ -32,14 +50,28 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private long restoresAsked;
   private long restoresBegun;
 
-  Applier(StateMachine machine, RaftTasks tasks, Runnable onInstall) {
+  /** The machine must be empty. */
+  Applier(StateMachine machine, Member.Parts parts, RaftTasks tasks, Runnable onInstall) {
     this.machine = machine;
+    this.parts = parts;
     this.tasks = tasks;
     this.onInstall = onInstall;
+    captures = new Captures(parts.loop(), parts.slices(), parts.worker());
+    captured = Chunks.of(machine.snapshot().toBytes());
   }
 
   boolean ready() {
     return restoring == null;
+  }
+
+  /** Whether the machine has all that is known to be committed. */
+  boolean caughtUp() {
+    return ready() && waiting.isEmpty();
+  }
+
+  /** How far the machine has come, of the entries through that index. */
+  long appliedOf(long committedIndex) {
+    return waiting.isEmpty() ? committedIndex : waiting.getFirst().index - 1;
   }
 
   Goal goal() {
@@ -54,18 +86,53 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     return bytesSinceSnapshot;
   }
 
-  /** Passes on what has been committed or installed. */
-  void deliver() {
+  /** Passes on what has been committed or installed: all of it, or a slice and the rest later. */
+  void deliver(boolean all) {
     if (restoring != null && restoresBegun < restoresAsked) {
       restoresBegun = restoresAsked;
       long restore = restoresBegun;
       machine.restore(restoring, () -> tasks.execute(() -> complete(restore)));
     }
-    while (ready() && !waiting.isEmpty()) {
-      Committed next = waiting.remove();
-      waitingBytes -= next.data.length;
-      machine.apply(next.index, next.data);
+    if (!ready() || waiting.isEmpty() || (sliceScheduled && !all)) {
+      return;
     }
+    long startNanos = parts.loop().monotonicNanos();
+    for (int applied = 1; !waiting.isEmpty(); applied++) {
+      applyNext();
+      boolean spent =
+          applied >= SLICE_ENTRIES || parts.loop().monotonicNanos() - startNanos > SLICE_NANOS;
+      if (spent && !all && !waiting.isEmpty()) {
+        sliceScheduled = true;
+        // A timer and not a task: a loop may run all its tasks before it next reads a socket.
+        parts.loop().schedule(1, () -> tasks.runNow(() -> sliceScheduled = false));
+        return;
+      }
+    }
+  }
+
+  /** Captures the state a little ahead of the snapshot that is to hold it. */
+  void captureIfDue(long entriesUntilSnapshot) {
+    int entries = appliedSinceCapture.size();
+    long bytes = bytesSinceCapture;
+    int period = parts.settings().entriesPerSnapshot();
+    boolean due =
+        (entriesUntilSnapshot <= period / 4 && entries > period / 2)
+            || entries >= period
+            || bytes > MAX_BYTES_BETWEEN_CAPTURES;
+    if (!due || !ready() || captures.isBusy()) {
+      return;
+    }
+    captures.take(
+        machine.snapshot(),
+        state -> {
+          captured = state;
+          appliedSinceCapture.subList(0, entries).clear();
+          bytesSinceCapture -= bytes;
+        });
+  }
+
+  void stop() {
+    captures.abandon();
   }
 
   /** A snapshot taken during a restore adds nothing to the ledger. */
@@ -98,12 +165,13 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     bytesSinceSnapshot = 0;
     tasks.vital(
         () -> {
-          byte[] state = restoring == null ? machine.snapshot() : restoring;
           ByteWriter head = new ByteWriter().u8(FORMAT);
           goal.write(head);
-          head.list(waiting, (entry, out) -> out.varint(entry.index).blob(entry.data));
-          cut(head.varint(state.length).toBytes(), chunks);
-          cut(state, chunks);
+          head.list(
+              Stream.concat(appliedSinceCapture.stream(), waiting.stream()).toList(),
+              (entry, out) -> out.varint(entry.index).blob(entry.data));
+          Chunks.of(head.varint(captured.sizeBytes()).toBytes()).parts().forEach(chunks);
+          captured.parts().forEach(chunks);
         });
   }
 
@@ -117,11 +185,15 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           ByteReader in = new ByteReader(whole.array(), 0, whole.size());
           in.version(FORMAT, "a snapshot");
           goal = Goal.read(in);
+          captures.abandon();
+          appliedSinceCapture.clear();
+          bytesSinceCapture = 0;
+          bytesSinceSnapshot = 0;
           waiting.clear();
           waitingBytes = 0;
-          bytesSinceSnapshot = 0;
           in.list(from -> new Committed(from.varint(), from.blob())).forEach(this::enqueue);
           restoring = in.blob();
+          captured = Chunks.of(restoring);
           restoresAsked++;
         });
   }
@@ -131,16 +203,17 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     waitingBytes += entry.data.length;
   }
 
+  private void applyNext() {
+    Committed next = waiting.remove();
+    waitingBytes -= next.data.length;
+    appliedSinceCapture.add(next);
+    bytesSinceCapture += next.data.length;
+    machine.apply(next.index, next.data);
+  }
+
   private void complete(long restore) {
     if (restore == restoresAsked) {
       restoring = null;
-    }
-  }
-
-  private static void cut(byte[] bytes, Consumer<Object> chunks) {
-    for (int from = 0; from < bytes.length; from += Channel.CHUNK_BYTES) {
-      int to = Math.min(bytes.length, from + Channel.CHUNK_BYTES);
-      chunks.accept(Arrays.copyOfRange(bytes, from, to));
     }
   }
 }

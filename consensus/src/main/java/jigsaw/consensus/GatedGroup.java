@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.Slices;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class GatedGroup implements Group {
             name,
             settings,
             loop,
+            new Slices(loop),
             host.newWorker(label + "-snapshots"),
             random,
             new Channel(peers, label, loop, random),
@@ -53,6 +55,11 @@ final class GatedGroup implements Group {
   @Override
   public Loop loop() {
     return loop;
+  }
+
+  @Override
+  public Slices slices() {
+    return parts.slices();
   }
 
   @Override

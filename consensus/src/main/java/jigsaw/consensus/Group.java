@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.Slices;
 
 /**
  * This node's member of a replicated group. It has its own thread, {@link #loop}, on which every
@@ -38,6 +39,9 @@ public interface Group {
 
   /** The member's thread. It waits for syncs, so it carries no sockets. */
   Loop loop();
+
+  /** For long work on {@link #loop}, which commits must not wait for. */
+  Slices slices();
 
   /** Recovers from disk and begins the start-up gate. Any thread may call this, once. */
   void start(StateMachine machine);

@@ -5,10 +5,11 @@ package jigsaw.consensus;
  *
  * @param heartbeatMs a leader is given up after five of these, and an election after two; raise it
  *     above the longest round trip in a cluster that spans regions
- * @param entriesPerSnapshot how many entries pass between snapshots
+ * @param entriesPerSnapshot how many entries pass between snapshots, and are replayed after a
+ *     restart
  */
 public record GroupSettings(int heartbeatMs, int entriesPerSnapshot) {
-  public static final GroupSettings DEFAULT = new GroupSettings(50, 10_000);
+  public static final GroupSettings DEFAULT = new GroupSettings(50, 2000);
 
   public GroupSettings {
     if (heartbeatMs < 1 || entriesPerSnapshot < 1) {

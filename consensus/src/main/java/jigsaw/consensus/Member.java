@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Loop;
+import jigsaw.host.Slices;
 
 /** A member that has passed the gate: a MicroRaft node and what it runs on. */
 final class Member {
@@ -36,6 +37,7 @@ final class Member {
       String group,
       GroupSettings settings,
       Loop loop,
+      Slices slices,
       Loop worker,
       RandomGenerator random,
       Channel channel,
@@ -50,6 +52,7 @@ final class Member {
   private final Readiness readiness;
   private final RandomGenerator random;
   private final Runnable afterStep;
+  private final int entriesPerSnapshot;
   private long appliedIndex;
   private int proposals;
   private long proposedBytes;
@@ -59,10 +62,11 @@ final class Member {
   Member(Parts parts, History history, StateMachine machine, Runnable afterStep) {
     this.afterStep = afterStep;
     random = parts.random;
+    entriesPerSnapshot = parts.settings.entriesPerSnapshot();
     int heartbeatMs = parts.settings.heartbeatMs();
     tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
     snapshots = new Snapshots(parts.store, parts.loop, parts.worker);
-    applier = new Applier(machine, tasks, this::storeInstalledSnapshot);
+    applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
     transport =
         new RaftTransport(parts.channel, parts.group, parts.loop, tasks, applier, heartbeatMs);
     node =
@@ -123,8 +127,8 @@ final class Member {
 
   void tick(Goal wanted) {
     reads.tick();
-    if (applier.ready() && applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS) {
-      whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {});
+    if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
+      tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
     }
     if (leading() && !changing) {
       moveTowards(wanted);
@@ -140,6 +144,7 @@ final class Member {
     tasks.afterEach(() -> {});
     tasks.stop();
     snapshots.stop();
+    applier.stop();
     reads.failAll();
     tasks.runNow(() -> whenDone(node.terminate(), tasks, index -> {}, () -> {}));
   }
@@ -150,12 +155,15 @@ final class Member {
 
   boolean leading() {
     RaftState state = node.state();
-    if (state.role() != RaftRole.LEADER || !serving() || appliedIndex == 0) {
+    if (state.role() != RaftRole.LEADER
+        || !serving()
+        || appliedIndex == 0
+        || appliedIndex < state.log().snapshotIndex()) {
       return false;
     }
     RaftLog log = state.log();
     BaseLogEntry applied =
-        appliedIndex <= log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(appliedIndex);
+        appliedIndex == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(appliedIndex);
     return applied.getTerm() == state.term();
   }
 
@@ -178,6 +186,20 @@ final class Member {
         voters,
         List.of(),
         waitingFor);
+  }
+
+  private long entriesUntilSnapshot() {
+    return entriesPerSnapshot - node.state().lastApplied() % entriesPerSnapshot;
+  }
+
+  /**
+   * MicroRaft keeps some entries before a snapshot, even ones that the last snapshot has dropped.
+   * Its log then has holes, on which a leader fails for good.
+   */
+  private boolean isFarFromSnapshots() {
+    int kept = RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(entriesPerSnapshot);
+    return entriesUntilSnapshot() >= kept
+        && node.state().lastApplied() - node.state().log().snapshotIndex() >= kept;
   }
 
   private void moveTowards(Goal wanted) {
@@ -209,9 +231,11 @@ final class Member {
     if (!applier.ready()) {
       afterStep.run(); // It stops serving before the restore begins.
     }
-    applier.deliver();
+    // A proposer is told of its commit only after the entry is applied.
+    applier.deliver(proposals > 0);
+    applier.captureIfDue(entriesUntilSnapshot());
     if (serving()) {
-      appliedIndex = node.state().lastApplied();
+      appliedIndex = applier.appliedOf(node.state().lastApplied());
     }
     afterStep.run();
     if (serving()) {

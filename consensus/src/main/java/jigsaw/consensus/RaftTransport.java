@@ -73,8 +73,8 @@ final class RaftTransport implements Transport {
 
   private boolean isUseless(RaftMessage message) {
     if (message instanceof PreVoteRequest || message instanceof VoteRequest) {
-      // A member that cannot serve, or has no vote, must not become the leader.
-      return !applier.ready() || !state().isVotingMember(message.getSender());
+      // A member that cannot serve at once, or has no vote, must not become the leader.
+      return !applier.caughtUp() || !state().isVotingMember(message.getSender());
     }
     if (message instanceof InstallSnapshotRequest chunk) {
       // MicroRaft fails on a deposed leader's chunk while it knows no other leader.

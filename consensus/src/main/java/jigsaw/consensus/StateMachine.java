@@ -11,8 +11,19 @@ public interface StateMachine {
   /** Applies a committed entry. Indexes rise, with gaps. */
   void apply(long index, byte[] entry);
 
-  /** The whole state in memory. Commits wait meanwhile; storing it happens on another thread. */
-  byte[] snapshot();
+  /** A state as it was at one moment, whatever has been applied since. */
+  interface Image {
+    /** Encodes a little more, on the loop, and says whether any is left. */
+    default boolean advance() {
+      return false;
+    }
+
+    /** Encodes what is left. If nothing is, any thread may call this. */
+    byte[] toBytes();
+  }
+
+  /** The whole state in memory. Commits wait meanwhile, so leave long work to the image. */
+  Image snapshot();
 
   /**
    * Makes the ledger durable through the last {@link #snapshot}, which is stored only afterwards.

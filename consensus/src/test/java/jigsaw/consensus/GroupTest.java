@@ -218,6 +218,54 @@ class GroupTest {
     assertThat(cluster.on(lagging).restores).isZero();
   }
 
+  @Test
+  void commitsGoOnWhileALargeStateIsCaptured() {
+    cluster = new SimCluster(1, 20);
+    cluster.stepsPerImage = 200_000;
+    int leader = settle();
+    assertThat(cluster.commit(20)).isTrue();
+    world().runFor(60);
+    assertThat(cluster.commit(10)).isTrue();
+    assertThat(cluster.on(leader).stepsLeft).isPositive();
+    world().runFor(500);
+    assertThat(cluster.commit(9)).isTrue();
+    world().runFor(20);
+
+    // The snapshot holds the captured state, and the entries that came during and after that.
+    world().machines().forEach(Machine::crash);
+    world().machines().forEach(Machine::restart);
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(39), 3_000)).isTrue();
+    assertThat(cluster.on(leader).restores).isOne();
+    assertThat(cluster.on(leader).count).isEqualTo(39);
+  }
+
+  /** Replaying a real log in one task outlasted the timeout, and leaders came and went. */
+  @Test
+  void aBacklogIsAppliedInSlices() {
+    assertThat(cluster.commit(1000)).isTrue();
+    world().machines().forEach(Machine::crash);
+    world().machines().forEach(Machine::restart);
+    assertThat(world().runUntil(() -> cluster.on(0).count > 0, 3_000)).isTrue();
+    assertThat(cluster.on(0).count).isLessThan(100);
+    assertThat(cluster.group(0).leading()).isFalse();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(1000), 100)).isTrue();
+  }
+
+  /** Large entries brought a snapshot just after another, which left holes in the leader's log. */
+  @Test
+  void aFollowerCatchesUpFromJustBeforeASnapshot() {
+    cluster = new SimCluster(1, 200);
+    int lagging = (settle() + 1) % 3;
+    assertThat(cluster.commit(198)).isTrue();
+    world().runFor(100);
+    world().network().isolate(lagging);
+    cluster.entryPaddingBytes = Group.MAX_ENTRY_BYTES - 8;
+    assertThat(cluster.commit(9)).isTrue();
+    world().runFor(100);
+    world().network().heal();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(207), 5_000)).isTrue();
+  }
+
   private int settle() {
     cluster.awaitLeader();
     world().runFor(500);

@@ -19,6 +19,7 @@ final class LedgerMachine implements StateMachine {
   final Group group;
   int count;
   int restores;
+  int stepsLeft;
 
   private final SimCluster cluster;
   private final Peers peers;
@@ -49,8 +50,20 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
-  public byte[] snapshot() {
-    return new ByteWriter().int32(count).raw(new byte[cluster.snapshotPaddingBytes]).toBytes();
+  public Image snapshot() {
+    ByteWriter state = new ByteWriter().int32(count).raw(new byte[cluster.snapshotPaddingBytes]);
+    stepsLeft = cluster.stepsPerImage;
+    return new Image() {
+      @Override
+      public boolean advance() {
+        return --stepsLeft > 0;
+      }
+
+      @Override
+      public byte[] toBytes() {
+        return state.toBytes();
+      }
+    };
   }
 
   @Override

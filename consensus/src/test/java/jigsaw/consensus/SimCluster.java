@@ -19,6 +19,7 @@ final class SimCluster {
   final List<String> broken = new ArrayList<>();
   int snapshotPaddingBytes;
   int entryPaddingBytes;
+  int stepsPerImage = 300;
   int acknowledged;
   int readsServed;
   boolean skipGate;

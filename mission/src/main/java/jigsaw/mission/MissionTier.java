@@ -65,10 +65,11 @@ public final class MissionTier {
     this.settings = settings;
     this.placement = placement;
     loop = host.newLoop("queries");
-    Loop worker = host.newWorker("roll-ups");
+    Loop worker = host.newBackgroundWorker("roll-ups");
     queries =
         new QueryService(
             loop,
+            host.newWorker("scans"),
             worker,
             peers,
             () -> known,

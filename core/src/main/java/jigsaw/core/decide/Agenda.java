@@ -35,8 +35,9 @@ final class Agenda {
     return pending.isEmpty();
   }
 
-  int of(int docket) {
-    return chores[docket];
+  /** A copy of each docket's chores. */
+  byte[] chores() {
+    return chores.clone();
   }
 
   void add(int docket, int more) {

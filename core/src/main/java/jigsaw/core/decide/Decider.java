@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Breach;
@@ -68,6 +71,9 @@ public final class Decider {
   private final Agenda agenda;
   private long keptFrom;
 
+  /** The dockets that a snapshot has yet to encode. Keep one before it changes. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
+
   private final BitSet touched = new BitSet();
 
   private final BitSet foreseen = new BitSet();
@@ -109,7 +115,7 @@ public final class Decider {
     for (Fact fact : report.facts()) {
       int docket = docketOf[fact.rule()][fact.place()];
       if (docket != NOT_OWNED) {
-        dockets.get(docket).findings().merge(fact);
+        toChange(docket).findings().merge(fact);
         touched.set(docket);
       }
     }
@@ -132,7 +138,7 @@ public final class Decider {
     int[] ofPlace = docketOf[doubt.rule()];
     for (int place = 0; place < ofPlace.length; place++) {
       if (ofPlace[place] != NOT_OWNED && reach.intersects(rule.places().shape(place).box())) {
-        dockets.get(ofPlace[place]).accept(doubt);
+        toChange(ofPlace[place]).accept(doubt);
       }
     }
   }
@@ -150,7 +156,7 @@ public final class Decider {
     int[] ofPlace = docketOf[piece.rule()];
     for (int place = 0; place < ofPlace.length; place++) {
       if (ofPlace[place] != NOT_OWNED && near.intersects(rule.places().shape(place).box())) {
-        dockets.get(ofPlace[place]).retry(piece);
+        toChange(ofPlace[place]).retry(piece);
         touched.set(ofPlace[place]);
       }
     }
@@ -164,7 +170,7 @@ public final class Decider {
   public void accept(Testimony testimony) {
     int docket = docketOf[testimony.rule()][testimony.place()];
     if (docket != NOT_OWNED) {
-      dockets.get(docket).accept(testimony);
+      toChange(docket).accept(testimony);
       touched.set(docket);
     }
   }
@@ -246,6 +252,7 @@ public final class Decider {
       left -= attend(i, agenda.take(i), records);
     }
     if (coverage.takeLossesChanged()) {
+      unsaved.keepAll();
       dockets.forEach(docket -> docket.review(records));
     }
     limits.decide(now.before(fenceWindow), records);
@@ -254,7 +261,7 @@ public final class Decider {
 
   /** Decides for one docket, does those chores, and returns the effort. */
   private int attend(int i, int chores, List<Verdict> records) {
-    Docket docket = dockets.get(i);
+    Docket docket = toChange(i);
     int earlier = records.size();
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
@@ -268,6 +275,11 @@ public final class Decider {
           record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / BLOCKERS_PER_EFFORT;
     }
     return effort;
+  }
+
+  private Docket toChange(int i) {
+    unsaved.keep(i);
+    return dockets.get(i);
   }
 
   private void index(int i) {
@@ -375,9 +387,17 @@ public final class Decider {
     return dockets.get(docketOf[rule][place]).open(Math.min(now.begun(), mission.windowOf(toMs)));
   }
 
-  /** The places that are close to their limit now. They are no verdicts. */
-  public List<Warning> warnings() {
-    return dockets.stream().map(docket -> docket.warning(now)).filter(Objects::nonNull).toList();
+  /** An owned place's Violations in a span that are not settled, without their blockers. */
+  public List<Verdict> openViolations(Verdict.Subject span) {
+    return dockets
+        .get(docketOf[span.rule()][span.place()])
+        .openViolations(
+            mission.windowOf(span.fromMs()), Math.min(now.begun(), mission.windowOf(span.toMs())));
+  }
+
+  /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
+  public Iterator<Optional<Warning>> warnings() {
+    return dockets.stream().map(docket -> Optional.ofNullable(docket.warning(now))).iterator();
   }
 
   /** The end of an owned place's last settled window. */
@@ -406,17 +426,31 @@ public final class Decider {
   }
 
   public void write(ByteWriter out) {
-    out.u8(VERSION)
+    DeferredWriter whole = new DeferredWriter();
+    write(whole);
+    out.raw(whole.toBytes());
+  }
+
+  /** Saves the present state. Later calls may go on while the writer encodes it. */
+  public void write(DeferredWriter out) {
+    unsaved.keepAll();
+    out.now()
+        .u8(VERSION)
         .signed(now.nowMs())
         .list(Arrays.asList(docketOf), (places, to) -> to.varint(places.length));
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
-    out.signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
+    out.now().signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
     coverage.write(out);
-    limits.write(out);
-    for (int i = 0; i < dockets.size(); i++) {
-      dockets.get(i).write(out);
-      out.u8(agenda.of(i)).bool(touched.get(i));
-    }
+    limits.write(out.now());
+    byte[] chores = agenda.chores();
+    BitSet wasTouched = (BitSet) touched.clone();
+    unsaved =
+        out.later(
+            dockets.size(),
+            (to, i) -> {
+              dockets.get(i).write(to);
+              to.u8(chores[i]).bool(wasTouched.get(i));
+            });
   }
 
   /**

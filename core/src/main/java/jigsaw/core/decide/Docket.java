@@ -239,6 +239,19 @@ final class Docket {
     }
   }
 
+  /** The Violations among the unsettled windows {@code [from, to)}, without their blockers. */
+  List<Verdict> openViolations(long from, long to) {
+    List<Verdict> records = new ArrayList<>();
+    for (long window = Math.max(from, settledTo); window < to; window = nextChange(window)) {
+      Proof proof = proofAt(window);
+      if (proof != null) {
+        Verdict.Subject about = subject(window, Math.min(to, nextChange(window)));
+        records.add(Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), List.of()));
+      }
+    }
+    return records;
+  }
+
   void forgetBefore(long window) {
     prepared = null;
     if (retrial != null && !retrial.isOverBy(window)) {

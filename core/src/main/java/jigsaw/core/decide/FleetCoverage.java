@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
@@ -28,6 +28,9 @@ final class FleetCoverage {
   private final List<SquadCoverage> withLosses;
   private boolean lossesChanged;
   private long horizonMs;
+
+  /** The squads that a snapshot has yet to encode. Keep one before it changes. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
   /** By squad, or null until needed. A large fleet is mostly far from any one place. */
   private final @Nullable Box[] reaches;
@@ -56,11 +59,13 @@ final class FleetCoverage {
   void accept(long stream, Coverage coverage) {
     int squad = roster.squadOf(coverage.agent());
     lossesChanged = lossesChanged || squads[squad].mayResolveLoss(stream, coverage);
+    unsaved.keep(squad);
     squads[squad].accept(stream, coverage);
     noteChange(squad);
   }
 
   void closeStream(long stream) {
+    unsaved.keepAll();
     for (int squad = 0; squad < squads.length; squad++) {
       if (squads[squad].closeStream(stream)) {
         noteChange(squad);
@@ -176,8 +181,10 @@ final class FleetCoverage {
         .orElse(Mission.NO_END);
   }
 
-  void write(ByteWriter out) {
-    out.list(Arrays.asList(squads), SquadCoverage::write);
+  void write(DeferredWriter out) {
+    unsaved.keepAll();
+    out.now().varint(squads.length);
+    unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
   }
 
   void restore(ByteReader in) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.report.Inquiry;
@@ -26,6 +27,8 @@ final class Shard {
   private final Random random;
   private final Decider leader;
   private Decider follower;
+  private DeferredWriter begunEarlier = new DeferredWriter();
+  private byte[] stateThen = {};
 
   Shard(int index, Rulebook rulebook, Random random) {
     this.rulebook = rulebook;
@@ -71,11 +74,23 @@ final class Shard {
       follower.write(snapshot);
       follower = new Decider(rulebook, ownership);
       follower.restore(new ByteReader(snapshot.toBytes()));
+      checkDeferredSnapshot();
     }
+    begunEarlier.advance();
     // Only the leader is queried, which must make no difference either.
     leader.hotPlaces();
     List<Verdict> records = leader.decide(nowMs);
     assertThat(follower.decide(nowMs)).as("the restored shard's records").isEqualTo(records);
     return records;
+  }
+
+  /** It fails if a part of the state changes without being kept for the snapshot first. */
+  private void checkDeferredSnapshot() {
+    assertThat(begunEarlier.toBytes()).as("a snapshot that was encoded late").isEqualTo(stateThen);
+    ByteWriter now = new ByteWriter();
+    leader.write(now);
+    stateThen = now.toBytes();
+    begunEarlier = new DeferredWriter();
+    leader.write(begunEarlier);
   }
 }

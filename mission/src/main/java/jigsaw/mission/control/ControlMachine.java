@@ -20,8 +20,8 @@ final class ControlMachine implements StateMachine {
   }
 
   @Override
-  public byte[] snapshot() {
-    return committed.changes();
+  public Image snapshot() {
+    return committed::changes;
   }
 
   @Override

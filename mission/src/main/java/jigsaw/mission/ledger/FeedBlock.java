@@ -13,7 +13,7 @@ public record FeedBlock(long firstPosition, long decidedMs, int count, byte[] pa
   /** The first byte of the payload: this kind of block, in its first version. */
   private static final int FORMAT = 0x11;
 
-  static FeedBlock of(long firstPosition, long decidedMs, RecordCodec records) {
+  public static FeedBlock of(long firstPosition, long decidedMs, RecordCodec records) {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(firstPosition).varint(decidedMs);
     records.writeTo(out);
     return new FeedBlock(firstPosition, decidedMs, records.count(), out.toBytes());
@@ -34,9 +34,19 @@ public record FeedBlock(long firstPosition, long decidedMs, int count, byte[] pa
   }
 
   public List<Verdict> records() {
+    return RecordCodec.read(atRecords());
+  }
+
+  /** Writes what {@link RecordCodec#read} reads. */
+  public void writeRecords(ByteWriter out) {
+    ByteReader in = atRecords();
+    out.raw(payload, in.position(), in.remaining());
+  }
+
+  private ByteReader atRecords() {
     ByteReader in = new ByteReader(payload, 1, payload.length - 1);
     in.varint();
     in.varint();
-    return RecordCodec.read(in);
+    return in;
   }
 }

@@ -1,13 +1,14 @@
 package jigsaw.mission.ledger;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Disk;
 
@@ -32,6 +33,11 @@ public final class Ledger {
   private long recentBytes;
   private Extent extent = Extent.EMPTY;
   private long records;
+
+  /** The histories that the last snapshot has yet to encode, numbered as their keys are. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
+
+  private List<Long> savedKeys = List.of();
 
   public Ledger(Disk disk) {
     file = new LedgerFile(disk);
@@ -70,9 +76,9 @@ public final class Ledger {
     }
     for (Verdict verdict : decided) {
       if (verdict.settled()) {
-        PlaceHistory history =
-            histories.computeIfAbsent(
-                key(verdict.rule(), verdict.place()), key -> new PlaceHistory());
+        long key = key(verdict.rule(), verdict.place());
+        unsaved.keep(Collections.binarySearch(savedKeys, key));
+        PlaceHistory history = histories.computeIfAbsent(key, _ -> new PlaceHistory());
         history.add(verdict);
         if (history.isFull()) {
           extend(history.spill(extent.bytes()), blocks);
@@ -133,10 +139,14 @@ public final class Ledger {
   }
 
   /** Writes the part that belongs in a snapshot. Its size does not grow with the mission's age. */
-  public void write(ByteWriter out) {
-    positions.write(out.varint(records).varint(extent.bytes()).int64(extent.chain()));
-    out.list(
-        histories.entrySet(), (entry, to) -> entry.getValue().write(to.signed(entry.getKey())));
+  public void write(DeferredWriter out) {
+    unsaved.keepAll();
+    positions.write(out.now().varint(records).varint(extent.bytes()).int64(extent.chain()));
+    List<Long> keys = List.copyOf(histories.keySet());
+    List<PlaceHistory> saved = List.copyOf(histories.values());
+    savedKeys = keys;
+    out.now().varint(keys.size());
+    unsaved = out.later(keys.size(), (to, i) -> saved.get(i).write(to.signed(keys.get(i))));
   }
 
   /** Takes a snapshot's part. The file may lack what it describes: see {@link LedgerRepair}. */

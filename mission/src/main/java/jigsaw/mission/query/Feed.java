@@ -2,7 +2,10 @@ package jigsaw.mission.query;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.wire.Cursor;
 
 /** One reader's place in the feed. It fetches only while the reader waits for a page. */
@@ -16,11 +19,31 @@ public interface Feed {
   /** A record, and the cursor that resumes just after it. */
   record Item(Verdict verdict, long decidedMs, Cursor cursor) {}
 
+  /** A block of one shard's records. Those before the cursor are not part of the page. */
+  record Part(int shard, FeedBlock block, Cursor after) {
+    private Stream<Item> items() {
+      List<Verdict> records = block.records();
+      long first = block.firstPosition();
+      return LongStream.range(after.positions().get(shard), block.endPosition())
+          .mapToObj(
+              at ->
+                  new Item(
+                      records.get((int) (at - first)),
+                      block.decidedMs(),
+                      after.with(shard, at + 1)));
+    }
+  }
+
   /**
-   * The next records.
+   * The next records, still packed.
    *
    * @param cursor resumes after this page
    * @param unavailableShards those that this node cannot hear now, so another node may do better
    */
-  record Page(List<Item> items, Cursor cursor, List<Integer> unavailableShards) {}
+  record Page(List<Part> parts, Cursor cursor, List<Integer> unavailableShards) {
+    /** Unpacks them, at each call and on the reader's thread, so no other reader waits for it. */
+    public List<Item> items() {
+      return parts.stream().flatMap(Part::items).toList();
+    }
+  }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.report.Coverage;
@@ -12,19 +13,16 @@ import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.host.Loop;
 import jigsaw.mission.ledger.RecordCodec;
 
 /**
- * Builds one page of a scan in two stages. On the shard's loop it copies what is in memory, a few
- * places at a time; on the worker it adds what is on disk.
+ * Builds one page of a scan in two stages. On the shard's loop it copies what is in memory, a place
+ * at a time; on the worker it adds what is on disk.
  */
 final class PageBuilder {
   private static final int PAGE_PLACES = 8192;
   private static final int PAGE_MISSING = 100_000;
   private static final int PAGE_BYTES = 512 << 10;
-  private static final int SLICE_PLACES = 256;
-  private static final long SLICE_NANOS = 500_000;
 
   private record Copy(Verdict.Subject span, List<Verdict> open, Supplier<List<Verdict>> settled) {}
 
@@ -42,12 +40,9 @@ final class PageBuilder {
     this.chosen = selector.chosen(scan.selection(), shard);
   }
 
-  /** Copies a slice of the page's places, and says whether more remain. */
-  boolean copySlice(ShardView state, Loop loop) {
-    long startNanos = loop.monotonicNanos();
-    for (int i = 0;
-        i < SLICE_PLACES && hasRoom() && loop.monotonicNanos() - startNanos < SLICE_NANOS;
-        i++) {
+  /** Copies the page's next place, and says whether more remain. */
+  boolean copyNext(ShardView state) {
+    if (hasRoom()) {
       Selector.Place place = chosen.get(nextIndex());
       long fromMs =
           Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
@@ -95,7 +90,15 @@ final class PageBuilder {
   private List<Verdict> open(Decider decider, Verdict.Subject span, long nowMs) {
     if (span.rule() != Verdict.LIMITS) {
       boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
-      return allSettled ? List.of() : decider.open(span.rule(), span.place(), span.toMs());
+      if (allSettled) {
+        return List.of();
+      }
+      Verdict.Subject bare = withoutBlockers(span);
+      List<Verdict> open = new ArrayList<>(decider.openViolations(bare));
+      if (bare.fromMs() > span.fromMs()) {
+        open.addAll(decider.open(span.rule(), span.place(), bare.fromMs()));
+      }
+      return open;
     }
     if (scan.detail() == Question.Detail.FULL) {
       return List.of();
@@ -119,14 +122,27 @@ final class PageBuilder {
             : Verdict.unknown(unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true));
   }
 
-  private static List<Verdict> runsOf(Copy copy) {
+  /** The span's last part, which may be empty or all of it. */
+  private Verdict.Subject withoutBlockers(Verdict.Subject span) {
+    long fromMs = Math.min(span.toMs(), Math.max(span.fromMs(), scan.selection().blockersToMs()));
+    return new Verdict.Subject(span.rule(), span.place(), fromMs, span.toMs());
+  }
+
+  private List<Verdict> runsOf(Copy copy) {
     if (copy.span.fromMs() >= copy.span.toMs()) {
       return List.of();
     }
     if (copy.span.rule() != Verdict.LIMITS) {
       List<Verdict> records = new ArrayList<>(copy.open);
       records.addAll(copy.settled.get());
-      return Runs.covering(copy.span, records);
+      // A run names its last window's blockers, so none may reach into the part without them.
+      Verdict.Subject bare = withoutBlockers(copy.span);
+      return Stream.of(
+              new Verdict.Subject(bare.rule(), bare.place(), copy.span.fromMs(), bare.fromMs()),
+              bare)
+          .filter(part -> part.fromMs() < part.toMs())
+          .flatMap(part -> Runs.covering(part, records).stream())
+          .toList();
     }
     List<Verdict> runs = Runs.ofLimits(copy.span, copy.settled.get());
     runs.addAll(Runs.within(copy.span, copy.open));

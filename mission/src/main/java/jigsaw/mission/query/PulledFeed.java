@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
-import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.wire.Cursor;
@@ -105,12 +104,12 @@ final class PulledFeed implements Feed {
     }
     reader = null;
     emptyPage.cancel();
-    List<Item> items = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     List<Integer> unavailable = new ArrayList<>();
     for (int shard = 0; shard < lanes.size(); shard++) {
       Lane lane = lanes.get(shard);
       for (FeedBlock block : lane.fetched) {
-        take(shard, block, items);
+        take(shard, block, parts);
       }
       lane.fetched = List.of();
       if (lane.failed
@@ -118,16 +117,14 @@ final class PulledFeed implements Feed {
         unavailable.add(shard);
       }
     }
-    waiting.complete(new Page(items, cursor, unavailable));
+    waiting.complete(new Page(parts, cursor, unavailable));
   }
 
-  private void take(int shard, FeedBlock block, List<Item> items) {
-    long position = block.firstPosition();
-    for (Verdict verdict : block.records()) {
-      if (position++ == cursor.positions().get(shard)) {
-        cursor = cursor.with(shard, position);
-        items.add(new Item(verdict, block.decidedMs(), cursor));
-      }
+  private void take(int shard, FeedBlock block, List<Part> parts) {
+    long position = cursor.positions().get(shard);
+    if (block.firstPosition() <= position && position < block.endPosition()) {
+      parts.add(new Part(shard, block, cursor));
+      cursor = cursor.with(shard, block.endPosition());
     }
   }
 }

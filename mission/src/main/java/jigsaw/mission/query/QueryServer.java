@@ -6,11 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.ledger.DamagedLedgerException;
@@ -28,7 +30,7 @@ public final class QueryServer {
   private static final int MAX_FOLLOWERS = 4096;
   private static final int MAX_IN_HAND = 64;
 
-  private record Call(int node, long number) {}
+  private record Call(int node, long number, String replyTopic) {}
 
   private record Follower(long position, Loop.Timer expiry) {}
 
@@ -82,8 +84,13 @@ public final class QueryServer {
 
   private void receive(int node, ByteReader in) {
     in.version(Question.FORMAT, "a question to a shard");
-    Call call = new Call(node, in.int64());
+    long number = in.int64();
     Question question = Question.read(in);
+    Call call =
+        new Call(
+            node,
+            number,
+            question instanceof Question.Follow ? Question.FEED_REPLY_TOPIC : Question.REPLY_TOPIC);
     if (inHand.contains(call) || followers.containsKey(call)) {
       return;
     }
@@ -185,29 +192,36 @@ public final class QueryServer {
   }
 
   private void look(Call call, Question.Look look) {
-    if (look.edition() != edition()) {
-      refuse(call);
-      return;
-    }
     int agents = look.withAgents() ? state.selector().mission().agents().size() : 0;
-    answerOnWorker(call, Situation.of(state.decider(), agents)::write);
+    Situation.Builder situation = new Situation.Builder(state.decider(), agents);
+    build(call, look.edition(), situation::copyNext, situation::write);
   }
 
   private void scan(Call call, Question.Scan scan) {
-    build(call, scan.edition(), new PageBuilder(scan, state.selector(), shard));
+    PageBuilder page = new PageBuilder(scan, state.selector(), shard);
+    build(call, scan.edition(), () -> page.copyNext(state), page::write);
   }
 
   /**
-   * An answer by one edition would leave out places of another, and could roll up to a false Clear.
+   * Copies in slices, and then answers. An answer by one edition would leave out places of another,
+   * and could roll up to a false Clear. A state that is restored meanwhile may be an older one.
    */
-  private void build(Call call, int edition, PageBuilder page) {
-    if (!group.serving() || edition != edition()) {
-      refuse(call);
-    } else if (page.copySlice(state, loop)) {
-      loop.execute(() -> build(call, edition, page));
-    } else {
-      answerOnWorker(call, page::write);
-    }
+  private void build(Call call, int edition, BooleanSupplier copyNext, Consumer<ByteWriter> body) {
+    Decider begunOn = state.decider();
+    group
+        .slices()
+        .repeat(
+            () -> {
+              if (!group.serving() || edition != edition() || !begunOn.equals(state.decider())) {
+                refuse(call);
+                return false;
+              }
+              boolean more = copyNext.getAsBoolean();
+              if (!more) {
+                answerOnWorker(call, body);
+              }
+              return more;
+            });
   }
 
   private void answerOnWorker(Call call, Consumer<ByteWriter> body) {
@@ -230,12 +244,12 @@ public final class QueryServer {
   private void answer(Call call, Consumer<ByteWriter> body) {
     ByteWriter out = reply(call, true);
     body.accept(out);
-    peers.send(call.node, Question.REPLY_TOPIC, out.toBytes());
+    peers.send(call.node, call.replyTopic, out.toBytes());
   }
 
   private void refuse(Call call) {
     inHand.remove(call);
-    peers.send(call.node, Question.REPLY_TOPIC, reply(call, false).toBytes());
+    peers.send(call.node, call.replyTopic, reply(call, false).toBytes());
   }
 
   private static ByteWriter reply(Call call, boolean answered) {

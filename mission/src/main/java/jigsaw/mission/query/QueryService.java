@@ -18,20 +18,24 @@ import jigsaw.wire.Placement;
 
 /** Serves queries by asking each shard's members, of which this node may be one. */
 public final class QueryService implements MissionQueries {
+  private final Loop feedLoop;
   private final Loop loop;
   private final Loop worker;
   private final Supplier<Edition> known;
+  private final ShardCalls feedCalls;
   private final ShardCalls calls;
   private final Cursor start;
 
   /**
    * Starts the service.
    *
-   * @param loop carries the feed
+   * @param feedLoop carries the feed, and nothing else
+   * @param loop carries all other questions
    * @param worker computes roll-ups and the status
    * @param random tells this run of the node from others
    */
   public QueryService(
+      Loop feedLoop,
       Loop loop,
       Loop worker,
       Peers peers,
@@ -39,10 +43,15 @@ public final class QueryService implements MissionQueries {
       Supplier<Placement> placement,
       long clusterId,
       long random) {
+    this.feedLoop = feedLoop;
     this.loop = loop;
     this.worker = worker;
     this.known = known;
-    this.calls = new ShardCalls(loop, peers, placement, random);
+    // A member tells calls apart by node and number, so the two series lie far apart.
+    this.feedCalls =
+        new ShardCalls(
+            feedLoop, peers, Question.FEED_REPLY_TOPIC, placement, random + Long.MIN_VALUE);
+    this.calls = new ShardCalls(loop, peers, Question.REPLY_TOPIC, placement, random);
     this.start = Cursor.start(clusterId, placement.get().shardCount());
   }
 
@@ -75,7 +84,8 @@ public final class QueryService implements MissionQueries {
         || after.positions().size() != start.positions().size()) {
       throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
     }
-    return new PulledFeed(loop, calls, () -> known.get().rules().mission().edition(), after);
+    return new PulledFeed(
+        feedLoop, feedCalls, () -> known.get().rules().mission().edition(), after);
   }
 
   @Override
@@ -108,11 +118,13 @@ public final class QueryService implements MissionQueries {
     Selector selector = selector();
     CompletableFuture<MissionStatus> status = new CompletableFuture<>();
     heads(
-        shards ->
-            summarise(
-                new PagedScan(loop, calls, selector, Selection.ALL, Question.Detail.FOR_STATUS),
-                new StatusTally(selector.mission(), shards, loop.wallMs()),
-                status));
+        shards -> {
+          StatusTally tally = new StatusTally(selector.mission(), shards, loop.wallMs());
+          summarise(
+              new PagedScan(loop, calls, selector, tally.selection(), Question.Detail.FOR_STATUS),
+              tally,
+              status);
+        });
     return status;
   }
 

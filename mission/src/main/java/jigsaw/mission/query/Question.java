@@ -8,8 +8,11 @@ import jigsaw.core.bytes.ByteWriter;
  * the question; the reply is the version, the call number, whether it is answered, and the answer.
  */
 sealed interface Question {
-  int FORMAT = 1;
+  int FORMAT = 2;
   String REPLY_TOPIC = "shard-reply";
+
+  /** The feed's answers go apart, so that they never queue behind a scan's. */
+  String FEED_REPLY_TOPIC = "shard-feed";
 
   static String topic(int shard) {
     return "shard-query/" + shard;
@@ -51,7 +54,11 @@ sealed interface Question {
       case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
       case Scan(int edition, Selection chosen, Detail detail, ScanPage.Resume from) -> {
         out.u8(2).varint(edition).signed(chosen.rule()).text(chosen.place());
-        from.write(out.signed(chosen.fromMs()).signed(chosen.toMs()).choice(detail));
+        from.write(
+            out.signed(chosen.fromMs())
+                .signed(chosen.toMs())
+                .signed(chosen.blockersToMs())
+                .choice(detail));
       }
     }
   }
@@ -65,7 +72,7 @@ sealed interface Question {
       default ->
           new Scan(
               in.index(),
-              new Selection((int) in.signed(), in.text(), in.signed(), in.signed()),
+              new Selection((int) in.signed(), in.text(), in.signed(), in.signed(), in.signed()),
               in.choice(Detail.values()),
               ScanPage.Resume.read(in));
     };

@@ -14,8 +14,8 @@ import jigsaw.host.Peers;
 import jigsaw.wire.Placement;
 
 /**
- * Puts questions to shards, on the query service's loop. It asks the member that last answered (at
- * first this node, if it is one), moves on at a refusal or a silence, and takes the first answer.
+ * Puts questions to shards, on one loop. It asks the member that last answered (at first this node,
+ * if it is one), moves on at a refusal or a silence, and takes the first answer.
  */
 final class ShardCalls {
   private static final long PAUSE_MICROS = 30_000;
@@ -29,15 +29,14 @@ final class ShardCalls {
   private long nextNumber;
 
   /** {@code firstNumber} is random, so that a reply to an earlier run of this node fits no call. */
-  ShardCalls(Loop loop, Peers peers, Supplier<Placement> placement, long firstNumber) {
+  ShardCalls(
+      Loop loop, Peers peers, String replyTopic, Supplier<Placement> placement, long firstNumber) {
     this.loop = loop;
     this.peers = peers;
     this.placement = placement;
     this.nextNumber = firstNumber;
     peers.listen(
-        Question.REPLY_TOPIC,
-        loop,
-        (node, incarnation, message) -> receive(node, new ByteReader(message)));
+        replyTopic, loop, (node, incarnation, message) -> receive(node, new ByteReader(message)));
   }
 
   /** {@code outcome} gets the answer, or nothing if no member gave one in time. */

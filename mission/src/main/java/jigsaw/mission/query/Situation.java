@@ -1,7 +1,9 @@
 package jigsaw.mission.query;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -11,9 +13,34 @@ import jigsaw.core.report.Coverage;
 
 /** How far each agent is sealed and where, and the places that are close to their limit. */
 public record Situation(List<Coverage> agents, List<Warning> warnings) {
-  static Situation of(Decider decider, int agentCount) {
-    return new Situation(
-        IntStream.range(0, agentCount).mapToObj(decider::coverageOf).toList(), decider.warnings());
+  /** Copies a shard's part, an agent or a place at a time. */
+  static final class Builder {
+    private final Decider decider;
+    private final int agentCount;
+    private final Iterator<Optional<Warning>> places;
+    private final Situation copied = new Situation(new ArrayList<>(), new ArrayList<>());
+
+    Builder(Decider decider, int agentCount) {
+      this.decider = decider;
+      this.agentCount = agentCount;
+      this.places = decider.warnings();
+    }
+
+    /** Returns false once there was nothing left. */
+    boolean copyNext() {
+      if (copied.agents.size() < agentCount) {
+        copied.agents.add(decider.coverageOf(copied.agents.size()));
+      } else if (places.hasNext()) {
+        places.next().ifPresent(copied.warnings::add);
+      } else {
+        return false;
+      }
+      return true;
+    }
+
+    void write(ByteWriter out) {
+      copied.write(out);
+    }
   }
 
   Situation plus(Situation other) {

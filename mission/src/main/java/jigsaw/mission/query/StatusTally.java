@@ -62,6 +62,11 @@ final class StatusTally implements Summary<MissionStatus> {
     this.endedMs = mission.startOf(mission.windowOf(over ? nowMs : nowMs - GRACE_MS));
   }
 
+  /** What to scan. */
+  Selection selection() {
+    return Selection.ALL.withBlockersTo(endedMs);
+  }
+
   @Override
   public void add(VerdictScan.Page page) {
     page.verdicts().forEach(this::add);

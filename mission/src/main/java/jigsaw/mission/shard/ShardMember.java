@@ -7,6 +7,7 @@ import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupSettings;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.StateMachine;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -24,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMember implements StateMachine {
   private static final long BEAT_MICROS = 500_000;
   private static final long BEATS_PER_SCRUB = 7200;
-  private static final int PLACES_PER_SLICE = 16;
-  private static final long SLICE_GAP_MICROS = 500;
+  private static final int PLACES_PER_STEP = 4;
 
   private final int shard;
   private final Edicts edicts;
@@ -147,8 +147,19 @@ public final class ShardMember implements StateMachine {
   }
 
   @Override
-  public byte[] snapshot() {
-    return state.snapshot();
+  public Image snapshot() {
+    DeferredWriter out = state.snapshot();
+    return new Image() {
+      @Override
+      public boolean advance() {
+        return out.advance();
+      }
+
+      @Override
+      public byte[] toBytes() {
+        return out.toBytes();
+      }
+    };
   }
 
   @Override
@@ -208,11 +219,9 @@ public final class ShardMember implements StateMachine {
   }
 
   /** Gets ready for the next window in slices, between which the loop commits and applies. */
-  private void prepare() {
-    preparing = !closed && state.decider().prepare(PLACES_PER_SLICE);
-    if (preparing) {
-      group.loop().schedule(SLICE_GAP_MICROS, this::prepare);
-    }
+  private boolean prepare() {
+    preparing = !closed && state.decider().prepare(PLACES_PER_STEP);
+    return preparing;
   }
 
   private void beat() {
@@ -222,7 +231,8 @@ public final class ShardMember implements StateMachine {
     clock.tellOthers();
     edicts.advance();
     if (!preparing) {
-      prepare();
+      preparing = true;
+      group.slices().repeat(this::prepare);
     }
     onRoleChange();
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {

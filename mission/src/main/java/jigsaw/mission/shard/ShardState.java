@@ -3,6 +3,7 @@ package jigsaw.mission.shard;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.ledger.Ledger;
@@ -161,18 +162,18 @@ final class ShardState implements ShardView {
     decider.accept(next.stream(), next.report());
   }
 
-  byte[] snapshot() {
-    ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT).varint(timeMs);
-    streams.write(out);
+  DeferredWriter snapshot() {
+    DeferredWriter out = new DeferredWriter();
+    streams.write(out.now().u8(FORMAT).varint(timeMs));
     ledger.write(out);
     if (savedEdition == null) {
       ByteWriter encoded = new ByteWriter();
       edition.writeAfter(origin, encoded);
       savedEdition = encoded.toBytes();
     }
-    out.blob(savedEdition).varint(fenceMs);
+    out.now().blob(savedEdition).varint(fenceMs);
     decider.write(out);
-    return out.toBytes();
+    return out;
   }
 
   void restore(byte[] snapshot) {

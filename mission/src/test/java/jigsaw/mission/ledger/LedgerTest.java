@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
@@ -79,6 +79,18 @@ class LedgerTest {
   }
 
   @Test
+  void aSnapshotLeavesOutWhatIsAppendedWhileItIsEncoded() {
+    Ledger ledger = ledgers.getFirst();
+    fill(ledger, 1);
+    byte[] then = snapshot(ledger);
+    DeferredWriter late = new DeferredWriter();
+    ledger.write(late);
+    late.advance();
+    ledger.append(List.of(Verdict.clear(about(7, 400), false)), 0);
+    assertThat(late.toBytes()).isEqualTo(then).isNotEqualTo(snapshot(ledger));
+  }
+
+  @Test
   void damageIsNoticedAndRepairedFromPeers() {
     List<Verdict> written = fill(ledgers.get(0), 1);
     fill(ledgers.get(2), 1);
@@ -137,7 +149,7 @@ class LedgerTest {
   }
 
   private static byte[] snapshot(Ledger ledger) {
-    ByteWriter out = new ByteWriter();
+    DeferredWriter out = new DeferredWriter();
     ledger.write(out);
     return out.toBytes();
   }

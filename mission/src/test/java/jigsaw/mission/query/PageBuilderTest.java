@@ -13,7 +13,6 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.host.Loop;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.mission.Fleet;
@@ -71,7 +70,6 @@ class PageBuilderTest {
                 List.of(),
                 List.of(inShardZero, inShardZero)));
 
-    Loop loop = host.newLoop("shard");
     List<ScanPage> pages = new ArrayList<>();
     for (ScanPage.Resume from = ScanPage.Resume.START;
         from != null;
@@ -82,7 +80,7 @@ class PageBuilderTest {
                   0, new Selection(0, "", 0, Mission.NO_END), Question.Detail.FULL, from),
               selector,
               0);
-      assertThat(page.copySlice(view, loop)).isFalse();
+      while (page.copyNext(view)) {}
       ByteWriter out = new ByteWriter();
       page.write(out);
       pages.add(ScanPage.read(new ByteReader(out.toBytes())));

@@ -70,7 +70,7 @@ class ParserFuzzTest {
   void snapshots() {
     state.apply(entry, () -> {});
     state.apply(entry, () -> {});
-    ParserFuzzer.fuzz(List.of(state.snapshot()), state::restore);
+    ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
   }
 
   @Test

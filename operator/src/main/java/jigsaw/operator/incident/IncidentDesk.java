@@ -56,10 +56,10 @@ public final class IncidentDesk {
     long savedAtMs = System.currentTimeMillis();
     while (true) {
       Feed.Page page = feed.next().get();
-      accept(page);
+      List<Feed.Item> items = page.items();
+      accept(items, page.cursor());
       long nowMs = System.currentTimeMillis();
-      boolean recent =
-          page.items().isEmpty() || nowMs - page.items().getLast().decidedMs() < STALE_AFTER_MS;
+      boolean recent = items.isEmpty() || nowMs - items.getLast().decidedMs() < STALE_AFTER_MS;
       if (recent && page.unavailableShards().isEmpty()) {
         currentAtMs = nowMs;
       }
@@ -67,17 +67,17 @@ public final class IncidentDesk {
         saved.save(tidyAndSnapshot());
         savedAtMs = nowMs;
       }
-      if (recent && page.items().size() < BACKLOG_RECORDS) {
+      if (recent && items.size() < BACKLOG_RECORDS) {
         Thread.sleep(PAUSE_MS);
       }
     }
   }
 
-  private synchronized void accept(Feed.Page page) {
-    for (Feed.Item item : page.items()) {
+  private synchronized void accept(List<Feed.Item> items, Cursor after) {
+    for (Feed.Item item : items) {
       book.accept(mission.get(), names.get(), item.verdict(), item.decidedMs());
     }
-    cursor = page.cursor();
+    cursor = after;
   }
 
   private synchronized ByteWriter tidyAndSnapshot() {

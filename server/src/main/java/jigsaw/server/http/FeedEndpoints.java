@@ -46,17 +46,15 @@ final class FeedEndpoints {
     List<Integer> toldUnavailable = List.of();
     while (true) {
       if (packed) {
-        for (PackedRecords records :
-            PackedRecords.of(after, page.items(), json.get().mission().version())) {
-          reply.line(records.toLine());
+        for (Feed.Part part : page.parts()) {
+          reply.line(PackedRecords.of(part, json.get().mission().version()).toLine());
         }
       } else {
         for (Feed.Item item : page.items()) {
           reply.line(json.get().write(item.verdict(), item.cursor().text()));
         }
       }
-      after = page.cursor();
-      if (page.items().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
+      if (page.parts().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
         reply.line(heartbeat(page));
         toldUnavailable = page.unavailableShards();
       }

@@ -28,8 +28,14 @@ final class VerdictEndpoint {
   }
 
   void verdicts(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "rule", "place", "from", "to", "rollup");
-    Selection selection = selections.from(parameters);
+    Parameters parameters =
+        new Parameters(request, "rule", "place", "from", "to", "rollup", "missing");
+    Selection selection =
+        switch (parameters.text("missing")) {
+          case "", "true" -> selections.from(parameters);
+          case "false" -> selections.from(parameters).withBlockersTo(0);
+          default -> throw ApiException.badRequest("missing must be true or false");
+        };
     if (parameters.text("rollup").isEmpty()) {
       scan(selection, reply);
     } else {

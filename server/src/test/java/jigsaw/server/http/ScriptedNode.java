@@ -14,6 +14,8 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Order;
+import jigsaw.mission.ledger.FeedBlock;
+import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
@@ -136,15 +138,17 @@ final class ScriptedNode implements MissionQueries, Administration {
   }
 
   private synchronized Feed.Page read(Cursor after) {
-    List<Feed.Item> items = new ArrayList<>();
+    List<Feed.Part> parts = new ArrayList<>();
     Cursor cursor = after;
     for (int shard = 0; shard < feeds.size(); shard++) {
       for (int i = after.positions().get(shard).intValue(); i < feeds.get(shard).size(); i++) {
+        RecordCodec one = new RecordCodec();
+        one.add(feeds.get(shard).get(i));
+        parts.add(new Feed.Part(shard, FeedBlock.of(i, 0, one), cursor));
         cursor = cursor.with(shard, i + 1);
-        items.add(new Feed.Item(feeds.get(shard).get(i), 0, cursor));
       }
     }
-    return new Feed.Page(items, cursor, List.of());
+    return new Feed.Page(parts, cursor, List.of());
   }
 
   private CompletableFuture<EvidencePage> evidence(int agent, long fromSeq) {

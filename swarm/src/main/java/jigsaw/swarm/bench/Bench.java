@@ -101,11 +101,12 @@ public final class Bench {
       if (!options.swarmCpus().isEmpty()) {
         Processes.pin(self, options.swarmCpus());
       }
-      Played played = play(operator);
+      List<String> problems = new ArrayList<>();
+      Played played = options.console() ? playWatched(operator, problems) : play(operator);
       if (!options.swarmCpus().isEmpty()) {
         Processes.pin(self, allCpus);
       }
-      List<String> problems = new ArrayList<>(nodes.crashed());
+      problems.addAll(nodes.crashed());
       Testbed.Faults faults = nodes.faults();
       problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
@@ -126,6 +127,16 @@ public final class Bench {
           inquest.judgement(),
           inquest.uptake(),
           problems);
+    }
+  }
+
+  private Played playWatched(Operator operator, List<String> problems)
+      throws IOException, InterruptedException {
+    try (Watchers watchers = new Watchers(nodes.folder(), workload.liveFromMs())) {
+      Played played = play(operator);
+      progress.accept(watchers.describe());
+      problems.addAll(watchers.problems());
+      return played;
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort 0 picks free ports
  * @param processes for the agents; 0 is the player's default
  * @param overload the load is meant to be beyond the cluster, so promise 4 does not apply
+ * @param console a console is open on each node, and a webhook takes every alert
  * @param nodeCpus a list of cores for each node, as taskset takes it, or none
  * @param swarmCpus the cores for the agents and the reader, or empty
  */
@@ -25,6 +26,7 @@ public record BenchOptions(
     int processes,
     List<NodeFault> faults,
     boolean overload,
+    boolean console,
     List<String> jvmOptions,
     List<String> nodeCpus,
     String swarmCpus,
@@ -54,9 +56,12 @@ public record BenchOptions(
         throw new InputException("--fault", 0, "dead needs a spare; give more --nodes");
       }
     }
-    if (remote != null && !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty())) {
+    if (remote != null
+        && (console || !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
       throw new InputException(
-          "--cluster", 0, "--fault, --jvm-option and --node-cpus need the benchmark's own nodes");
+          "--cluster",
+          0,
+          "--fault, --console, --jvm-option and --node-cpus need the benchmark's own nodes");
     }
     if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
       throw new InputException(

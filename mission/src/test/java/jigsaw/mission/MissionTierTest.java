@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Host;
 import jigsaw.host.sim.World;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionStatus;
@@ -26,6 +28,7 @@ import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.UnavailableException;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
+import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.junit.jupiter.api.Test;
@@ -203,7 +206,7 @@ class MissionTierTest {
     runTo(cluster, 2000);
     byte[] message =
         new ToShard.Numbered(
-                0, 7, ToShard.NO_STREAM, StreamPosition.NONE, 1, 1, true, out.toBytes())
+                0, 7, ToShard.NO_STREAM, StreamPosition.NONE, List.of(), 1, 1, true, out.toBytes())
             .toBytes();
     cluster.world.machine(0).host().peers().send(cluster.leader(), ToShard.topic(0), message);
     runTo(cluster, 6000);
@@ -214,6 +217,42 @@ class MissionTierTest {
     assertThat(rollups(cluster, Rollup.Level.MISSION))
         .extracting(Rollup::answer)
         .containsExactly(Answer.CLEAR);
+  }
+
+  @Test
+  void aReportThatReliesOnWhatTheShardLacksIsRefused() {
+    Cluster cluster = new Cluster(9, 1, 5);
+    runTo(cluster, 2000);
+    Host sender = cluster.world.machine(0).host();
+    List<FromShard> answers = new ArrayList<>();
+    int stripe = 1;
+    sender
+        .peers()
+        .listen(
+            FromShard.topic(stripe),
+            sender.newLoop("other stripe"),
+            (_, _, bytes) -> answers.add(FromShard.read(bytes)));
+    ByteWriter empty = new ByteWriter();
+    Report.of(List.of()).write(empty);
+    List<ToShard.Reliance> lacked = List.of(new ToShard.Reliance(1, new StreamPosition(5, 1)));
+    sender
+        .peers()
+        .send(
+            cluster.leader(),
+            ToShard.topic(0),
+            new ToShard.Numbered(
+                    stripe,
+                    7,
+                    ToShard.NO_STREAM,
+                    StreamPosition.NONE,
+                    lacked,
+                    1,
+                    1,
+                    false,
+                    empty.toBytes())
+                .toBytes());
+    runTo(cluster, 2500);
+    assertThat(answers).containsExactly(new FromShard.UnknownStream(0, 7, ToShard.NO_STREAM));
   }
 
   @Test

@@ -109,6 +109,7 @@ final class Reporter implements FoldSink {
                 stream.id,
                 stream.replaces,
                 StreamPosition.NONE,
+                List.of(),
                 ++stream.sent,
                 fleet.mission.version(),
                 !report.facts().isEmpty(),

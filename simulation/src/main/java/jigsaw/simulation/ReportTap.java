@@ -7,6 +7,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.budget.SquadTotal;
 import jigsaw.wire.report.FromShard;
@@ -30,6 +31,7 @@ final class ReportTap {
     if (topic.startsWith("shard-in/") && ToShard.read(message) instanceof ToShard.Numbered sent) {
       Report report = Report.read(stage.setup().rulebook(), new ByteReader(sent.report()));
       report.coverage().forEach(coverage -> check(from, coverage));
+      report.outlines().forEach(outline -> check(from, outline));
       for (Fact fact : report.facts()) {
         if (fact instanceof SquadTotal total) {
           check(from, total);
@@ -39,7 +41,7 @@ final class ReportTap {
   }
 
   private void check(int from, Coverage coverage) {
-    seals.reported(from, coverage);
+    seals.reported(from, coverage.agent(), coverage.sealedThroughMs());
     int agent = coverage.agent();
     RangeSet claimed = RangeSet.of(1, coverage.sealedSeq());
     claimed.addAll(coverage.received());
@@ -54,6 +56,16 @@ final class ReportTap {
       Marker marker = stage.logs().get(agent).markers().get(window);
       if (marker == null || marker.lastSeq() != coverage.sealedSeq()) {
         stage.referee().broken(Invariant.COVERAGE_IS_DURABLE, "%s rests on %s", coverage, marker);
+      }
+    }
+  }
+
+  private void check(int from, Outline outline) {
+    long window = stage.mission().windowOf(outline.markedThroughMs()) - 1;
+    for (int agent : stage.setup().rulebook().roster().members(outline.squad())) {
+      seals.reported(from, agent, outline.markedThroughMs());
+      if (window >= stage.mission().firstWindow()) {
+        requireDurable(from, outline, Copies.Item.marker(agent, window));
       }
     }
   }
@@ -76,7 +88,7 @@ final class ReportTap {
     }
   }
 
-  private void requireDurable(int from, Coverage coverage, Copies.Item item) {
+  private void requireDurable(int from, Object coverage, Copies.Item item) {
     if (!isDurable(item)) {
       stage
           .referee()

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Run;
@@ -25,9 +24,8 @@ final class ReportedSeals {
     this.stage = stage;
   }
 
-  void reported(int node, Coverage coverage) {
-    firstMs.putIfAbsent(
-        new Reported(node, coverage.agent(), coverage.sealedThroughMs()), stage.world().wallMs());
+  void reported(int node, int agent, long sealedThroughMs) {
+    firstMs.putIfAbsent(new Reported(node, agent, sealedThroughMs), stage.world().wallMs());
   }
 
   /** For each settled record and each squad, one node had reported all its agents within reach. */

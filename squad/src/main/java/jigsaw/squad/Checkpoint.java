@@ -22,7 +22,7 @@ import jigsaw.wire.report.StreamPosition;
 record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams) {
   static final Checkpoint NONE = new Checkpoint(Map.of(), List.of());
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   byte[] toBytes(Mission mission) {
     ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT);
@@ -44,7 +44,7 @@ record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams)
       throw new MalformedException("its checksum is wrong");
     }
     ByteReader in = new ByteReader(file, 0, length);
-    in.version(FORMAT, "the checkpoint");
+    int format = in.versionUpTo(FORMAT, "the checkpoint");
     Mission mission = rulebook.mission();
     if (!in.text().equals(mission.name())
         || in.varint() > mission.version()
@@ -60,7 +60,12 @@ record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams)
         in.list(
             shard ->
                 new ReportStream.Saved(
-                    StreamPosition.read(shard), shard.list(one -> Report.read(rulebook, one)))));
+                    StreamPosition.read(shard),
+                    shard.list(
+                        one ->
+                            format == 1
+                                ? Report.readFirstVersion(rulebook, one)
+                                : Report.read(rulebook, one)))));
   }
 
   private static int checksum(byte[] bytes, int length) {

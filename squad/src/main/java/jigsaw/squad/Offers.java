@@ -160,7 +160,8 @@ final class Offers {
   }
 
   private boolean settle(Pending entry, Parcel run) {
-    RangeSet superseded = replicas.settle(entry.agent, run, entry.offer.urgent());
+    // The peer whose receipt this is has already sent what is urgent in it.
+    RangeSet superseded = replicas.settle(entry.agent, run, false);
     if (superseded == null) {
       return false;
     }

@@ -3,7 +3,9 @@ package jigsaw.squad;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.fold.FoldExtent;
 import jigsaw.core.log.RangeSet;
+import jigsaw.wire.report.StreamPosition;
 
 /**
  * What the replicas of a squad say to each other. An id is chosen at random, so no answer meant for
@@ -13,7 +15,7 @@ sealed interface PeerMessage {
   void write(ByteWriter out);
 
   static PeerMessage read(ByteReader in) {
-    return switch (in.index(8)) {
+    return switch (in.index(9)) {
       case 0 -> new Offer(in.int64(), in.bool(), Parcel.read(in));
       case 1 -> new Receipt(in.int64(), RangeSet.read(in));
       case 2 -> Summary.readBody(in);
@@ -21,6 +23,7 @@ sealed interface PeerMessage {
       case 4 -> new Supply(in.int64(), in.list(Parcel::read));
       case 5 -> new RollCall(in.int64(), in.list(ByteReader::index));
       case 6 -> new Roll(in.int64(), in.bool(), in.list(Summary::readBody));
+      case 8 -> new Vouch(in.index(), FoldExtent.read(in), in.list(StreamPosition::read));
       default -> new Proof(Parcel.read(in));
     };
   }
@@ -102,6 +105,17 @@ sealed interface PeerMessage {
     @Override
     public void write(ByteWriter out) {
       out.u8(6).int64(id).bool(reconciled).list(summaries, Summary::writeBody);
+    }
+  }
+
+  /**
+   * All facts from this much of a squad's evidence are committed, by these positions of the sender.
+   */
+  record Vouch(int squad, FoldExtent extent, List<StreamPosition> byShard) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      extent.write(out.u8(8).varint(squad));
+      out.list(byShard, StreamPosition::write);
     }
   }
 

@@ -1,15 +1,18 @@
 package jigsaw.squad;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.report.Report;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This stripe's ordered stream of reports to one shard. A report is kept until the shard has
@@ -25,6 +28,10 @@ final class ReportStream {
 
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
+
+  /** Coverage completes no violation, so a slow shard that gets nothing else upsets later. */
+  private static final long COVERAGE_PATIENCE_MS = 1000;
+
   private static final long TERM_MEMORY_MS = 3000;
 
   private static final long CLAIM_EVERY_MS = 1000;
@@ -37,7 +44,9 @@ final class ReportStream {
     static final Saved NOTHING = new Saved(StreamPosition.NONE, List.of());
   }
 
-  private record Sent(long number, long sentMs, Report report, byte[] message) {}
+  /** {@code vouched} are the facts that it leaves to another replica, unless the shard refuses. */
+  private record Sent(
+      long number, long lateAtMs, Report report, List<Fact> vouched, byte[] message) {}
 
   /** What leaves at the end of the present task. It never holds coverage. */
   final Outbox urgent = new Outbox();
@@ -48,6 +57,8 @@ final class ReportStream {
   private final StripeContext stripe;
   private final String topic;
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+  private final List<Fact> vouched = new ArrayList<>();
+  private final List<ToShard.Reliance> reliances = new ArrayList<>();
   private long unacknowledgedBytes;
   private List<Integer> members;
   private int leader;
@@ -90,6 +101,34 @@ final class ReportStream {
     members = newMembers;
   }
 
+  /** Leaves the facts out, as another replica's stream has had as much committed. */
+  void rely(ToShard.Reliance other, List<Fact> facts) {
+    reliances.removeIf(
+        held -> held.node() == other.node() && other.position().includes(held.position()));
+    if (reliances.stream()
+        .noneMatch(
+            held -> held.node() == other.node() && held.position().includes(other.position()))) {
+      reliances.add(other);
+    }
+    vouched.addAll(facts);
+  }
+
+  /** The position that holds all that the stream was given, or null while some is not sent. */
+  @Nullable StreamPosition sentThrough() {
+    if (overflowed || !urgent.isEmpty() || hasBatch()) {
+      return null;
+    }
+    return unacknowledged.isEmpty() ? committed : new StreamPosition(stream, nextNumber - 1);
+  }
+
+  boolean hasCommitted(StreamPosition position) {
+    return committed.includes(position);
+  }
+
+  private boolean hasBatch() {
+    return !lazy.isEmpty() || !reliances.isEmpty();
+  }
+
   void sendBatch() {
     batchDue = true;
     send();
@@ -102,7 +141,7 @@ final class ReportStream {
         && unacknowledgedBytes < WINDOW_BYTES) {
       if (!urgent.isEmpty()) {
         sendNext(urgent, true);
-      } else if (batchDue && !lazy.isEmpty()) {
+      } else if (batchDue && hasBatch()) {
         sendNext(lazy, false);
       } else {
         batchDue = false;
@@ -114,46 +153,61 @@ final class ReportStream {
   private void sendNext(Outbox outbox, boolean commitAtOnce) {
     int items = REPORT_ITEMS;
     Report report = outbox.take(items);
-    byte[] body = encode(report);
-    while (body.length > ToShard.MAX_BODY_BYTES && items > 1) {
+    ByteWriter body = new ByteWriter(256);
+    int coverageBytes = report.write(body);
+    while (body.size() > ToShard.MAX_BODY_BYTES && items > 1) {
       outbox.addAll(report);
       items /= 2;
       report = outbox.take(items);
-      body = encode(report);
+      body.clear();
+      coverageBytes = report.write(body);
     }
+    // Coverage leaves in batches only, so it cannot overtake what the next batch relies on.
+    List<ToShard.Reliance> relied = commitAtOnce ? List.of() : drain(reliances);
+    List<Fact> leftOut = commitAtOnce ? List.of() : drain(vouched);
     int version = stripe.mission().version();
     byte[] message =
         new ToShard.Numbered(
                 stripe.index(),
                 stream,
-                replaces,
+                committed.stream() == stream ? ToShard.NO_STREAM : replaces,
                 nextNumber == 1 ? committed : StreamPosition.NONE,
+                relied,
                 nextNumber,
                 version,
                 commitAtOnce,
-                body)
+                body.toBytes())
             .toBytes();
     if (unacknowledged.isEmpty()) {
       progressMs = stripe.nowMs();
       resendAtMs = stripe.nowMs() + patienceMs;
     }
-    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, message));
+    long lateAtMs = stripe.nowMs() + (report.hasState() ? FIRST_PATIENCE_MS : COVERAGE_PATIENCE_MS);
+    unacknowledged.add(new Sent(nextNumber++, lateAtMs, report, leftOut, message));
     unacknowledgedBytes += message.length;
     stripe.count(Counters.Name.REPORTS, 1);
+    stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
+    stripe.count(Counters.Name.FACTS_VOUCHED_FOR, leftOut.size());
+    stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);
     stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, commitAtOnce ? message.length : 0);
     transmit(leader, message);
   }
 
-  private static byte[] encode(Report report) {
-    ByteWriter out = new ByteWriter(256);
-    report.write(out);
-    return out.toBytes();
+  private static <T> List<T> drain(List<T> items) {
+    List<T> drained = List.copyOf(items);
+    items.clear();
+    return drained;
   }
 
   void transmit(int node, byte[] message) {
     if (stripe.peers().send(node, topic, message)) {
       stripe.count(Counters.Name.BYTES_TO_MISSION_TIER, message.length);
     }
+  }
+
+  private void transmitAgain(int node, Sent sent) {
+    stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
+    transmit(node, sent.message());
   }
 
   void onAck(FromShard.Ack ack) {
@@ -238,12 +292,16 @@ final class ReportStream {
   private void dropWaiting() {
     urgent.take(urgent.size());
     lazy.take(lazy.size());
+    vouched.clear();
+    reliances.clear();
   }
 
   /** All partial state that is not known to be committed. Coverage is left to the folds. */
   private List<Report> uncommitted() {
     return Stream.concat(
-            unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
+            unacknowledged.stream()
+                .flatMap(sent -> Stream.of(sent.report(), Report.of(sent.vouched()))),
+            Stream.of(urgent.peek(), lazy.peek(), Report.of(List.copyOf(vouched))))
         .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
         .filter(report -> !report.isEmpty())
         .toList();
@@ -257,9 +315,7 @@ final class ReportStream {
     if (overflowed) {
       dropWaiting();
     }
-    if (overflowed
-        || (!unacknowledged.isEmpty()
-            && stripe.nowMs() - unacknowledged.getFirst().sentMs() > FIRST_PATIENCE_MS)) {
+    if (overflowed || isLate()) {
       stripe.steadiness().upset();
     }
     if (stripe.nowMs() >= claimAtMs && !committed.equals(StreamPosition.NONE)) {
@@ -274,9 +330,19 @@ final class ReportStream {
     // A member that does not lead answers with the one that does.
     for (int member : members) {
       if (member != leader) {
-        transmit(member, unacknowledged.getFirst().message());
+        transmitAgain(member, unacknowledged.getFirst());
       }
     }
+  }
+
+  private boolean isLate() {
+    long nowMs = stripe.nowMs();
+    for (Sent sent : unacknowledged) {
+      if (nowMs > sent.lateAtMs()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void resend() {
@@ -291,7 +357,7 @@ final class ReportStream {
       if (sent.number() > missedThrough || bytes >= RESEND_BYTES) {
         return;
       }
-      transmit(leader, sent.message());
+      transmitAgain(leader, sent);
       bytes += sent.message().length;
       resentThrough = sent.number();
     }

@@ -5,14 +5,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
+import jigsaw.wire.report.StreamPosition;
+import jigsaw.wire.report.ToShard;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
 final class Reports implements FoldSink {
@@ -29,11 +34,13 @@ final class Reports implements FoldSink {
   private final Map<Integer, SquadReports> sinks = new TreeMap<>();
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
+  private final List<RangeSet> nearByShard = new ArrayList<>();
   private final long[] hintedMs;
+  private final boolean[] hinted;
   private final Coalesced sendUrgent;
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
-  private boolean hinted;
+
   private boolean urgent;
   private boolean past = true;
 
@@ -41,6 +48,7 @@ final class Reports implements FoldSink {
     this.stripe = stripe;
     this.hintedMs = new long[placement.shardCount()];
     Arrays.fill(hintedMs, stripe.nowMs() - HINT_LIFE_MS);
+    this.hinted = new boolean[placement.shardCount()];
     this.placement = placement;
     this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
     for (int shard = 0; shard < placement.shardCount(); shard++) {
@@ -51,6 +59,7 @@ final class Reports implements FoldSink {
               placement.shardMembers().get(shard),
               MAX_WAITING_ITEMS / placement.shardCount()));
       hotByShard.add(HotPlaces.NONE);
+      nearByShard.add(new RangeSet());
     }
   }
 
@@ -81,7 +90,7 @@ final class Reports implements FoldSink {
 
   /** By shard, what a checkpoint keeps, with all that the squads hold back. */
   List<ReportStream.Saved> save() {
-    List<Report> held = sinks.values().stream().map(sink -> sink.held().peek()).toList();
+    List<Report> held = sinks.values().stream().flatMap(SquadReports::heldState).toList();
     List<Doubt> doubts = held.stream().flatMap(report -> report.doubts().stream()).toList();
     List<ReportStream.Saved> byShard = new ArrayList<>();
     for (ReportStream stream : streams) {
@@ -111,16 +120,20 @@ final class Reports implements FoldSink {
 
   /** Whether a continuation that is being folded is known to complete no violation. */
   boolean canWait(Fact fact) {
-    return hinted && !past && !hot.contains(fact.rule(), fact.place());
+    return hinted[placement.shardOf(fact.rule(), fact.place())]
+        && !past
+        && !hot.contains(fact.rule(), fact.place());
   }
 
-  /** Sends all that is held back as soon as some shard's hints are out of date. */
+  /** Sends the continuations as soon as some shard's hints are out of date. */
   void tick() {
-    boolean wasHinted = hinted;
-    hinted = stripe.nowMs() - Arrays.stream(hintedMs).min().orElseThrow() < HINT_LIFE_MS;
-    if (wasHinted && !hinted) {
-      sinks.values().forEach(SquadReports::release);
-      streams.forEach(ReportStream::sendBatch);
+    for (int shard = 0; shard < hinted.length; shard++) {
+      boolean wasHinted = hinted[shard];
+      hinted[shard] = stripe.nowMs() - hintedMs[shard] < HINT_LIFE_MS;
+      if (wasHinted && !hinted[shard]) {
+        sinks.values().stream().filter(SquadReports::isSpeaking).forEach(SquadReports::release);
+        streams.get(shard).sendBatch();
+      }
     }
     streams.forEach(ReportStream::tick);
   }
@@ -143,8 +156,27 @@ final class Reports implements FoldSink {
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
     HotPlaces added = places.minus(before);
     streams.get(shard).lazy.moveFacts(added, this);
-    sinks.values().forEach(sink -> sink.held().moveFacts(added, this));
+    sinks.values().forEach(sink -> sink.sendFactsOf(added));
     return added;
+  }
+
+  /** Returns the squads that the shard did not call near before, and whose entries it may lack. */
+  RangeSet setNearSquads(int shard, RangeSet squads) {
+    return squads.minus(nearByShard.set(shard, squads));
+  }
+
+  /** Leaves out facts of which a peer has had as much committed, by those positions. */
+  void rely(int node, List<StreamPosition> byShard, Report vouched) {
+    vouched.doubts().forEach(this::doubt);
+    Map<Integer, List<Fact>> facts = new TreeMap<>();
+    for (Fact fact : vouched.facts()) {
+      facts
+          .computeIfAbsent(placement.shardOf(fact.rule(), fact.place()), _ -> new ArrayList<>())
+          .add(fact);
+    }
+    facts.forEach(
+        (shard, ofShard) ->
+            streams.get(shard).rely(new ToShard.Reliance(node, byShard.get(shard)), ofShard));
   }
 
   /** Adds what a squad has held back to the next batch. */
@@ -152,6 +184,7 @@ final class Reports implements FoldSink {
     held.facts().forEach(fact -> streamOf(fact).lazy.fact(fact));
     held.doubts().forEach(this::doubt);
     held.coverage().forEach(this::coverage);
+    held.outlines().forEach(this::outline);
   }
 
   private ReportStream streamOf(Fact fact) {
@@ -180,8 +213,20 @@ final class Reports implements FoldSink {
     sendUrgent.request();
   }
 
+  /** Goes to the shard that decides the agent's limits, and to those that it may block. */
   @Override
   public void coverage(Coverage coverage) {
-    streams.forEach(stream -> stream.lazy.coverage(coverage));
+    int home = placement.shardOf(Verdict.LIMITS, coverage.agent());
+    int squad = stripe.rulebook().roster().squadOf(coverage.agent());
+    for (int shard = 0; shard < streams.size(); shard++) {
+      if (shard == home || coverage.strayed() || nearByShard.get(shard).contains(squad)) {
+        streams.get(shard).lazy.coverage(coverage);
+      }
+    }
+  }
+
+  @Override
+  public void outline(Outline outline) {
+    streams.forEach(stream -> stream.lazy.outline(outline));
   }
 }

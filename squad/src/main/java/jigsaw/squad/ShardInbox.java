@@ -7,6 +7,7 @@ import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.host.Peers;
@@ -63,7 +64,8 @@ final class ShardInbox implements Peers.Receiver {
       }
       case FromShard.Ask ask -> {
         if (ask.missionVersion() <= version) {
-          onInquiry(node, ask.shard(), Inquiry.read(new ByteReader(ask.inquiry())));
+          onInquiry(
+              node, ask.shard(), ask.everyReplica(), Inquiry.read(new ByteReader(ask.inquiry())));
         }
       }
       case FromShard.Hot hot -> {
@@ -77,15 +79,26 @@ final class ShardInbox implements Peers.Receiver {
                           .rulebook()
                           .requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key)));
           becameHot.accept(reports.setHotPlaces(hot.shard(), places));
+          reportAgentsOf(reports.setNearSquads(hot.shard(), hot.nearSquads()));
         }
       }
     }
   }
 
-  private void onInquiry(int node, int shard, Inquiry inquiry) {
+  private void reportAgentsOf(RangeSet squads) {
+    if (!squads.isEmpty()) {
+      replicas.squads().stream()
+          .filter(squad -> squads.contains(squad.index))
+          .forEach(squad -> squad.fold.reportAllCoverage());
+    }
+  }
+
+  private void onInquiry(int node, int shard, boolean everyReplica, Inquiry inquiry) {
     for (int squad : inquiry.squads()) {
       Question question = new Question(node, shard, inquiry, squad);
-      if (replicas.squad(squad) != null
+      SquadReplica replica = replicas.squad(squad);
+      if (replica != null
+          && (everyReplica || replica.reports.isSpeaking())
           && unanswered.size() < MOST_UNANSWERED
           && unanswered.add(question)) {
         Scheduler.Queue queue =
@@ -105,7 +118,9 @@ final class ShardInbox implements Peers.Receiver {
       squad.fold.testify(question.inquiry()).write(testimony);
       ToShard answer =
           new ToShard.Answer(stripe.index(), stripe.mission().version(), testimony.toBytes());
-      reports.streams().get(question.shard()).transmit(question.node(), answer.toBytes());
+      byte[] message = answer.toBytes();
+      stripe.count(Counters.Name.TESTIMONY_BYTES_TO_MISSION_TIER, message.length);
+      reports.streams().get(question.shard()).transmit(question.node(), message);
     }
     return Parcel.STEP_EVENTS;
   }

@@ -22,6 +22,9 @@ final class SquadReplica {
   /** Whether this is the replica that reports for all three while they are steady. */
   boolean speaker;
 
+  /** While it does not speak, when it next sets its facts aside for the speaker to vouch for. */
+  long setAsideAtMs;
+
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   boolean reconciled;
 

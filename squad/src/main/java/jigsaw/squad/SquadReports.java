@@ -1,28 +1,40 @@
 package jigsaw.squad;
 
+import java.util.stream.Stream;
+import jigsaw.core.fold.FoldExtent;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Outbox;
+import jigsaw.core.report.Outline;
+import jigsaw.core.report.Report;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back what one squad's fold finds, as long as that delays no verdict: continuations until
  * the coverage that needs them, and all that is not urgent while another replica speaks for the
- * squad. Everything is sent in the end, and coverage never leaves before what was held with it.
+ * squad. A fact is sent in the end unless the speaker vouches for it, and coverage never leaves
+ * before either.
  */
 final class SquadReports implements FoldSink {
+  /** The facts and doubts that wait for the speaker's word, and what they were folded from. */
+  private record SetAside(Outbox state, FoldExtent extent) {}
+
   private final Reports reports;
-  private final Outbox held = new Outbox();
+  private final Outbox heldCoverage = new Outbox();
+  private Outbox held = new Outbox();
+  private @Nullable SetAside setAside;
   private boolean speaking = true;
 
   SquadReports(Reports reports) {
     this.reports = reports;
   }
 
-  Outbox held() {
-    return held;
+  boolean isSpeaking() {
+    return speaking;
   }
 
   boolean isSpeaking() {
@@ -39,10 +51,55 @@ final class SquadReports implements FoldSink {
     return begins;
   }
 
+  /** All that is held but coverage. */
+  Stream<Report> heldState() {
+    return setAside == null
+        ? Stream.of(held.peek())
+        : Stream.of(held.peek(), setAside.state.peek());
+  }
+
+  void sendFactsOf(HotPlaces places) {
+    held.moveFacts(places, reports);
+    if (setAside != null) {
+      setAside.state.moveFacts(places, reports);
+    }
+  }
+
   /** Passes all that is held to the next batch. */
   void release() {
-    if (!held.isEmpty()) {
-      reports.addAll(held.take(Integer.MAX_VALUE));
+    if (setAside != null) {
+      release(setAside.state);
+      setAside = null;
+    }
+    release(held);
+    release(heldCoverage);
+  }
+
+  private void release(Outbox outbox) {
+    if (!outbox.isEmpty()) {
+      reports.addAll(outbox.take(Integer.MAX_VALUE));
+    }
+  }
+
+  /** Sets aside all that is held. If the speaker never vouched for the last lot, all is sent. */
+  void awaitVouch(FoldExtent folded) {
+    if (setAside != null) {
+      release();
+    } else {
+      setAside = new SetAside(held, folded);
+      held = new Outbox();
+    }
+  }
+
+  void onVouch(int node, PeerMessage.Vouch vouch) {
+    if (setAside == null) {
+      return;
+    }
+    if (vouch.extent().covers(setAside.extent)) {
+      reports.rely(node, vouch.byShard(), setAside.state.peek());
+      setAside = null;
+    } else {
+      release();
     }
   }
 
@@ -72,7 +129,15 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void coverage(Coverage coverage) {
-    held.coverage(coverage);
+    heldCoverage.coverage(coverage);
+    if (speaking) {
+      release();
+    }
+  }
+
+  @Override
+  public void outline(Outline outline) {
+    heldCoverage.outline(outline);
     if (speaking) {
       release();
     }

@@ -29,9 +29,6 @@ final class Stripe implements PeerChannels.Listener {
   /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */
   private static final int TICKS_PER_REPORT = 7;
 
-  /** Within {@code FoldSink.LONGEST_DEFERRAL_MS}, with room for the age of live input. */
-  private static final int TICKS_PER_RELEASE = 400;
-
   private static final int TICKS_PER_OVERDUE_CHECK = 10;
   private static final int TICKS_PER_SWEEP = 40;
 
@@ -40,6 +37,7 @@ final class Stripe implements PeerChannels.Listener {
   private final PeerChannels channels;
   private final Reports reports;
   private final Replicas replicas;
+  private final Speakers speakers;
   private final Offers offers;
   private final Receipts receipts;
   private final Reoffers reoffers;
@@ -68,6 +66,7 @@ final class Stripe implements PeerChannels.Listener {
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
     replicas = new Replicas(context, logs, reports, channels);
+    speakers = new Speakers(context, replicas, reports, channels);
     offers = new Offers(context, logs, replicas, channels);
     receipts = new Receipts(context, logs, replicas, channels);
     reoffers = new Reoffers(context, logs, replicas, offers);
@@ -173,7 +172,7 @@ final class Stripe implements PeerChannels.Listener {
     if (logs.isFull() || logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS) {
       context.steadiness().upset();
     }
-    boolean tookOver = chooseSpeakers();
+    boolean tookOver = speakers.tick();
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
     }
@@ -194,32 +193,13 @@ final class Stripe implements PeerChannels.Listener {
     }
     if (ticks % TICKS_PER_REPORT == 0 || tookOver) {
       reports.streams().forEach(ReportStream::sendBatch);
+      speakers.vouch();
       reoffers.tick();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
       sessions.sweep();
     }
     ticks++;
-  }
-
-  /** Returns whether this replica has begun to speak for a squad. */
-  private boolean chooseSpeakers() {
-    boolean steady = context.steadiness().isSteady();
-    context.count(Counters.Name.UNSTEADY_MS, steady ? 0 : TICK_MICROS / 1000);
-    boolean tookOver = false;
-    for (SquadReplica squad : replicas.squads()) {
-      if (!squad.reconciled) {
-        context.steadiness().upset();
-      }
-      if (squad.reports.setSpeaking(squad.speaker || !steady || !squad.arePeersSteady())) {
-        squad.fold.foldDeferred();
-        tookOver = true;
-      }
-      if ((ticks + (long) TICKS_PER_REPORT * squad.index) % TICKS_PER_RELEASE == 0) {
-        squad.reports.release();
-      }
-    }
-    return tookOver;
   }
 
   @Override
@@ -233,6 +213,7 @@ final class Stripe implements PeerChannels.Listener {
           (priority == Priority.LIVE ? liveRepair : bulkRepair).onSupply(peer, supply);
       case PeerMessage.RollCall call -> reconciler.onRollCall(peer, call);
       case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
+      case PeerMessage.Vouch vouch -> speakers.onVouch(peer, vouch);
       case PeerMessage.Proof proof -> {
         AgentReplica agent = replicas.sharedWith(peer, proof.other().agent());
         if (agent != null) {

@@ -57,8 +57,18 @@ class ReportingTest {
     world.runFor(1000);
     assertThat(shard.nodesThatSentFacts).containsExactly(0);
 
-    world.runFor(10_000);
-    assertThat(shard.nodesThatSentFacts).containsExactly(0, 1, 2);
+    world.runFor(40_000);
+    assertThat(shard.nodesThatSentFacts).containsExactly(0);
+    assertThat(cluster.counter(1, Counters.Name.FACTS_VOUCHED_FOR)).isEqualTo(1);
+  }
+
+  @Test
+  void whatWasLeftToTheSpeakerIsSentIfTheShardLacksIt() {
+    world.runFor(3000);
+    shard.lacksReliances = true;
+    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
+    cluster.await(() -> cluster.counter(1, Counters.Name.FACTS_VOUCHED_FOR) > 0, 25_000);
+    cluster.await(() -> shard.nodesThatSentFacts.contains(1), 500);
   }
 
   @ParameterizedTest

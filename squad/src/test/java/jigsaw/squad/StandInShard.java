@@ -41,6 +41,10 @@ final class StandInShard {
   private final Map<Integer, Received> streams = new TreeMap<>();
   private final Map<Long, Long> takenOfStream = new HashMap<>();
   private long aheadMs;
+
+  /** Makes it seem to have lost what one replica relies on from another. */
+  boolean lacksReliances;
+
   private int leader;
   private long term = 1;
 
@@ -68,7 +72,8 @@ final class StandInShard {
   }
 
   private void hint(Peers peers) {
-    broadcast(peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write)));
+    broadcast(
+        peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write), decider.nearSquads()));
   }
 
   /** Makes the member the leader, and tells nobody. */
@@ -131,7 +136,7 @@ final class StandInShard {
     feed.addAll(decider.decide(world.wallMs() + aheadMs));
     if (message instanceof ToShard.Numbered) {
       for (Inquiry inquiry : decider.inquiries()) {
-        broadcast(peers, new FromShard.Ask(0, 1, encode(inquiry::write)));
+        broadcast(peers, new FromShard.Ask(0, 1, true, encode(inquiry::write)));
       }
       hint(peers);
     }
@@ -143,6 +148,10 @@ final class StandInShard {
 
   private FromShard apply(int node, ToShard.Numbered report) {
     Received held = streams.computeIfAbsent(2 * node + report.stripe(), _ -> new Received());
+    if (report.reliances().stream()
+        .anyMatch(other -> lacksReliances || !includes(other.position()))) {
+      return new FromShard.UnknownStream(0, report.stream(), held.stream);
+    }
     if (held.stream != report.stream()) {
       if (report.number() != 1 || report.replaces() != held.stream) {
         return new FromShard.UnknownStream(0, report.stream(), held.stream);

@@ -14,21 +14,25 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.retain.Needs;
+import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's decisions. Deterministic: the same calls give the same records, also across {@link
@@ -39,6 +43,14 @@ public final class Decider {
 
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long HINT_LEAD_MS = 1000;
+
+  /**
+   * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
+   */
+  private static final int MOST_HINTED_AGENTS = 1000;
+
+  /** A squad is asked for its agents' own entries so many windows before they can matter. */
+  private static final int NEAR_LEAD_WINDOWS = 3;
 
   // Effort is counted, not timed, as all members must stop at the same place. One is about 5 us.
   private static final int DOCKET_EFFORT = 4;
@@ -58,6 +70,7 @@ public final class Decider {
   private final Rulebook rulebook;
   private final Mission mission;
   private final FleetCoverage coverage;
+  private final List<Box> territory;
   private final LimitsDocket limits;
   private final List<Docket> dockets = new ArrayList<>();
   private final int[][] docketOf;
@@ -85,6 +98,7 @@ public final class Decider {
     this.rulebook = rulebook;
     mission = rulebook.mission();
     coverage = new FleetCoverage(rulebook);
+    territory = Territory.of(rulebook, ownership);
     limits = new LimitsDocket(mission, ownership);
     docketOf = new int[rulebook.rules().size()][];
     for (Rule rule : rulebook.rules()) {
@@ -121,6 +135,9 @@ public final class Decider {
     }
     for (Coverage entry : report.coverage()) {
       coverage.accept(stream, entry);
+    }
+    for (Outline outline : report.outlines()) {
+      coverage.accept(stream, outline);
     }
   }
 
@@ -323,7 +340,7 @@ public final class Decider {
     }
     List<Breach> breaches =
         report.breaches().stream().filter(breach -> !limits.knows(breach)).toList();
-    return new Report(facts, report.doubts(), breaches, report.coverage());
+    return new Report(facts, report.doubts(), breaches, report.coverage(), report.outlines());
   }
 
   /** Whether these facts, all of one owned place, may break it or make it hot right now. */
@@ -351,6 +368,28 @@ public final class Decider {
     return inquiries;
   }
 
+  /** Whether the testimony says more than an open inquiry has from its squad. */
+  public boolean needs(Testimony testimony) {
+    Gathering open = gatheringFor(testimony.rule(), testimony.place(), testimony.window());
+    return open != null && open.gains(testimony);
+  }
+
+  /** The squads that have not answered an open inquiry at all. */
+  public List<Integer> unheard(Inquiry inquiry) {
+    Gathering open = gatheringFor(inquiry.rule(), inquiry.place(), inquiry.window());
+    return open == null ? List.of() : open.unheard();
+  }
+
+  private @Nullable Gathering gatheringFor(int rule, int place, long window) {
+    int docket = docketOf[rule][place];
+    return docket == NOT_OWNED ? null : dockets.get(docket).findings().gathering(window);
+  }
+
+  /** The squads whose outlines are not enough here, so that each agent's entry is needed. */
+  public RangeSet nearSquads() {
+    return coverage.near(territory, NEAR_LEAD_WINDOWS * mission.windowMs());
+  }
+
   public HotPlaces hotPlaces() {
     long hintedWindow = mission.windowOf(now.nowMs() + HINT_LEAD_MS);
     Set<Long> hot = new HashSet<>();
@@ -358,17 +397,26 @@ public final class Decider {
       Findings findings = dockets.get(i).findings();
       if (!findings.state().nearLimit(now.nowMs())) {
         maybeHot.clear(i);
-      } else if (needsHints(dockets.get(i), hintedWindow)) {
+      } else if (needsHints(dockets.get(i), hintedWindow) && !isCrowded(findings.state())) {
         hot.add(dockets.get(i).hotKey());
       }
     }
     return new HotPlaces(hot);
   }
 
+  private boolean isCrowded(PlaceState place) {
+    return place
+            .activeSquads(now.nowMs())
+            .map(squad -> rulebook.roster().members(squad).size())
+            .sum()
+        > MOST_HINTED_AGENTS;
+  }
+
   /** What squads hold back may break a window that has just ended, even if the next is broken. */
   private boolean needsHints(Docket docket, long hintedWindow) {
     long settledTo = mission.windowOf(docket.settledThroughMs());
-    long from = Math.max(settledTo, mission.windowOf(now.nowMs()) - 1);
+    long heldMs = Math.min(docket.findings().state().longestHeldMs(), mission.windowMs());
+    long from = Math.max(settledTo, mission.windowOf(now.nowMs() - heldMs));
     for (long window = Math.min(from, hintedWindow); window <= hintedWindow; window++) {
       if (docket.isInForce(window) && !docket.findings().isBroken(window)) {
         return true;
@@ -465,7 +513,7 @@ public final class Decider {
     keptFrom = in.signed();
     agenda.resumeAt(in.index());
     fenceWindow = in.varint();
-    coverage.restore(in);
+    coverage.restore(in, version > 1);
     limits.restore(in);
     for (int rule = 0; rule < savedPlaces.size(); rule++) {
       if (rule >= docketOf.length || savedPlaces.get(rule) > docketOf[rule].length) {

@@ -19,6 +19,7 @@ import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
 
 /** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
 final class Findings {
@@ -118,6 +119,10 @@ final class Findings {
 
   boolean isBroken(long window) {
     return broken.contains(window);
+  }
+
+  @Nullable Gathering gathering(long window) {
+    return gatherings.get(window);
   }
 
   Collection<Gathering> gatherings() {

@@ -6,7 +6,9 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Outline;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -62,6 +64,23 @@ final class FleetCoverage {
     unsaved.keep(squad);
     squads[squad].accept(stream, coverage);
     noteChange(squad);
+  }
+
+  void accept(long stream, Outline outline) {
+    unsaved.keep(outline.squad());
+squads[outline.squad()].accept(stream, outline);
+    noteChange(outline.squad());
+  }
+
+  /** The squads that may block a place in these boxes, up to so long after the horizon. */
+  RangeSet near(List<Box> territory, long aheadMs) {
+    RangeSet near = new RangeSet();
+    for (int squad = 0; squad < squads.length; squad++) {
+      if (squads[squad].isNear(territory, reachOf(squad), aheadMs)) {
+        near.add(squad, squad);
+      }
+    }
+    return near;
   }
 
   void closeStream(long stream) {
@@ -126,12 +145,16 @@ final class FleetCoverage {
   }
 
   boolean isNear(int squad, Box target) {
+    return reachOf(squad).intersects(target);
+  }
+
+  private Box reachOf(int squad) {
     Box reach = reaches[squad];
     if (reach == null) {
       reach = squads[squad].reach(horizonMs);
       reaches[squad] = reach;
     }
-    return reach.intersects(target);
+    return reach;
   }
 
   private void noteChange(int squad) {
@@ -160,7 +183,7 @@ final class FleetCoverage {
   List<Missing> folding(Rule rule, int place) {
     Span span = rule.span(place);
     for (int squad = 0; span.edition() > 0 && squad < squads.length; squad++) {
-      Coverage late = squads[squad].folding(rule, place, horizonMs);
+      Coverage late = squads[squad].folding(rule, place);
       if (late != null) {
         long sinceMs = Math.max(0, span.fromMs() - rule.spec().withinMs());
         return List.of(new Missing(late.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
@@ -187,8 +210,9 @@ final class FleetCoverage {
     unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
   }
 
-  void restore(ByteReader in) {
-    Arrays.stream(squads, 0, in.index(squads.length + 1)).forEach(squad -> squad.restore(in));
+  void restore(ByteReader in, boolean withOutlines) {
+    Arrays.stream(squads, 0, in.index(squads.length + 1))
+        .forEach(squad -> squad.restore(in, withOutlines));
     Arrays.fill(reaches, null);
   }
 }

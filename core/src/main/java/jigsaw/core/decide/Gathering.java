@@ -25,8 +25,18 @@ final class Gathering {
   }
 
   void accept(Testimony testimony) {
-    bySquad.merge(
-        testimony.squad(), testimony, (held, next) -> next.amount() > held.amount() ? next : held);
+    if (gains(testimony)) {
+      bySquad.put(testimony.squad(), testimony);
+    }
+  }
+
+  boolean gains(Testimony testimony) {
+    Testimony held = bySquad.get(testimony.squad());
+    return held == null || testimony.amount() > held.amount();
+  }
+
+  List<Integer> unheard() {
+    return inquiry.squads().stream().filter(squad -> !bySquad.containsKey(squad)).toList();
   }
 
   /** Events that add up to at least the limit, or null if those gathered do not yet. */

@@ -1,16 +1,19 @@
 package jigsaw.core.decide;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Outline;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -26,6 +29,8 @@ final class SquadCoverage {
 
   private final Rulebook rulebook;
   private final int squad;
+  private final SquadReach squadReach;
+  private final List<Coverage> roster;
 
   /** When the last of its lost agents left, or -1 if none is lost. */
   private final long lastLossMs;
@@ -41,6 +46,11 @@ final class SquadCoverage {
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
     this.squad = squad;
+    this.squadReach = new SquadReach(rulebook, squad);
+    this.roster =
+        rulebook.roster().members(squad).stream()
+            .map(agent -> Coverage.initial(rulebook.mission(), agent))
+            .toList();
     this.lastLossMs =
         rulebook.roster().members(squad).stream()
             .map(rulebook.mission()::service)
@@ -83,19 +93,19 @@ final class SquadCoverage {
       long completeTo =
           view.firstBlocked(rule, place, window, mission.windowOf(horizonMs), horizonMs);
       if (completeTo > window) {
-        Losses losses = view.losses(rule, place, window).until(completeTo);
+        Losses losses = view.losses(rule, place, window, completeTo).until(completeTo);
         to = Math.min(to, losses.to());
         fewest =
             fewest == null || losses.missing().size() < fewest.missing().size() ? losses : fewest;
       }
     }
-    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window);
+    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window, window);
   }
 
   /** An agent whose past no replica has yet folded for the place, if there is one. */
-  @Nullable Coverage folding(Rule rule, int place, long horizonMs) {
+  @Nullable Coverage folding(Rule rule, int place) {
     for (SquadView view : views) {
-      if (!view.owesThePast(rule, place, horizonMs)) {
+      if (!view.owesThePast(rule, place)) {
         return null;
       }
     }
@@ -106,12 +116,7 @@ final class SquadCoverage {
     if (coverage.outrunsItsEdition(rulebook.mission())) {
       return;
     }
-    SquadView view = streams.get(stream);
-    if (view == null) {
-      view = newView();
-      streams.put(stream, view);
-      listViews();
-    }
+    SquadView view = viewOf(stream);
     int agent = coverage.agent();
     if (coverage.strayed()) {
       long seq = strayedSeqs.merge(agent, coverage.strayedSeq(), Math::max);
@@ -120,6 +125,28 @@ final class SquadCoverage {
       }
     }
     view.put(coverage.strayedAt(strayedSeqs.getOrDefault(agent, 0L)));
+  }
+
+  void accept(long stream, Outline outline) {
+    viewOf(stream).put(outline);
+  }
+
+  private SquadView viewOf(long stream) {
+    SquadView view = streams.get(stream);
+    if (view == null) {
+      view = newView();
+      streams.put(stream, view);
+      listViews();
+    }
+    return view;
+  }
+
+  /** Whether the outlines say too little for places in these boxes, now or so much later. */
+  boolean isNear(List<Box> territory, Box reach, long aheadMs) {
+    Box later = squadReach.later(reach, aheadMs);
+    return hasLosses()
+        || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasStrays))
+        || territory.stream().anyMatch(later::intersects);
   }
 
   /** Says whether the stream had a view. */
@@ -147,9 +174,10 @@ final class SquadCoverage {
    */
   List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
     long endMs = rulebook.mission().endOf(window);
-    List<Coverage> fewest = views[0].blockers(rule, place, window, horizonMs);
-    for (int i = 1; i < views.length && !fewest.isEmpty(); i++) {
-      List<Coverage> blockers = views[i].blockers(rule, place, window, horizonMs);
+    List<SquadView> current = currentViews();
+    List<Coverage> fewest = current.getFirst().blockers(rule, place, window, horizonMs);
+    for (int i = 1; i < current.size() && !fewest.isEmpty(); i++) {
+      List<Coverage> blockers = current.get(i).blockers(rule, place, window, horizonMs);
       long moreHeard = countHeard(blockers, endMs) - countHeard(fewest, endMs);
       if (moreHeard < 0 || (moreHeard == 0 && blockers.size() < fewest.size())) {
         fewest = blockers;
@@ -163,6 +191,24 @@ final class SquadCoverage {
         .toList();
   }
 
+  /** A replica that leaves the speaking to another has an old view, in which everybody blocks. */
+  private List<SquadView> currentViews() {
+    long currentFromMs = 0;
+    for (SquadView view : views) {
+      if (view.outline() != null) {
+        currentFromMs =
+            Math.max(currentFromMs, view.latestMarkedMs() - rulebook.mission().windowMs());
+      }
+    }
+    List<SquadView> current = new ArrayList<>(views.length);
+    for (SquadView view : views) {
+      if (currentFromMs == 0 || view.latestMarkedMs() >= currentFromMs) {
+        current.add(view);
+      }
+    }
+    return current;
+  }
+
   private long countHeard(List<Coverage> blockers, long endMs) {
     return blockers.stream().filter(blocker -> isHeard(blocker, endMs)).count();
   }
@@ -173,7 +219,9 @@ final class SquadCoverage {
 
   /** The narrowest view's reach. Outside it, that view makes the squad complete. */
   Box reach(long horizonMs) {
+    boolean outlined = Arrays.stream(views).anyMatch(view -> view.outline() != null);
     return Arrays.stream(views)
+        .filter(view -> !outlined || view.outline() != null)
         .map(view -> view.reach(horizonMs))
         .min(Comparator.comparingDouble(box -> box.north() - box.south()))
         .orElseThrow();
@@ -191,18 +239,7 @@ final class SquadCoverage {
 
   /** The time before which one view has markers of every agent that is still awaited. */
   long markedThroughMs() {
-    long best = Long.MIN_VALUE;
-    for (SquadView view : views) {
-      long least = Long.MAX_VALUE;
-      for (Coverage coverage : view.agents()) {
-        Service service = rulebook.mission().service(coverage.agent());
-        if (!service.lost() && !service.isOverBy(coverage.markedEndMs())) {
-          least = Math.min(least, coverage.markedEndMs());
-        }
-      }
-      best = Math.max(best, least);
-    }
-    return best;
+    return Arrays.stream(views).mapToLong(SquadView::markedThroughMs).max().orElseThrow();
   }
 
   void write(ByteWriter out) {
@@ -210,10 +247,13 @@ final class SquadCoverage {
         strayedSeqs.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
     out.list(
         streams.entrySet(),
-        (entry, to) -> to.int64(entry.getKey()).list(entry.getValue().agents(), Coverage::write));
+        (entry, to) ->
+            to.int64(entry.getKey())
+                .list(entry.getValue().reported(), Coverage::write)
+                .list(Stream.ofNullable(entry.getValue().outline()).toList(), Outline::write));
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, boolean withOutlines) {
     for (int left = in.count(); left > 0; left--) {
       strayedSeqs.put(member(in.index()), in.varint());
     }
@@ -225,6 +265,9 @@ final class SquadCoverage {
         if (!coverage.outrunsItsEdition(rulebook.mission())) {
           view.put(coverage);
         }
+      }
+      if (withOutlines) {
+        in.list(Outline::read).forEach(view::put);
       }
     }
     listViews();
@@ -238,7 +281,7 @@ final class SquadCoverage {
   }
 
   private SquadView newView() {
-    SquadView view = new SquadView(rulebook, squad);
+    SquadView view = new SquadView(rulebook, squadReach, roster);
     strayedSeqs.forEach((agent, seq) -> view.put(view.of(agent).strayedAt(seq)));
     return view;
   }

@@ -6,42 +6,54 @@ import java.util.BitSet;
 import java.util.List;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Outline;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A squad's coverage as one stream has reported it. Views are never mixed: a total from one replica
- * need not include an agent that only another has sealed.
+ * A squad's coverage as one stream has reported it: an outline, and entries for single agents.
+ * Either may be old, as a far squad sends few entries, and each is true by itself. Views are never
+ * mixed: a total from one replica need not include an agent that only another has sealed.
  */
 final class SquadView {
   private final Rulebook rulebook;
   private final Mission mission;
   private final Blocking blocking;
+  private final SquadReach squadReach;
   private final Coverage[] agents;
+  private @Nullable Outline outline;
+
+  /** The slots that the stream has filled. */
+  private final BitSet reported = new BitSet();
 
   /** The slots of the agents that are declared lost, which block nothing. */
   private final BitSet lost = new BitSet();
 
-  // A cache that only speeds up refusals: where each agent can have been by boxedByMs.
-  private final Box[] boxes;
-  private Box squadBox = Box.EVERYWHERE;
-  private long boxedByMs = -1;
-  private long leastSealedMs;
-  private int leastPastEdition;
-  private boolean stale = true;
+  /** The slots of the agents that no outline can speak for. */
+  private final BitSet strayed = new BitSet();
 
-  SquadView(Rulebook rulebook, int squad) {
+  private long leastSealedMs;
+  private long leastMarkedMs;
+  private long latestMarkedMs;
+  private int leastPastEdition;
+  private boolean summed;
+
+  // A cache that only speeds up refusals: where each agent can have been by boxedByMs.
+  private @Nullable Box[] boxes = {};
+  private @Nullable Box squadBox;
+  private long boxedByMs = -1;
+
+  /** {@code roster} is each member's {@link Coverage#initial}. */
+  SquadView(Rulebook rulebook, SquadReach squadReach, List<Coverage> roster) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
-    this.agents =
-        rulebook.roster().members(squad).stream()
-            .map(agent -> Coverage.initial(mission, agent))
-            .toArray(Coverage[]::new);
-    this.boxes = new Box[agents.length];
+    this.squadReach = squadReach;
+    this.agents = roster.toArray(Coverage[]::new);
     this.blocking = new Blocking(rulebook);
     for (int slot = 0; slot < agents.length; slot++) {
       lost.set(slot, mission.service(agents[slot].agent()).lost());
@@ -52,6 +64,11 @@ final class SquadView {
     return Arrays.asList(agents);
   }
 
+  /** The entries that did not come from the roster. */
+  List<Coverage> reported() {
+    return reported.stream().mapToObj(slot -> agents[slot]).toList();
+  }
+
   Coverage of(int agent) {
     return agents[rulebook.roster().slotOf(agent)];
   }
@@ -59,13 +76,31 @@ final class SquadView {
   void put(Coverage coverage) {
     int slot = rulebook.roster().slotOf(coverage.agent());
     agents[slot] = coverage;
-    boxes[slot] = boxOf(coverage);
-    stale = true;
+    reported.set(slot);
+    strayed.set(slot, coverage.strayed());
+    if (boxes.length > 0) {
+      boxes[slot] = null;
+    }
+    squadBox = null;
+    summed = false;
+  }
+
+  void put(Outline next) {
+    outline = next;
+  }
+
+  @Nullable Outline outline() {
+    return outline;
+  }
+
+  boolean hasStrays() {
+    return !strayed.isEmpty();
   }
 
   /** The first window in {@code [from, cap]} in which one of these agents blocks the place. */
   long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
-    if (owesThePast(rule, place, horizonMs)) {
+    from = excusedTo(rule, place, from, cap);
+    if (from >= cap || owesThePast(rule, place)) {
       return from;
     }
     if (!mayBlock(rule, place, mission.startOf(cap), horizonMs)) {
@@ -79,12 +114,15 @@ final class SquadView {
 
   /** The agents that block the place in the window. */
   List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
-    if (!mayBlock(rule, place, mission.endOf(window), horizonMs)) {
+    boolean far =
+        outline != null
+            && squadReach.firstInReach(outline, rule, place, window, window + 1) > window;
+    if ((far && !hasStrays()) || !mayBlock(rule, place, mission.endOf(window), horizonMs)) {
       return List.of();
     }
     List<Coverage> blockers = new ArrayList<>();
     for (int slot = 0; slot < agents.length; slot++) {
-      if (firstBlocked(slot, rule, place, window + 1) <= window) {
+      if ((!far || strayed.get(slot)) && firstBlocked(slot, rule, place, window + 1) <= window) {
         blockers.add(agents[slot]);
       }
     }
@@ -93,22 +131,39 @@ final class SquadView {
 
   /** Holds every place that one of these agents blocks under {@code scope: reach}. */
   Box reach(long horizonMs) {
-    if (stale || horizonMs != boxedByMs) {
-      refresh(horizonMs);
-    }
-    return squadBox;
+    return outline != null && !hasStrays()
+        ? squadReach.by(horizonMs, outline)
+        : entriesReach(horizonMs);
   }
 
   /** Whether the place was added by a change, and its lookback is not yet folded. */
-  boolean owesThePast(Rule rule, int place, long horizonMs) {
-    if (stale || horizonMs != boxedByMs) {
-      refresh(horizonMs);
+  boolean owesThePast(Rule rule, int place) {
+    int added = rule.span(place).edition();
+    if (added <= (outline == null ? 0 : outline.pastEdition())) {
+      return false;
     }
-    return leastPastEdition < mission.edition() && leastPastEdition < rule.span(place).edition();
+    sumUp();
+    return leastPastEdition < added;
+  }
+
+  /** The time before which it has markers of every agent that is still awaited. */
+  long markedThroughMs() {
+    sumUp();
+    return Math.max(leastMarkedMs, outline == null ? 0 : squadReach.markedThroughMs(outline));
+  }
+
+  /** The end of the last window that any entry seals. */
+  long latestMarkedMs() {
+    sumUp();
+    return latestMarkedMs;
   }
 
   /** The lost agents that leave the place in doubt in the window. */
-  Losses losses(Rule rule, int place, long window) {
+  Losses losses(Rule rule, int place, long window, long cap) {
+    long excusedTo = excusedTo(rule, place, window, cap);
+    if (excusedTo > window) {
+      return Losses.NONE.until(excusedTo);
+    }
     Losses losses = Losses.NONE;
     for (int slot = lost.nextSetBit(0); slot >= 0; slot = lost.nextSetBit(slot + 1)) {
       losses = losses.plus(blocking.ofLost(agents[slot], rule, place, window));
@@ -123,49 +178,89 @@ final class SquadView {
         .anyMatch(agent -> mission.service(agent.agent()).isOverBy(agent.sealedThroughMs()));
   }
 
+  /** The first window in {@code [from, cap]} for which the outline is not enough. */
+  private long excusedTo(Rule rule, int place, long from, long cap) {
+    if (outline == null) {
+      return from;
+    }
+    for (int slot = strayed.nextSetBit(0); slot >= 0; slot = strayed.nextSetBit(slot + 1)) {
+      cap = blocking.first(agents[slot], rule, place, cap);
+    }
+    return squadReach.firstInReach(outline, rule, place, from, cap);
+  }
+
   private long firstBlocked(int slot, Rule rule, int place, long cap) {
     boolean excused =
         agents[slot].sealedThroughMs() >= mission.startOf(cap)
             || lost.get(slot)
             || (rule.spec().scope() == RuleSpec.Scope.REACH
-                && !boxes[slot].intersects(rule.places().shape(place).box()));
+                && !boxOf(slot).intersects(rule.places().shape(place).box()));
     return excused ? cap : blocking.first(agents[slot], rule, place, cap);
   }
 
   /** {@code horizonMs} is the latest end of any window that is asked about. */
   private boolean mayBlock(Rule rule, int place, long endMs, long horizonMs) {
-    if (stale || horizonMs != boxedByMs) {
-      refresh(horizonMs);
-    }
+    sumUp();
     return leastSealedMs < endMs
-        && (squadBox.intersects(rule.places().shape(place).box())
+        && (entriesReach(horizonMs).intersects(rule.places().shape(place).box())
             || rule.spec().scope() == RuleSpec.Scope.FLEET);
   }
 
-  private void refresh(long horizonMs) {
-    if (horizonMs != boxedByMs) {
-      boxedByMs = horizonMs;
-      Arrays.setAll(boxes, slot -> boxOf(agents[slot]));
+  private void sumUp() {
+    if (summed) {
+      return;
     }
-    Box union = null;
     leastSealedMs = Long.MAX_VALUE;
+    leastMarkedMs = Long.MAX_VALUE;
+    latestMarkedMs = 0;
     leastPastEdition = Integer.MAX_VALUE;
     for (int slot = 0; slot < agents.length; slot++) {
       Coverage agent = agents[slot];
       leastPastEdition = Math.min(leastPastEdition, agent.pastEdition());
-      if (!lost.get(slot) && !mission.service(agent.agent()).isOverBy(agent.sealedThroughMs())) {
-        union = union == null ? boxes[slot] : union.union(boxes[slot]);
+      latestMarkedMs = Math.max(latestMarkedMs, agent.markedEndMs());
+      if (agent.isAwaited(mission)) {
+        leastMarkedMs = Math.min(leastMarkedMs, agent.markedEndMs());
+      }
+      if (canBlock(slot)) {
         leastSealedMs = Math.min(leastSealedMs, agent.sealedThroughMs());
       }
     }
-    squadBox = union == null ? Box.EVERYWHERE : union;
-    stale = false;
+    summed = true;
   }
 
-  private Box boxOf(Coverage coverage) {
-    Fix anchor = coverage.strayed() ? null : coverage.anchor();
-    AgentSpec spec =
-        mission.career(coverage.agent()).loosestSince(coverage.sealedThroughMs(), anchor);
-    return rulebook.reach().box(spec, anchor, boxedByMs);
+  private boolean canBlock(int slot) {
+    return !lost.get(slot)
+        && !mission.service(agents[slot].agent()).isOverBy(agents[slot].sealedThroughMs());
+  }
+
+  private Box entriesReach(long horizonMs) {
+    if (horizonMs != boxedByMs) {
+      boxedByMs = horizonMs;
+      boxes = new Box[agents.length];
+      squadBox = null;
+    }
+    if (squadBox == null) {
+      Box union = null;
+      for (int slot = 0; slot < agents.length; slot++) {
+        if (canBlock(slot)) {
+          union = union == null ? boxOf(slot) : union.union(boxOf(slot));
+        }
+      }
+      squadBox = union == null ? Box.EVERYWHERE : union;
+    }
+    return squadBox;
+  }
+
+  private Box boxOf(int slot) {
+    Box box = boxes[slot];
+    if (box == null) {
+      Coverage coverage = agents[slot];
+      Fix anchor = coverage.strayed() ? null : coverage.anchor();
+      AgentSpec spec =
+          mission.career(coverage.agent()).loosestSince(coverage.sealedThroughMs(), anchor);
+      box = rulebook.reach().box(spec, anchor, boxedByMs);
+      boxes[slot] = box;
+    }
+    return box;
   }
 }

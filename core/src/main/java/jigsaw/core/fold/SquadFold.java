@@ -19,6 +19,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Outline;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rulebook;
@@ -211,6 +212,25 @@ public final class SquadFold {
   public void reportAllCoverage() {
     foldDeferred();
     agents.forEach(AgentFold::reportCoverage);
+    reportOutline();
+  }
+
+  public void reportOutline() {
+    sink.outline(
+        Outline.of(rulebook.mission(), squad, agents.stream().map(AgentFold::coverage).toList()));
+  }
+
+  /** What the sink has been given the facts of. */
+  public FoldExtent extent() {
+    return new FoldExtent(
+        rulebook.mission().edition(),
+        agents.stream().noneMatch(AgentFold::owesThePast),
+        agents.stream()
+            .map(
+                agent ->
+                    new FoldExtent.Agent(
+                        agent.log().numbers().copy(), agent.windows().copy(), agent.markedEndMs()))
+            .toList());
   }
 
   public Testimony testify(Inquiry inquiry) {

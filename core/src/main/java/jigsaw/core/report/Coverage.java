@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,12 @@ public record Coverage(
 
   public boolean strayed() {
     return strayedSeq > sealedSeq;
+  }
+
+  /** Whether more markers of the agent are expected. */
+  public boolean isAwaited(Mission mission) {
+    Service service = mission.service(agent);
+    return !service.lost() && !service.isOverBy(markedEndMs);
   }
 
   /** Whether it seals windows of a mission version that its replica did not know. */

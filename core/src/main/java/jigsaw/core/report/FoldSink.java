@@ -20,4 +20,7 @@ public interface FoldSink {
   void breach(Breach breach);
 
   void coverage(Coverage coverage);
+
+  /** Coverage of the whole squad. A sink that takes every agent's own entry has no need of it. */
+  default void outline(Outline outline) {}
 }

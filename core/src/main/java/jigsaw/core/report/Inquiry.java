@@ -13,6 +13,11 @@ public record Inquiry(
    */
   public static final long RETELLING = Long.MAX_VALUE;
 
+  /** The same question for other squads. */
+  public Inquiry to(List<Integer> others) {
+    return new Inquiry(rule, place, window, fromMs, toMs, others);
+  }
+
   public void write(ByteWriter out) {
     out.varint(rule)
         .varint(place)

@@ -23,6 +23,7 @@ public final class Outbox implements FoldSink {
   private final Map<DoubtKey, Doubt> doubts = new LinkedHashMap<>();
   private final Map<BreachKey, Breach> breaches = new LinkedHashMap<>();
   private final Map<Integer, Coverage> coverage = new LinkedHashMap<>();
+  private final Map<Integer, Outline> outlines = new LinkedHashMap<>();
   private int factCount;
 
   @Override
@@ -54,16 +55,22 @@ public final class Outbox implements FoldSink {
     coverage.put(next.agent(), next);
   }
 
+  @Override
+  public void outline(Outline next) {
+    outlines.put(next.squad(), next);
+  }
+
   /** Adds a report's content. Its coverage replaces what is held for the same agents. */
   public void addAll(Report report) {
     report.breaches().forEach(this::breach);
     report.doubts().forEach(this::doubt);
     report.facts().forEach(this::fact);
     report.coverage().forEach(this::coverage);
+    report.outlines().forEach(this::outline);
   }
 
   public int size() {
-    return factCount + doubts.size() + breaches.size() + coverage.size();
+    return factCount + doubts.size() + breaches.size() + coverage.size() + outlines.size();
   }
 
   public boolean isEmpty() {
@@ -80,7 +87,8 @@ public final class Outbox implements FoldSink {
     room -= takenFacts.size();
     List<Coverage> takenCoverage = take(coverage, room);
     takenCoverage.sort(Comparator.comparingInt(Coverage::agent));
-    return new Report(takenFacts, takenDoubts, takenBreaches, takenCoverage);
+    room -= takenCoverage.size();
+    return new Report(takenFacts, takenDoubts, takenBreaches, takenCoverage, take(outlines, room));
   }
 
   /** Removes the facts of these places, and gives them to the sink. */
@@ -100,7 +108,8 @@ public final class Outbox implements FoldSink {
         facts.values().stream().flatMap(ofPlace -> ofPlace.values().stream()).toList(),
         List.copyOf(doubts.values()),
         List.copyOf(breaches.values()),
-        List.copyOf(coverage.values()));
+        List.copyOf(coverage.values()),
+        List.copyOf(outlines.values()));
   }
 
   private List<Fact> takeFacts(int most) {

@@ -2,21 +2,76 @@ package jigsaw.core.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
 /** What one replica tells one shard in one step. The coverage counts after all the rest. */
 public record Report(
-    List<Fact> facts, List<Doubt> doubts, List<Breach> breaches, List<Coverage> coverage) {
+    List<Fact> facts,
+    List<Doubt> doubts,
+    List<Breach> breaches,
+    List<Coverage> coverage,
+    List<Outline> outlines) {
+  // The first byte says which lists follow.
+  private static final int FACTS = 1;
+  private static final int DOUBTS = 2;
+  private static final int BREACHES = 4;
+  private static final int COVERAGE = 8;
+  private static final int OUTLINES = 16;
+
+  public Report(
+      List<Fact> facts, List<Doubt> doubts, List<Breach> breaches, List<Coverage> coverage) {
+    this(facts, doubts, breaches, coverage, List.of());
+  }
+
+  public static Report of(List<Fact> facts) {
+    return new Report(facts, List.of(), List.of(), List.of());
+  }
+
   public boolean isEmpty() {
-    return facts.isEmpty() && doubts.isEmpty() && breaches.isEmpty() && coverage.isEmpty();
+    return parts() == 0;
+  }
+
+  /** Whether it has anything but coverage. */
+  public boolean hasState() {
+    return (parts() & (FACTS | DOUBTS | BREACHES)) != 0;
+  }
+
+  private int parts() {
+    return (facts.isEmpty() ? 0 : FACTS)
+        | (doubts.isEmpty() ? 0 : DOUBTS)
+        | (breaches.isEmpty() ? 0 : BREACHES)
+        | (coverage.isEmpty() ? 0 : COVERAGE)
+        | (outlines.isEmpty() ? 0 : OUTLINES);
+  }
+
+  /** Returns how many of the bytes are coverage. */
+  public int write(ByteWriter out) {
+    Columns columns = new Columns();
+    out.u8(parts());
+    if (!facts.isEmpty()) {
+      writeFacts(columns, out);
+    }
+    writeIfAny(doubts, Doubt::write, out);
+    writeIfAny(breaches, Breach::write, out);
+    int stateBytes = out.size();
+    writeIfAny(coverage, (entry, to) -> entry.write(columns, to), out);
+    writeIfAny(outlines, Outline::write, out);
+    return out.size() - stateBytes;
+  }
+
+  private static <T> void writeIfAny(
+      List<T> items, BiConsumer<T, ByteWriter> write, ByteWriter out) {
+    if (!items.isEmpty()) {
+      out.list(items, write);
+    }
   }
 
   /**
    * Each fact starts with the step from the last one's place, and names its rule if that differs.
    */
-  public void write(ByteWriter out) {
-    Columns columns = new Columns();
+  private void writeFacts(Columns columns, ByteWriter out) {
     int rule = 0;
     int place = 0;
     out.varint(facts.size());
@@ -30,14 +85,29 @@ public record Report(
       place = fact.place();
       fact.write(columns, out);
     }
-    out.list(doubts, Doubt::write)
-        .list(breaches, Breach::write)
-        .list(coverage, (entry, to) -> entry.write(columns, to));
   }
 
   /** Reads a report; the mission's rulebook reads its facts. */
   public static Report read(Fact.Reader rulebook, ByteReader in) {
+    return read(in.u8(), rulebook, in);
+  }
+
+  /** Reads a report from a log entry or a checkpoint of version 1, which had four lists. */
+  public static Report readFirstVersion(Fact.Reader rulebook, ByteReader in) {
+    return read(FACTS | DOUBTS | BREACHES | COVERAGE, rulebook, in);
+  }
+
+  private static Report read(int parts, Fact.Reader rulebook, ByteReader in) {
     Columns columns = new Columns();
+    return new Report(
+        (parts & FACTS) == 0 ? List.of() : readFacts(rulebook, columns, in),
+        (parts & DOUBTS) == 0 ? List.of() : in.list(Doubt::read),
+        (parts & BREACHES) == 0 ? List.of() : in.list(Breach::read),
+        (parts & COVERAGE) == 0 ? List.of() : in.list(from -> Coverage.read(columns, from)),
+        (parts & OUTLINES) == 0 ? List.of() : in.list(Outline::read));
+  }
+
+  private static List<Fact> readFacts(Fact.Reader rulebook, Columns columns, ByteReader in) {
     int rule = 0;
     int place = 0;
     List<Fact> facts = new ArrayList<>();
@@ -50,10 +120,6 @@ public record Report(
       place += step / 2;
       facts.add(rulebook.readFact(rule, place, columns, in));
     }
-    return new Report(
-        facts,
-        in.list(Doubt::read),
-        in.list(Breach::read),
-        in.list(from -> Coverage.read(columns, from)));
+    return facts;
   }
 }

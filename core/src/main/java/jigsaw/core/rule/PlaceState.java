@@ -1,9 +1,11 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,18 @@ public interface PlaceState {
 
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
+
+  /** For how long agents and squads may keep a piece back while the place is not hot. */
+  default long longestHeldMs() {
+    return FoldSink.LONGEST_DEFERRAL_MS;
+  }
+
+  /**
+   * The squads whose traffic would all become urgent if the place were hot, where that is known.
+   */
+  default IntStream activeSquads(long nowMs) {
+    return IntStream.empty();
+  }
 
   /** How much of its limit the place has used now, by what has been received. */
   Usage usage(long nowMs);

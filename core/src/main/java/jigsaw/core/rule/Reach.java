@@ -38,6 +38,12 @@ public final class Reach {
     return anchor == null ? Box.EVERYWHERE : box(agent, anchor, agent.sensorRangeM(), byMs);
   }
 
+  /** The same for all agents that were in the box so long before, and have these limits at most. */
+  public Box box(Box anchors, double speedMps, double rangeM, long sinceMs) {
+    double radiusM = speedMps * (double) Math.max(0, sinceMs) / 1000 + mission.positionErrorM();
+    return anchors.grown((radiusM + rangeM) * OUTWARD_FACTOR + OUTWARD_M);
+  }
+
   /**
    * The first time at which the agent can have made a piece for the place: 0 if at once, and {@link
    * #NEVER} if not by {@code byMs}.

@@ -1,5 +1,6 @@
 package jigsaw.mission.query;
 
+import jigsaw.core.verdict.Verdict;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -192,7 +194,8 @@ public final class QueryServer {
   }
 
   private void look(Call call, Question.Look look) {
-    int agents = look.withAgents() ? state.selector().mission().agents().size() : 0;
+    Selector selector = state.selector();
+IntStream agents = IntStream.range(0, selector.mission().agents().size()).filter(agent -> selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
     Situation.Builder situation = new Situation.Builder(state.decider(), agents);
     build(call, look.edition(), situation::copyNext, situation::write);
   }

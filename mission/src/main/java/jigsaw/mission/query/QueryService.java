@@ -137,8 +137,7 @@ public final class QueryService implements MissionQueries {
   }
 
   private CompletableFuture<Situation> look(int shard) {
-    return ask(
-        shard, new Question.Look(selector().mission().edition(), shard == 0), Situation::read);
+    return ask(shard, new Question.Look(selector().mission().edition()), Situation::read);
   }
 
   private <T> CompletableFuture<T> ask(int shard, Question question, Function<ByteReader, T> read) {

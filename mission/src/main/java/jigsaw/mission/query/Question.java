@@ -35,7 +35,7 @@ sealed interface Question {
   record Fence(long revision, long fromMs) implements Question {}
 
   /** Asks for the shard's part of a {@link Situation}; one shard is enough for the agents. */
-  record Look(int edition, boolean withAgents) implements Question {}
+  record Look(int edition) implements Question {}
 
   /** What a scan's records carry. */
   enum Detail {
@@ -49,7 +49,7 @@ sealed interface Question {
   default void write(ByteWriter out) {
     switch (this) {
       case Head _ -> out.u8(0);
-      case Look look -> out.u8(3).varint(look.edition).bool(look.withAgents);
+      case Look look -> out.u8(3).varint(look.edition);
       case Follow follow -> out.u8(1).signed(follow.position);
       case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
       case Scan(int edition, Selection chosen, Detail detail, ScanPage.Resume from) -> {
@@ -65,7 +65,7 @@ sealed interface Question {
 
   static Question read(ByteReader in) {
     return switch (in.index(5)) {
-      case 3 -> new Look(in.index(), in.bool());
+      case 3 -> new Look(in.index());
       case 0 -> new Head();
       case 1 -> new Follow(Math.max(0, in.signed()));
       case 4 -> new Fence(in.varint(), in.varint());

@@ -1,5 +1,7 @@
 package jigsaw.mission.query;
 
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -16,20 +18,21 @@ public record Situation(List<Coverage> agents, List<Warning> warnings) {
   /** Copies a shard's part, an agent or a place at a time. */
   static final class Builder {
     private final Decider decider;
-    private final int agentCount;
+    private final Iterator<Integer> ownAgents;
     private final Iterator<Optional<Warning>> places;
     private final Situation copied = new Situation(new ArrayList<>(), new ArrayList<>());
 
-    Builder(Decider decider, int agentCount) {
+    /** A shard is sure to hear only of those agents whose limits it decides. */
+Builder(Decider decider, IntStream ownAgents) {
       this.decider = decider;
-      this.agentCount = agentCount;
+      this.ownAgents = ownAgents.iterator();
       this.places = decider.warnings();
     }
 
     /** Returns false once there was nothing left. */
     boolean copyNext() {
-      if (copied.agents.size() < agentCount) {
-        copied.agents.add(decider.coverageOf(copied.agents.size()));
+      if (ownAgents.hasNext()) {
+        copied.agents.add(decider.coverageOf(ownAgents.next()));
       } else if (places.hasNext()) {
         places.next().ifPresent(copied.warnings::add);
       } else {
@@ -45,7 +48,9 @@ public record Situation(List<Coverage> agents, List<Warning> warnings) {
 
   Situation plus(Situation other) {
     return new Situation(
-        Stream.concat(agents.stream(), other.agents.stream()).toList(),
+        Stream.concat(agents.stream(), other.agents.stream())
+            .sorted(Comparator.comparingInt(Coverage::agent))
+            .toList(),
         Stream.concat(warnings.stream(), other.warnings.stream()).toList());
   }
 

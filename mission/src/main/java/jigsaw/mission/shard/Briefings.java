@@ -1,8 +1,10 @@
 package jigsaw.mission.shard;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.wire.report.FromShard;
@@ -16,6 +18,14 @@ final class Briefings {
 
   private static final long FIRST_RETRY_NANOS = 100_000_000;
 
+  /** A window that begins later than this can wait for one replica of each squad, and a retry. */
+  private static final long LEISURE_MS = 1000;
+
+  private static final long LEISURELY_RETRY_NANOS = 400_000_000;
+
+  /** Three answers from each of more squads would take longer than the slowest single one. */
+  private static final int MOST_SQUADS_ASKED_THRICE = 32;
+
   private record Asked(long againAtNanos, long waitNanos) {}
 
   private final FromShard.Leader leader;
@@ -24,8 +34,9 @@ final class Briefings {
   private final Stripes stripes;
   private Map<Inquiry, Asked> asked = new HashMap<>();
   private HotPlaces hot = HotPlaces.NONE;
+  private RangeSet nearSquads = new RangeSet();
+  private long regularHintNanos;
   private long refreshAtNanos;
-  private long hintedNanos;
 
   Briefings(FromShard.Leader leader, ShardState state, Stripes stripes, long nowNanos) {
     this.leader = leader;
@@ -44,12 +55,17 @@ final class Briefings {
     }
     ask(nowNanos);
     HotPlaces nowHot = state.decider().hotPlaces();
-    if (refresh || nowNanos - hintedNanos >= HINT_REFRESH_NANOS || !nowHot.equals(hot)) {
-      hintedNanos = nowNanos;
+    boolean regular = refresh || nowNanos - regularHintNanos >= HINT_REFRESH_NANOS;
+    if (regular) {
+      regularHintNanos = nowNanos;
+      nearSquads = state.decider().nearSquads();
+    }
+    if (regular || !nowHot.equals(hot)) {
       hot = nowHot;
       ByteWriter out = new ByteWriter();
       hot.write(out);
-      stripes.sendToAll(new FromShard.Hot(leader.shard(), missionVersion(), out.toBytes()));
+      stripes.sendToAll(
+          new FromShard.Hot(leader.shard(), missionVersion(), out.toBytes(), nearSquads));
     }
   }
 
@@ -61,17 +77,36 @@ final class Briefings {
     Map<Inquiry, Asked> stillOpen = new HashMap<>();
     for (Inquiry inquiry : state.decider().inquiries()) {
       Asked last = asked.get(inquiry);
-      if (last == null || nowNanos - last.againAtNanos >= 0) {
-        long waitNanos =
-            last == null ? FIRST_RETRY_NANOS : Math.min(2 * last.waitNanos, REFRESH_NANOS);
-        last = new Asked(nowNanos + waitNanos, waitNanos);
-        ByteWriter out = new ByteWriter();
-        inquiry.write(out);
-        stripes.sendToReplicas(
-            inquiry.squads(), new FromShard.Ask(leader.shard(), missionVersion(), out.toBytes()));
+      if (last == null) {
+        last = askFirst(inquiry, nowNanos);
+      } else if (nowNanos - last.againAtNanos >= 0) {
+        last = askAgain(inquiry, Math.min(2 * last.waitNanos, REFRESH_NANOS), nowNanos);
       }
       stillOpen.put(inquiry, last);
     }
     asked = stillOpen;
+  }
+
+  private Asked askFirst(Inquiry inquiry, long nowNanos) {
+    boolean leisurely =
+        state.edition().rules().mission().startOf(inquiry.window()) > state.timeMs() + LEISURE_MS;
+    send(inquiry, !leisurely && inquiry.squads().size() <= MOST_SQUADS_ASKED_THRICE);
+    long waitNanos = leisurely ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS;
+    return new Asked(nowNanos + waitNanos, waitNanos);
+  }
+
+  /** A squad that stays silent must not keep the others from giving better answers in the end. */
+  private Asked askAgain(Inquiry inquiry, long waitNanos, long nowNanos) {
+    List<Integer> unheard = state.decider().unheard(inquiry);
+    send(unheard.isEmpty() || waitNanos == REFRESH_NANOS ? inquiry : inquiry.to(unheard), true);
+    return new Asked(nowNanos + waitNanos, waitNanos);
+  }
+
+  private void send(Inquiry inquiry, boolean everyReplica) {
+    ByteWriter out = new ByteWriter();
+    inquiry.write(out);
+    stripes.sendToReplicas(
+        inquiry.squads(),
+        new FromShard.Ask(leader.shard(), missionVersion(), everyReplica, out.toBytes()));
   }
 }

@@ -10,7 +10,7 @@ import jigsaw.wire.report.StreamPosition;
 
 /** One entry of a shard's log: its input since the last one, then a decision at this time. */
 record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /**
    * A report and its place in its stream.
@@ -41,12 +41,17 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
       report.write(out);
     }
 
-    private static StreamReport read(Rulebook rules, ByteReader in) {
+    private static StreamReport read(int format, Rulebook rules, ByteReader in) {
       Source source = Source.read(in);
       long stream = in.int64();
       long number = in.varint();
       return new StreamReport(
-          source, stream, in.varint(), StreamPosition.read(in), number, Report.read(rules, in));
+          source,
+          stream,
+          in.varint(),
+          StreamPosition.read(in),
+          number,
+          format == 1 ? Report.readFirstVersion(rules, in) : Report.read(rules, in));
     }
   }
 
@@ -61,8 +66,10 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
 
   static Entry read(Rulebook rules, byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    in.version(FORMAT, "an entry of a shard's log");
+    int format = in.versionUpTo(FORMAT, "an entry of a shard's log");
     return new Entry(
-        in.varint(), in.list(from -> StreamReport.read(rules, from)), in.list(Testimony::read));
+        in.varint(),
+        in.list(from -> StreamReport.read(format, rules, from)),
+        in.list(Testimony::read));
   }
 }

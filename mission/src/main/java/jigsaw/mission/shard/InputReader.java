@@ -28,6 +28,9 @@ record InputReader(ShardState state) {
     }
     report.breaches().forEach(breach -> requireAgent(breach.agent()));
     report.coverage().forEach(coverage -> requireAgent(coverage.agent()));
+    report
+        .outlines()
+        .forEach(outline -> require("squad", outline.squad(), rules().roster().squadCount()));
     return report;
   }
 

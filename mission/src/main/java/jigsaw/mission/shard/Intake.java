@@ -64,7 +64,7 @@ final class Intake {
       acknowledge(source);
       return;
     }
-    if (!current && sent.replaces() != lane.taken.stream()) {
+    if ((!current && sent.replaces() != lane.taken.stream()) || lacksReliance(sent)) {
       stripes.send(source, new FromShard.UnknownStream(shard, sent.stream(), lane.taken.stream()));
       return;
     }
@@ -89,6 +89,13 @@ final class Intake {
         && lane.early.putIfAbsent(sent.number(), arrived) == null) {
       lane.earlyBytes += bytes;
     }
+  }
+
+  /** Committed state precedes this leader's entries in every log, so the entry need not say so. */
+  private boolean lacksReliance(ToShard.Numbered sent) {
+    return sent.reliances().stream()
+        .anyMatch(
+            other -> !state.includes(new Source(other.node(), sent.stripe()), other.position()));
   }
 
   /** Frees the room of committed reports, and acknowledges them. */

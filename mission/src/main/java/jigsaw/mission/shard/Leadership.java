@@ -91,8 +91,9 @@ final class Leadership {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Answer answer -> {
-        if (testimonyBytes < MAX_TESTIMONY_BYTES) {
-          testimonies.add(new Witnessed(input.testimony(answer), answer.testimony().length));
+        Testimony testimony = input.testimony(answer);
+        if (testimonyBytes < MAX_TESTIMONY_BYTES && state.decider().needs(testimony)) {
+          testimonies.add(new Witnessed(testimony, answer.testimony().length));
           testimonyBytes += answer.testimony().length;
           considerSoon();
         }

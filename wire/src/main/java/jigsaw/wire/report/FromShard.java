@@ -2,10 +2,11 @@ package jigsaw.wire.report;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 
 /** What a shard's member sends to a stripe of a node, on {@link #topic}. */
 public sealed interface FromShard {
-  int FORMAT = 1;
+  int FORMAT = 2;
 
   static String topic(int stripe) {
     return "shard-out/" + stripe;
@@ -45,17 +46,21 @@ public sealed interface FromShard {
    * Asks the stripe for one {@link ToShard.Answer} for each of its squads that the inquiry names.
    * The answers go to the sender of this message.
    *
+   * @param everyReplica if false, a replica answers only while it speaks for the squad
    * @param inquiry the bytes of core's Inquiry
    */
-  record Ask(int shard, int missionVersion, byte[] inquiry) implements FromShard {}
+  record Ask(int shard, int missionVersion, boolean everyReplica, byte[] inquiry)
+      implements FromShard {}
 
   /**
    * This shard's hot places, in place of its earlier ones. Sent on each change and ten times a
    * second.
    *
    * @param places the bytes of core's HotPlaces
+   * @param nearSquads those of which it needs each agent's coverage, and not only an outline
    */
-  record Hot(int shard, int missionVersion, byte[] places) implements FromShard {}
+  record Hot(int shard, int missionVersion, byte[] places, RangeSet nearSquads)
+      implements FromShard {}
 
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(shard());
@@ -64,8 +69,8 @@ public sealed interface FromShard {
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
-      case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.inquiry);
-      case Hot m -> out.u8(4).varint(m.missionVersion).blob(m.places);
+      case Ask m -> out.u8(3).varint(m.missionVersion).bool(m.everyReplica).blob(m.inquiry);
+      case Hot m -> m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places));
     }
     return out.toBytes();
   }
@@ -78,9 +83,9 @@ public sealed interface FromShard {
       case 0 -> new Ack(shard, in.int64(), in.varint());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
-      case 3 -> new Ask(shard, in.index(), in.blob());
+      case 3 -> new Ask(shard, in.index(), in.bool(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
-      default -> new Hot(shard, in.index(), in.blob());
+      default -> new Hot(shard, in.index(), in.blob(), RangeSet.read(in));
     };
   }
 }

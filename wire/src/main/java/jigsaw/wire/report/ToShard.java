@@ -1,5 +1,6 @@
 package jigsaw.wire.report;
 
+import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -8,7 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
  * one that does not lead answers with {@link FromShard.Leader}.
  */
 public sealed interface ToShard {
-  int FORMAT = 1;
+  int FORMAT = 2;
 
   /** Stands for no stream. Streams have any other random number, and never reuse one. */
   long NO_STREAM = 0;
@@ -34,9 +35,12 @@ public sealed interface ToShard {
    *
    * @param replaces the stream that the shard holds for this node and stripe, as {@link
    *     FromShard.UnknownStream} told it, or at first {@link #NO_STREAM}. Report 1 opens the stream
-   *     only while that is true, so no late message can reopen an old stream.
+   *     only while that is true, so no late message can reopen an old stream. Once a report is
+   *     acknowledged, later ones give {@link #NO_STREAM}.
    * @param base what earlier streams had reported, and this one will not repeat. Report 1 opens the
    *     stream only if the shard still has that. Later reports give {@link StreamPosition#NONE}.
+   * @param reliances what other replicas have had committed, and this one therefore leaves out. A
+   *     shard that lacks it answers with {@link FromShard.UnknownStream}.
    * @param number from 1
    * @param urgent commit it at once, instead of with the next batch
    * @param report the bytes of core's Report
@@ -46,11 +50,23 @@ public sealed interface ToShard {
       long stream,
       long replaces,
       StreamPosition base,
+      List<Reliance> reliances,
       long number,
       int missionVersion,
       boolean urgent,
       byte[] report)
       implements ToShard {}
+
+  /** A position in the stream of the same stripe on another node. */
+  record Reliance(int node, StreamPosition position) {
+    private void write(ByteWriter out) {
+      position.write(out.varint(node));
+    }
+
+    private static Reliance read(ByteReader in) {
+      return new Reliance(in.index(), StreamPosition.read(in));
+    }
+  }
 
   /**
    * The answer to a {@link FromShard.Ask}. It is not acknowledged: the shard asks again.
@@ -69,7 +85,14 @@ public sealed interface ToShard {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
       case Numbered m -> {
-        m.base.write(out.u8(0).int64(m.stream).varint(m.replaces));
+        // Most reports are a few dozen bytes, and need none of the three.
+        boolean plain =
+            m.replaces == NO_STREAM && m.base.equals(StreamPosition.NONE) && m.reliances.isEmpty();
+        out.u8(plain ? 3 : 0).int64(m.stream);
+        if (!plain) {
+          m.base.write(out.varint(m.replaces));
+          out.list(m.reliances, Reliance::write);
+        }
         out.varint(m.number).varint(m.missionVersion).bool(m.urgent).blob(m.report);
       }
       case Claim m -> m.committed.write(out.u8(2));
@@ -82,13 +105,16 @@ public sealed interface ToShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message to a shard");
     int stripe = in.index();
-    return switch (in.index(3)) {
-      case 0 ->
+    int kind = in.index(4);
+    boolean plain = kind == 3;
+    return switch (kind) {
+      case 0, 3 ->
           new Numbered(
               stripe,
               in.int64(),
-              in.varint(),
-              StreamPosition.read(in),
+              plain ? NO_STREAM : in.varint(),
+              plain ? StreamPosition.NONE : StreamPosition.read(in),
+              plain ? List.of() : in.list(Reliance::read),
               in.varint(),
               in.index(),
               in.bool(),

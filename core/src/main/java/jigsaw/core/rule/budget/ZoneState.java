@@ -6,6 +6,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Fact;
@@ -13,12 +14,14 @@ import jigsaw.core.report.Inquiry;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
 import org.jspecify.annotations.Nullable;
 
 /** A zone's emissions by second: the largest total that each squad has reported, summed. */
 final class ZoneState implements PlaceState {
   private static final long NO_SECOND = -1;
   private static final double WARNING_SHARE = 0.8;
+  private static final long UNSEEN_MS = 1000;
   private static final int MINUTE = MinuteTotals.SECONDS;
 
   private final BudgetRule rule;
@@ -75,12 +78,16 @@ final class ZoneState implements PlaceState {
       return null;
     }
     long from = to - lookbackSeconds;
+    return new Counted(
+        new Inquiry(rule.index(), zone, window, from * 1000, to * 1000, squadsEmitting(from, to)));
+  }
+
+  private List<Integer> squadsEmitting(long from, long to) {
     Set<Integer> squads = new TreeSet<>();
     minutes
         .subMap(minuteOf(from), to)
         .forEach((start, minute) -> minute.addSquadsEmitting(from - start, to - start, squads));
-    return new Counted(
-        new Inquiry(rule.index(), zone, window, from * 1000, to * 1000, List.copyOf(squads)));
+    return List.copyOf(squads);
   }
 
   @Override
@@ -100,6 +107,16 @@ final class ZoneState implements PlaceState {
   @Override
   public boolean nearLimit(long nowMs) {
     return nearLimit(nowMs, 0);
+  }
+
+  @Override
+  public long longestHeldMs() {
+    return UNSEEN_MS;
+  }
+
+  @Override
+  public IntStream activeSquads(long nowMs) {
+    return squadsEmitting(nowMs / 1000 - 2, nowMs / 1000 + 1).stream().mapToInt(squad -> squad);
   }
 
   @Override

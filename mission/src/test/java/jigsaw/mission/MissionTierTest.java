@@ -19,7 +19,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.host.Host;
+import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionStatus;
@@ -223,14 +223,14 @@ class MissionTierTest {
   void aReportThatReliesOnWhatTheShardLacksIsRefused() {
     Cluster cluster = new Cluster(9, 1, 5);
     runTo(cluster, 2000);
-    Host sender = cluster.world.machine(0).host();
+    SimHost sender = cluster.world.machine(0).host();
     List<FromShard> answers = new ArrayList<>();
-    int stripe = 1;
+    int stripe = 0;
     sender
         .peers()
         .listen(
             FromShard.topic(stripe),
-            sender.newLoop("other stripe"),
+            sender.newLoop("stripe"),
             (_, _, bytes) -> answers.add(FromShard.read(bytes)));
     ByteWriter empty = new ByteWriter();
     Report.of(List.of()).write(empty);

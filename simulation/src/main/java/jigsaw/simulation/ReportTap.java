@@ -63,9 +63,21 @@ final class ReportTap {
   private void check(int from, Outline outline) {
     long window = stage.mission().windowOf(outline.markedThroughMs()) - 1;
     for (int agent : stage.setup().rulebook().roster().members(outline.squad())) {
+      if (window < stage.mission().firstWindow() || stage.mission().service(agent).leaves()) {
+        continue;
+      }
       seals.reported(from, agent, outline.markedThroughMs());
-      if (window >= stage.mission().firstWindow()) {
-        requireDurable(from, outline, Copies.Item.marker(agent, window));
+      // A later marker seals the window as well.
+      if (stage.logs().get(agent).markers().keySet().stream()
+          .noneMatch(later -> later >= window && isDurable(Copies.Item.marker(agent, later)))) {
+        stage
+            .referee()
+            .broken(
+                Invariant.COVERAGE_IS_DURABLE,
+                "node %d reports %s without agent %d's marker",
+                from,
+                outline,
+                agent);
       }
     }
   }
@@ -88,7 +100,7 @@ final class ReportTap {
     }
   }
 
-  private void requireDurable(int from, Object coverage, Copies.Item item) {
+  private void requireDurable(int from, Coverage coverage, Copies.Item item) {
     if (!isDurable(item)) {
       stage
           .referee()

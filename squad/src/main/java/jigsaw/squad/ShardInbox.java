@@ -116,6 +116,10 @@ final class ShardInbox implements Peers.Receiver {
     if (squad != null) {
       ByteWriter testimony = new ByteWriter();
       squad.fold.testify(question.inquiry()).write(testimony);
+      if (question.inquiry().window() == Inquiry.RETELLING) {
+        // The speaker's vouch would not show whether it has told these facts a second time.
+        squad.reports.release();
+      }
       ToShard answer =
           new ToShard.Answer(stripe.index(), stripe.mission().version(), testimony.toBytes());
       byte[] message = answer.toBytes();

@@ -37,10 +37,6 @@ final class SquadReports implements FoldSink {
     return speaking;
   }
 
-  boolean isSpeaking() {
-    return speaking;
-  }
-
   /** Returns whether it has only now begun to speak. */
   boolean setSpeaking(boolean speaks) {
     boolean begins = speaks && !speaking;

@@ -157,11 +157,13 @@ class ReportingTest {
       cluster.node(node).stepClock(seconds * 1000L);
     }
     world.network().isolate(4);
-    TestLink windowFiller = cluster.connect(1, 0);
-    for (int seq = 1; seq <= 130; seq++) {
+    // Each node reports at once what its two peers receive.
+    List<TestLink> windowFillers =
+        List.of(cluster.connect(1, 0), cluster.connect(1, 1), cluster.connect(1, 2));
+    for (int seq = 1; seq <= 195; seq++) {
       Event emit = Event.emit(0, TestCluster.LAT_E7, TestCluster.LON_E7, 1);
       long timeMs = World.START_MS + seq * 10_000L;
-      windowFiller.sendUrgent(new EventBatch(1, List.of(emit.stamped(seq, timeMs))));
+      windowFillers.get(seq % 3).sendUrgent(new EventBatch(1, List.of(emit.stamped(seq, timeMs))));
       world.runFor(20);
     }
     List<Event> events = new ArrayList<>();

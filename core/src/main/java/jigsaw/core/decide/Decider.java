@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.List;
+import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
@@ -25,7 +27,6 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.retain.Needs;
-import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
@@ -40,14 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decider {
   private static final int VERSION = 2;
-
-  /** A place that is already broken needs no hints until the next window is this near. */
-  private static final long HINT_LEAD_MS = 1000;
-
-  /**
-   * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
-   */
-  private static final int MOST_HINTED_AGENTS = 1000;
 
   /** A squad is asked for its agents' own entries so many windows before they can matter. */
   private static final int NEAR_LEAD_WINDOWS = 3;
@@ -92,7 +85,7 @@ public final class Decider {
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
   private final BitSet retrying = new BitSet();
-  private final BitSet maybeHot = new BitSet();
+  private final Hints hints;
 
   public Decider(Rulebook rulebook, Ownership ownership) {
     this.rulebook = rulebook;
@@ -111,6 +104,7 @@ public final class Decider {
         }
       }
     }
+    hints = new Hints(rulebook, dockets);
     agenda = new Agenda(dockets.size(), rulebook.roster().squadCount());
     now = Calendar.at(mission, -1);
     shownTo = now.begun();
@@ -256,7 +250,7 @@ public final class Decider {
       agenda.addToAll(Agenda.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
-    maybeHot.or(touched);
+    hints.mayBeHot(touched);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
       // A large backlog touches thousands of places, whose Unknowns must still wait their turn.
       int chores = agenda.take(i);
@@ -346,11 +340,7 @@ public final class Decider {
   /** Whether these facts, all of one owned place, may break it or make it hot right now. */
   public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
     Fact first = unmerged.getFirst();
-    Findings findings = dockets.get(docketOf[first.rule()][first.place()]).findings();
-    boolean broken =
-        findings.isBroken(mission.windowOf(nowMs))
-            && findings.isBroken(mission.windowOf(nowMs + HINT_LEAD_MS));
-    return !broken && findings.state().isPressedBy(unmerged, nowMs);
+    return hints.isPressedBy(docketOf[first.rule()][first.place()], unmerged, nowMs);
   }
 
   /** The inquiries that testimony has not yet settled. */
@@ -371,7 +361,7 @@ public final class Decider {
   /** Whether the testimony says more than an open inquiry has from its squad. */
   public boolean needs(Testimony testimony) {
     Gathering open = gatheringFor(testimony.rule(), testimony.place(), testimony.window());
-    return open != null && open.gains(testimony);
+    return testimony.window() == Inquiry.RETELLING || (open != null && open.gains(testimony));
   }
 
   /** The squads that have not answered an open inquiry at all. */
@@ -391,38 +381,7 @@ public final class Decider {
   }
 
   public HotPlaces hotPlaces() {
-    long hintedWindow = mission.windowOf(now.nowMs() + HINT_LEAD_MS);
-    Set<Long> hot = new HashSet<>();
-    for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
-      Findings findings = dockets.get(i).findings();
-      if (!findings.state().nearLimit(now.nowMs())) {
-        maybeHot.clear(i);
-      } else if (needsHints(dockets.get(i), hintedWindow) && !isCrowded(findings.state())) {
-        hot.add(dockets.get(i).hotKey());
-      }
-    }
-    return new HotPlaces(hot);
-  }
-
-  private boolean isCrowded(PlaceState place) {
-    return place
-            .activeSquads(now.nowMs())
-            .map(squad -> rulebook.roster().members(squad).size())
-            .sum()
-        > MOST_HINTED_AGENTS;
-  }
-
-  /** What squads hold back may break a window that has just ended, even if the next is broken. */
-  private boolean needsHints(Docket docket, long hintedWindow) {
-    long settledTo = mission.windowOf(docket.settledThroughMs());
-    long heldMs = Math.min(docket.findings().state().longestHeldMs(), mission.windowMs());
-    long from = Math.max(settledTo, mission.windowOf(now.nowMs() - heldMs));
-    for (long window = Math.min(from, hintedWindow); window <= hintedWindow; window++) {
-      if (docket.isInForce(window) && !docket.findings().isBroken(window)) {
-        return true;
-      }
-    }
-    return false;
+    return hints.hotPlaces(now.nowMs());
   }
 
   /** The present records of an owned place's windows that have begun and are not settled. */
@@ -528,7 +487,7 @@ public final class Decider {
         }
       }
     }
-    maybeHot.set(0, dockets.size());
+    hints.anyMayBeHot();
   }
 
   private void advanceTo(long nowMs) {

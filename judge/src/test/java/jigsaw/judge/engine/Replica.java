@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
@@ -23,6 +25,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
+import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 
@@ -35,6 +38,7 @@ final class Replica implements FoldSink, EventSource {
   private final Map<Integer, NavigableMap<Long, Event>> stored = new HashMap<>();
   private final List<SquadFold> folds = new ArrayList<>();
   private final List<Outbox> outboxes = new ArrayList<>();
+  private final List<RangeSet> nearByShard = new ArrayList<>();
   private byte[] checkpoint = {};
   private long stream;
 
@@ -43,6 +47,7 @@ final class Replica implements FoldSink, EventSource {
     this.shards = shards;
     this.random = random;
     stream = index;
+    shards.forEach(_ -> nearByShard.add(new RangeSet()));
     startEmpty();
     checkpoint();
   }
@@ -64,10 +69,16 @@ final class Replica implements FoldSink, EventSource {
       fold.catchUp(all ? Integer.MAX_VALUE : random.nextInt(1, 4));
       if (all || random.nextInt(4) == 0) {
         fold.reportOverdue(nowMs);
+        fold.reportOutline();
       }
     }
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
+      RangeSet near = shard.nearSquads();
+      RangeSet nowNear = near.minus(nearByShard.set(i, near));
+      IntStream.range(0, folds.size())
+          .filter(nowNear::contains)
+          .forEach(squad -> folds.get(squad).reportAllCoverage());
       if (all || random.nextBoolean()) {
         ByteWriter wire = new ByteWriter();
         outboxes.get(i).take(all ? Integer.MAX_VALUE : random.nextInt(1, 12)).write(wire);
@@ -120,7 +131,17 @@ final class Replica implements FoldSink, EventSource {
 
   @Override
   public void coverage(Coverage coverage) {
-    outboxes.forEach(outbox -> outbox.coverage(coverage));
+    int squad = rulebook.roster().squadOf(coverage.agent());
+    for (int i = 0; i < shards.size(); i++) {
+      if (coverage.strayed() || nearByShard.get(i).contains(squad)) {
+        outboxes.get(i).coverage(coverage);
+      }
+    }
+  }
+
+  @Override
+  public void outline(Outline outline) {
+    outboxes.forEach(outbox -> outbox.outline(outline));
   }
 
   @Override

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
@@ -58,6 +59,10 @@ final class Shard {
   void closeStream(long stream) {
     leader.closeStream(stream);
     follower.closeStream(stream);
+  }
+
+  RangeSet nearSquads() {
+    return leader.nearSquads();
   }
 
   List<Inquiry> inquiries() {

@@ -110,8 +110,8 @@ public final class Bench {
       Testbed.Faults faults = nodes.faults();
       problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
-      double reportedShare =
-          operator.counter("bytes_to_mission_tier") / operator.counter("bytes_from_agents");
+      ReportedBytes reported = ReportedBytes.of(operator.counters());
+      progress.accept(reported.byKind());
       Inquest inquest = Inquest.hold(scenario, operator, acks, faults, options, progress);
       problems.addAll(inquest.problems());
       operator.close();
@@ -123,7 +123,7 @@ public final class Bench {
           played.report,
           played.usage,
           nodes.finish(),
-          reportedShare,
+          reported.share(),
           inquest.judgement(),
           inquest.uptake(),
           problems);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -127,14 +128,14 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** A counter of the nodes' status, summed over them. A node counts from its last start. */
-  double counter(String name) {
-    return client
-        .status()
-        .path("nodes")
-        .valueStream()
-        .mapToDouble(node -> node.path("counters").path(name).asDouble(0))
-        .sum();
+  /** The counters of the nodes' status, summed over them. A node counts from its last start. */
+  Map<String, Double> counters() {
+    Map<String, Double> sums = new TreeMap<>();
+    for (JsonNode node : client.status().path("nodes")) {
+      node.path("counters")
+          .forEachEntry((name, value) -> sums.merge(name, value.asDouble(0), Double::sum));
+    }
+    return sums;
   }
 
   @Override

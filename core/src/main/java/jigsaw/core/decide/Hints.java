@@ -1,0 +1,85 @@
+package jigsaw.core.decide;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+
+/**
+ * Which of a shard's places are so near their limit that their pieces should hurry. It changes no
+ * verdict.
+ */
+final class Hints {
+  /** A place that is already broken needs no hints until the next window is this near. */
+  private static final long LEAD_MS = 1000;
+
+  /**
+   * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
+   */
+  private static final int MOST_HINTED_AGENTS = 1000;
+
+  private final Mission mission;
+  private final Roster roster;
+  private final List<Docket> dockets;
+  private final BitSet maybeHot = new BitSet();
+
+  Hints(Rulebook rulebook, List<Docket> dockets) {
+    this.mission = rulebook.mission();
+    this.roster = rulebook.roster();
+    this.dockets = dockets;
+  }
+
+  void mayBeHot(BitSet changedDockets) {
+    maybeHot.or(changedDockets);
+  }
+
+  void anyMayBeHot() {
+    maybeHot.set(0, dockets.size());
+  }
+
+  boolean isPressedBy(int docket, List<Fact> unmerged, long nowMs) {
+    Findings findings = dockets.get(docket).findings();
+    boolean broken =
+        findings.isBroken(mission.windowOf(nowMs))
+            && findings.isBroken(mission.windowOf(nowMs + LEAD_MS));
+    return !broken && findings.state().isPressedBy(unmerged, nowMs);
+  }
+
+  HotPlaces hotPlaces(long nowMs) {
+    Set<Long> hot = new HashSet<>();
+    for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
+      Docket docket = dockets.get(i);
+      PlaceState place = docket.findings().state();
+      if (!place.nearLimit(nowMs)) {
+        maybeHot.clear(i);
+      } else if (canStillBreak(docket, nowMs) && !isCrowded(place, nowMs)) {
+        hot.add(docket.hotKey());
+      }
+    }
+    return new HotPlaces(hot);
+  }
+
+  /** What is held back may break a window that has just ended, even if the next is broken. */
+  private boolean canStillBreak(Docket docket, long nowMs) {
+    long heldMs = Math.min(docket.findings().state().longestHeldMs(), mission.windowMs());
+    long from = mission.windowOf(Math.max(docket.settledThroughMs(), nowMs - heldMs));
+    long last = mission.windowOf(nowMs + LEAD_MS);
+    for (long window = Math.min(from, last); window <= last; window++) {
+      if (docket.isInForce(window) && !docket.findings().isBroken(window)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isCrowded(PlaceState place, long nowMs) {
+    return place.activeSquads(nowMs).map(squad -> roster.members(squad).size()).sum()
+        > MOST_HINTED_AGENTS;
+  }
+}

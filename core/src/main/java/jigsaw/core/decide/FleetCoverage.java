@@ -68,7 +68,7 @@ final class FleetCoverage {
 
   void accept(long stream, Outline outline) {
     unsaved.keep(outline.squad());
-squads[outline.squad()].accept(stream, outline);
+    squads[outline.squad()].accept(stream, outline);
     noteChange(outline.squad());
   }
 

@@ -1,6 +1,5 @@
 package jigsaw.mission.query;
 
-import jigsaw.core.verdict.Verdict;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -15,6 +14,7 @@ import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.ledger.DamagedLedgerException;
@@ -195,7 +195,9 @@ public final class QueryServer {
 
   private void look(Call call, Question.Look look) {
     Selector selector = state.selector();
-IntStream agents = IntStream.range(0, selector.mission().agents().size()).filter(agent -> selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
+    IntStream agents =
+        IntStream.range(0, selector.mission().agents().size())
+            .filter(agent -> selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
     Situation.Builder situation = new Situation.Builder(state.decider(), agents);
     build(call, look.edition(), situation::copyNext, situation::write);
   }

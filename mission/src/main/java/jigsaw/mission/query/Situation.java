@@ -1,11 +1,11 @@
 package jigsaw.mission.query;
 
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -23,7 +23,7 @@ public record Situation(List<Coverage> agents, List<Warning> warnings) {
     private final Situation copied = new Situation(new ArrayList<>(), new ArrayList<>());
 
     /** A shard is sure to hear only of those agents whose limits it decides. */
-Builder(Decider decider, IntStream ownAgents) {
+    Builder(Decider decider, IntStream ownAgents) {
       this.decider = decider;
       this.ownAgents = ownAgents.iterator();
       this.places = decider.warnings();

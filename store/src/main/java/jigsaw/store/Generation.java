@@ -1,11 +1,12 @@
 package jigsaw.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks of all that went into one journal file. Once handed to compaction it never changes.
@@ -20,6 +21,10 @@ final class Generation implements JournalFrame.Records {
   private final long number;
   private final long startedMs;
   private final ByAgent<List<OpenBlock>> blocks = new ByAgent<>(ArrayList::new);
+
+  /** By agent, the block that took its last events: three cache misses nearer than its list. */
+  private @Nullable OpenBlock[] latestEvents = {};
+
   private long weightBytes;
 
   Generation(long number, long startedMs) {
@@ -30,10 +35,18 @@ final class Generation implements JournalFrame.Records {
   /** Adds events. Superseding ones start a block, which makes them the newest account. */
   @Override
   public void add(EventBatch batch, boolean supersedes) {
-    List<Event> events = batch.events();
-    for (int next = 0; next < events.size(); ) {
-      long seq = events.get(next).seq();
-      next = blockFor(batch.agent(), Log.EVENTS, seq, supersedes).add(events, next);
+    int agent = batch.agent();
+    if (agent >= latestEvents.length) {
+      latestEvents = Arrays.copyOf(latestEvents, 2 * agent + 1);
+    }
+    for (int next = 0; next < batch.events().size(); ) {
+      long seq = batch.firstSeq() + next;
+      OpenBlock block = latestEvents[agent];
+      if (block == null || supersedes || !block.takes(Log.EVENTS, seq)) {
+        block = blockFor(agent, Log.EVENTS, seq, supersedes);
+        latestEvents[agent] = block;
+      }
+      next = block.add(batch, next);
     }
   }
 

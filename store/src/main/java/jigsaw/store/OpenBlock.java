@@ -1,9 +1,8 @@
 package jigsaw.store;
 
-import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 
 /** A block in memory, already in the form that its segment will hold. */
@@ -36,18 +35,16 @@ final class OpenBlock implements Block {
   /**
    * Adds events from the index on until it is full, and returns the index of the first left out.
    */
-  int add(List<Event> events, int from) {
+  int add(EventBatch batch, int from) {
     Event previous = Event.position(lastTimeMs, lastLatE7, lastLonE7);
     if (last < first) {
       minTimeMs = Long.MAX_VALUE;
     }
-    int next = from;
-    while (next < events.size() && !isFull()) {
-      Event event = events.get(next++);
-      EventCodec.write(event, previous, payload);
-      minTimeMs = Math.min(minTimeMs, event.timeMs());
-      maxTimeMs = Math.max(maxTimeMs, event.timeMs());
-      previous = event;
+    int next = batch.writeRun(from, previous, FULL_BYTES, payload);
+    for (int index = from; index < next; index++) {
+      previous = batch.events().get(index);
+      minTimeMs = Math.min(minTimeMs, previous.timeMs());
+      maxTimeMs = Math.max(maxTimeMs, previous.timeMs());
     }
     last += next - from;
     lastTimeMs = previous.timeMs();

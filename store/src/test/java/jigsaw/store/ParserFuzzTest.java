@@ -45,7 +45,7 @@ class ParserFuzzTest {
   @Test
   void segmentBlocks() {
     OpenBlock block = new OpenBlock(Log.EVENTS, 1);
-    block.add(Logs.batch(0, 1, 64).events(), 0);
+    block.add(Logs.batch(0, 1, 64), 0);
     ParserFuzzer.fuzz(
         List.of(block.payload().toBytes()),
         payload -> {
@@ -61,7 +61,7 @@ class ParserFuzzTest {
   private static final class Rewrite implements JournalFrame.Records {
     @Override
     public void add(EventBatch batch, boolean supersedes) {
-      new OpenBlock(Log.EVENTS, batch.firstSeq()).add(batch.events(), 0);
+      new OpenBlock(Log.EVENTS, batch.firstSeq()).add(batch, 0);
     }
 
     @Override

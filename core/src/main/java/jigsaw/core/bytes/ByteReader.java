@@ -37,6 +37,18 @@ public final class ByteReader {
   }
 
   public long varint() {
+    int at = position;
+    // Most numbers take one byte or two, in no order that a branch could predict.
+    if (end - at >= 2 && (bytes[at] & bytes[at + 1]) >= 0) {
+      int low = bytes[at];
+      int more = low >> 31;
+      position = at + 1 - more;
+      return (low & 0x7F) | (bytes[at + 1] << 7 & more);
+    }
+    return longVarint();
+  }
+
+  private long longVarint() {
     long value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       int next = u8();

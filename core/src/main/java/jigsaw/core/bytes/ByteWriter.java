@@ -31,11 +31,16 @@ public final class ByteWriter {
   /** Seven bits a byte, low bits first. A negative number takes ten bytes. */
   public ByteWriter varint(long value) {
     reserve(10);
-    while ((value & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (value | 0x80);
-      value >>>= 7;
+    byte[] into = bytes;
+    int at = size;
+    for (; value >>> 14 != 0; value >>>= 7) {
+      into[at++] = (byte) (value | 0x80);
     }
-    bytes[size++] = (byte) value;
+    // Most numbers take one byte or two, in no order that a branch could predict.
+    int more = (0x7F - (int) value) >>> 31;
+    into[at] = (byte) (value | more << 7);
+    into[at + 1] = (byte) (value >>> 7);
+    size = at + 1 + more;
     return this;
   }
 

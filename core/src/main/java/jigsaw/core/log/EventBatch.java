@@ -40,13 +40,25 @@ public record EventBatch(int agent, List<Event> events) {
     out.varint(firstSeq()).varint(events.size());
     if (events instanceof DecodedEvents decoded) {
       out.raw(decoded.encoded());
-      return;
+    } else {
+      writeRun(0, EventCodec.ORIGIN, Integer.MAX_VALUE, out);
     }
-    Event previous = EventCodec.ORIGIN;
-    for (Event event : events) {
-      EventCodec.write(event, previous, out);
-      previous = event;
+  }
+
+  /**
+   * Writes the event at the index, relative to {@code previous}, and then further ones while {@code
+   * out} is shorter than {@code untilBytes}. Returns the index of the first that is left out.
+   */
+  public int writeRun(int from, Event previous, int untilBytes, ByteWriter out) {
+    EventCodec.write(events.get(from), previous, out);
+    int next = from + 1;
+    if (events instanceof DecodedEvents decoded) {
+      return decoded.copyRun(next, untilBytes, out);
     }
+    for (; next < events.size() && out.size() < untilBytes; next++) {
+      EventCodec.write(events.get(next), events.get(next - 1), out);
+    }
+    return next;
   }
 
   public static EventBatch read(int agent, ByteReader in) {
@@ -57,11 +69,13 @@ public record EventBatch(int agent, List<Event> events) {
     }
     int start = in.position();
     Event[] events = new Event[count];
+    int[] ends = new int[count];
     Event previous = EventCodec.ORIGIN;
     for (int i = 0; i < count; i++) {
       previous = EventCodec.read(firstSeq + i, previous, in);
       events[i] = previous;
+      ends[i] = in.position() - start;
     }
-    return new EventBatch(agent, new DecodedEvents(events, in.readSince(start)));
+    return new EventBatch(agent, new DecodedEvents(events, in.readSince(start), ends));
   }
 }

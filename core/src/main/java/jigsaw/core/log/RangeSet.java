@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable set of non-negative numbers, held as ascending ranges that include both ends. */
 public final class RangeSet {
-  private long[] bounds = new long[2];
+  private static final long[] NO_BOUNDS = {};
+
+  // Nearly every set is one range. That one lives here, which saves an array and its cache miss.
+  private long onlyFirst;
+  private long onlyLast;
+  private long[] bounds = NO_BOUNDS;
   private int count;
 
   public static RangeSet of(long first, long last) {
@@ -28,11 +33,11 @@ public final class RangeSet {
   }
 
   public long first(int range) {
-    return bounds[2 * range];
+    return count == 1 ? onlyFirst : bounds[2 * range];
   }
 
   public long last(int range) {
-    return bounds[2 * range + 1];
+    return count == 1 ? onlyLast : bounds[2 * range + 1];
   }
 
   /** The highest member, or 0 if there is none. */
@@ -137,7 +142,9 @@ public final class RangeSet {
 
   public RangeSet copy() {
     RangeSet copy = new RangeSet();
-    copy.bounds = bounds.clone();
+    copy.onlyFirst = onlyFirst;
+    copy.onlyLast = onlyLast;
+    copy.bounds = count > 1 ? bounds.clone() : NO_BOUNDS;
     copy.count = count;
     return copy;
   }
@@ -145,9 +152,9 @@ public final class RangeSet {
   public void write(ByteWriter out) {
     out.varint(count);
     long previous = 0;
-    for (int i = 0; i < 2 * count; i++) {
-      out.varint(bounds[i] - previous);
-      previous = bounds[i];
+    for (int i = 0; i < count; i++) {
+      out.varint(first(i) - previous).varint(last(i) - first(i));
+      previous = last(i);
     }
   }
 
@@ -168,13 +175,18 @@ public final class RangeSet {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RangeSet set
-        && Arrays.equals(bounds, 0, 2 * count, set.bounds, 0, 2 * set.count);
+    if (!(other instanceof RangeSet set) || count != set.count) {
+      return false;
+    }
+    return count == 1
+        ? onlyFirst == set.onlyFirst && onlyLast == set.onlyLast
+        : Arrays.equals(bounds, 0, 2 * count, set.bounds, 0, 2 * count);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(Arrays.copyOf(bounds, 2 * count));
+    return Arrays.hashCode(
+        count == 1 ? new long[] {onlyFirst, onlyLast} : Arrays.copyOf(bounds, 2 * count));
   }
 
   @Override
@@ -201,17 +213,28 @@ public final class RangeSet {
 
   private void splice(int from, int to, int inserted) {
     int newCount = count - (to - from) + inserted;
-    if (2 * newCount > bounds.length) {
-      bounds = Arrays.copyOf(bounds, 4 * newCount);
-    }
-    if (newCount != count) {
+    if (newCount != count && Math.max(newCount, count) > 1) {
+      if (2 * newCount > bounds.length) {
+        bounds = Arrays.copyOf(bounds, 4 * newCount);
+      }
+      if (count == 1) {
+        bounds[0] = onlyFirst;
+        bounds[1] = onlyLast;
+      }
       System.arraycopy(bounds, 2 * to, bounds, 2 * (from + inserted), 2 * (count - to));
-      count = newCount;
+      onlyFirst = bounds[0];
+      onlyLast = bounds[1];
     }
+    count = newCount;
   }
 
   private void set(int range, long first, long last) {
-    bounds[2 * range] = first;
-    bounds[2 * range + 1] = last;
+    if (count == 1) {
+      onlyFirst = first;
+      onlyLast = last;
+    } else {
+      bounds[2 * range] = first;
+      bounds[2 * range + 1] = last;
+    }
   }
 }

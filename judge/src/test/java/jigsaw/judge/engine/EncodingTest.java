@@ -1,0 +1,83 @@
+package jigsaw.judge.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
+import org.junit.jupiter.api.Test;
+
+/** Holds the shortcuts in numbers, ranges and batches to naive versions. */
+class EncodingTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void aVarintTakesSevenBitsAByteAlsoAtTheEndOfItsInput() {
+    for (int bits = 0; bits < 64; bits++) {
+      for (long value : new long[] {(1L << bits) - 1, 1L << bits, -1L << bits}) {
+        byte[] alone = new ByteWriter(0).varint(value).toBytes();
+        assertThat(alone).hasSize(Math.ceilDiv(64 - Long.numberOfLeadingZeros(value | 1), 7));
+        assertThat(new ByteReader(alone).varint()).isEqualTo(value);
+        ByteReader in = new ByteReader(new ByteWriter().varint(value).u8(0xFF).toBytes());
+        assertThat(in.varint()).isEqualTo(value);
+        assertThat(in.remaining()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void aRangeSetAgreesWithABitSetAsItGrowsAndShrinksThroughOneRange() {
+    RangeSet set = new RangeSet();
+    BitSet naive = new BitSet();
+    for (int step = 0; step < 5000; step++) {
+      int first = random.nextInt(12);
+      int last = random.nextInt(first, 12);
+      boolean add = random.nextBoolean();
+      naive.set(first, last + 1, add);
+      if (add) {
+        set.add(first, last);
+      } else {
+        set.remove(first, last);
+      }
+      set = random.nextInt(8) == 0 ? set.copy() : set;
+      RangeSet rebuilt = new RangeSet();
+      naive.stream().forEach(number -> rebuilt.add(number, number));
+      for (int number = 0; number < 12; number++) {
+        assertThat(set.contains(number)).isEqualTo(naive.get(number));
+      }
+      ByteWriter out = new ByteWriter();
+      set.write(out);
+      assertThat(RangeSet.read(new ByteReader(out.toBytes())))
+          .isEqualTo(rebuilt)
+          .hasSameHashCodeAs(set);
+    }
+  }
+
+  @Test
+  void aRunIsTheSameWhetherItIsCopiedOrEncoded() {
+    List<Event> events = new ArrayList<>();
+    for (int seq = 1; seq <= 20; seq++) {
+      events.add(Event.emit(0, random.nextInt(99_999), 7, seq % 3).stamped(seq, seq * 50L));
+    }
+    EventBatch plain = new EventBatch(0, events);
+    ByteWriter frame = new ByteWriter();
+    plain.write(frame);
+    EventBatch decoded = EventBatch.read(0, new ByteReader(frame.toBytes()));
+    Event previous = Event.position(3, 4, 5);
+    for (int from = 0; from < events.size(); from++) {
+      for (int untilBytes = 0; untilBytes < frame.size(); untilBytes++) {
+        ByteWriter copied = new ByteWriter();
+        ByteWriter encoded = new ByteWriter();
+        assertThat(decoded.writeRun(from, previous, untilBytes, copied))
+            .isEqualTo(plain.writeRun(from, previous, untilBytes, encoded));
+        assertThat(copied.toBytes()).isEqualTo(encoded.toBytes());
+      }
+    }
+  }
+}

@@ -43,6 +43,10 @@ final class FakeSquad {
   long creditBytes = 64 << 10;
   long welcomeDelayMs;
   long pongDelayMs;
+
+  /** From 2 on, the agent expects that acknowledgements may be held. */
+  int version = 1;
+
   int futureRejections;
   boolean conflicting;
 
@@ -123,7 +127,7 @@ final class FakeSquad {
           assertThat(key.signed(hello, link.binding())).isTrue();
           loop.schedule(
               welcomeDelayMs * 1000,
-              () -> link.send(new ToAgent.Welcome(world.wallMs(), grant()).encode()));
+              () -> link.send(new ToAgent.Welcome(version, world.wallMs(), grant()).encode()));
         }
         case FromAgent.Ping _ ->
             loop.schedule(pongDelayMs * 1000, () -> link.send(new ToAgent.Pong().encode()));

@@ -99,6 +99,40 @@ class SendingTest {
   }
 
   @Test
+  void anAcknowledgementMayBeHeldForASecondAndNoLonger() {
+    Event soon = pieceLeftUnansweredByAReplicaThatHolds();
+    rig.idle(1500);
+    assertThat(squad.arrivalsOf(soon.seq())).extracting(Arrival::node).containsExactly(0, 1);
+    assertThat(squad.arrivalsOf(soon.seq()).getLast().atMs() - squad.arrivalOf(soon.seq()).atMs())
+        .isBetween(1350L, 1400L);
+  }
+
+  @Test
+  void aNudgeAboutItsReplicaEndsTheAgentsPatience() {
+    Event soon = pieceLeftUnansweredByAReplicaThatHolds();
+    Event next = rig.step();
+    squad.links.getLast().send(new ToAgent.Nudge(2).encode());
+    rig.idle(400);
+    assertThat(squad.arrivalsOf(soon.seq())).hasSize(1);
+    squad.links.getLast().send(new ToAgent.Nudge(0).encode());
+    rig.idle(200);
+    assertThat(rig.acknowledged.contains(soon.seq())).isTrue();
+    assertThat(squad.arrivalsOf(soon.seq()).getLast())
+        .isEqualTo(squad.arrivalsOf(next.seq()).getLast());
+  }
+
+  private Event pieceLeftUnansweredByAReplicaThatHolds() {
+    squad.version = 2;
+    rig.inCell = true;
+    rig.work(5000);
+    rig.idle(300);
+    squad.withholding.add(0);
+    Event soon = rig.step();
+    rig.idle(300);
+    return soon;
+  }
+
+  @Test
   void aReplicaThatAnswersPingsButAcknowledgesNothingIsLeftEvenForReplay() {
     squad.withholding.add(0);
     rig.robot.radio().jam();

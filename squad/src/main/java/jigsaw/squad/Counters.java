@@ -29,6 +29,7 @@ final class Counters {
     LINKS_REFUSED,
     REPORTS,
     UNSTEADY_MS,
+    SUSPICIONS,
     REFOLDS,
     CHECKPOINTS,
     CHECKPOINT_BYTES

@@ -29,6 +29,9 @@ final class Offers {
   /** After this an offer frees its memory, and is made from the disk when a peer is back. */
   private static final long EXPIRY_MS = 4000;
 
+  /** For a replay on a node that hears no peer. Its agent does not time it, and would stay. */
+  private static final long CUT_OFF_EXPIRY_MS = 1000;
+
   private static final class Pending {
     final AgentReplica agent;
     final Priority priority;
@@ -172,19 +175,26 @@ final class Offers {
     return true;
   }
 
-  /** Repeats the offers that seem lost, at doubling intervals, and expires the oldest. */
-  void tick() {
+  /**
+   * Repeats the offers that seem lost, at doubling intervals, and expires the oldest. Returns
+   * whether a live one has waited unusually long.
+   */
+  boolean tick() {
+    boolean slow = false;
     long nowMs = stripe.nowMs();
     List<Pending> due = pending.values().stream().filter(e -> e.repeatAtMs <= nowMs).toList();
     for (Pending entry : due) {
       long ageMs = nowMs - entry.offeredMs;
       if (ageMs > Steadiness.USUAL_WAIT_MS) {
         stripe.steadiness().upset();
+        slow |= entry.priority == Priority.LIVE;
       }
-      if (entry.refusedBy != null && entry.agent.squad.peersHeard(nowMs) < 2) {
+      int heard = entry.agent.squad.peersHeard(nowMs);
+      if (entry.refusedBy != null && heard < 2) {
         pending.remove(entry.offer.id());
         conclude(entry, new RangeSet(), true);
-      } else if (ageMs >= EXPIRY_MS) {
+      } else if (ageMs
+          >= (heard == 0 && entry.priority != Priority.LIVE ? CUT_OFF_EXPIRY_MS : EXPIRY_MS)) {
         pending.remove(entry.offer.id());
         entry.agent.unconfirmed.add(entry.offer.parcel());
         entry.outcome.finished(false);
@@ -194,6 +204,7 @@ final class Offers {
         channels.send(entry.agent.squad.peers, entry.priority, entry.offer);
       }
     }
+    return slow;
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -102,12 +103,15 @@ final class PeerChannels {
     return placementVersion;
   }
 
-  /** Upsets the stripe while a peer is silent. */
-  void tick() {
+  /** Upsets the stripe while a peer is silent, and names the nodes whose silence is new. */
+  void tick(IntConsumer newlySilent) {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
       if (nowMs - channel.peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
         stripe.steadiness().upset();
+        if (channel.peer.isHeard(nowMs)) {
+          newlySilent.accept(channel.peer.node);
+        }
       }
     }
   }

@@ -22,15 +22,18 @@ final class Session {
   final String key;
   private final StripeContext stripe;
   private final Link link;
+  private final int version;
   private final long[] receivedBytes = new long[2];
   private final long[] releasedBytes = new long[2];
   private final long[] grantedBytes = new long[2];
   private Holdings unacknowledged = Holdings.none();
   private long hotRules;
   private long lastFrameMs;
+  private long promptUntilMs;
   private boolean open = true;
 
-  Session(StripeContext stripe, AgentReplica agent, Link link, String key) {
+  Session(StripeContext stripe, AgentReplica agent, Link link, String key, int version) {
+    this.version = version;
     this.key = key;
     this.stripe = stripe;
     this.agent = agent;
@@ -52,7 +55,24 @@ final class Session {
   }
 
   void welcome() {
-    send(new ToAgent.Welcome(stripe.loop().wallMs(), grant()));
+    bePrompt();
+    send(new ToAgent.Welcome(version, stripe.loop().wallMs(), grant()));
+  }
+
+  void bePrompt() {
+    promptUntilMs = stripe.nowMs() + ToAgent.Ack.PROMPT_MS;
+  }
+
+  boolean takesHeldAcks(long nowMs) {
+    return version > 1 && nowMs >= promptUntilMs;
+  }
+
+  /** An agent whose last frames were no pings is sending here, and need not hear of other nodes. */
+  void nudge(int node, long nowMs) {
+    boolean sendsHere = nowMs >= promptUntilMs && nowMs - lastFrameMs < ToAgent.Ack.HOLD_MS;
+    if (version > 1 && (node == stripe.peers().self() || !sendsHere)) {
+      send(new ToAgent.Nudge(node));
+    }
   }
 
   /** Counts a frame against its lane's credit; false if there was none for it. */

@@ -104,7 +104,18 @@ final class Sessions {
   }
 
   void tick() {
-    acknowledgements.tick();
+    acknowledgements.tick(stripe.nowMs());
+  }
+
+  /** Tells the squad's agents that the node is silent or slow. */
+  void nudge(SquadReplica squad, int node) {
+    long nowMs = stripe.nowMs();
+    for (AgentReplica agent : squad.agents) {
+      Deque<Session> sessions = byAgent.get(agent);
+      if (sessions != null) {
+        sessions.forEach(session -> session.nudge(node, nowMs));
+      }
+    }
   }
 
   /** Closes the links that are silent, whose key has ended, or whose squad has moved away. */
@@ -146,6 +157,7 @@ final class Sessions {
     int tag = frame.length == 0 ? 0 : frame[0];
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
     if (tag == FromAgent.PING && frame.length == 1) {
+      acknowledgements.onPing(session);
       session.send(new ToAgent.Pong());
     } else if (tag < FromAgent.EVENTS) {
       breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
@@ -208,7 +220,7 @@ final class Sessions {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffsetMs = hello.wallMs() - arrivedMs;
-        open(new Session(stripe, agent, link, key.get()));
+        open(new Session(stripe, agent, link, key.get(), hello.version()));
       }
     }
 

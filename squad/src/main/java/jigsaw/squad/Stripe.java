@@ -48,6 +48,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Reconciler reconciler;
   private final EvidenceReader evidence;
   private final Sessions sessions;
+  private final Nudges nudges;
   private final Checkpointer checkpointer;
   private Placement placement;
   private boolean reloading;
@@ -77,6 +78,7 @@ final class Stripe implements PeerChannels.Listener {
     reconciler = new Reconciler(context, replicas, channels, summaries);
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
     sessions = new Sessions(context, logs, replicas, reports, offers, signatures, placement);
+    nudges = new Nudges(context, replicas, sessions);
     checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
   }
 
@@ -168,8 +170,9 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
-    channels.tick();
-    if (logs.isFull() || logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS) {
+    channels.tick(nudges::suspect);
+    boolean slowDisk = logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS;
+    if (logs.isFull() || slowDisk) {
       context.steadiness().upset();
     }
     boolean tookOver = speakers.tick();
@@ -177,7 +180,9 @@ final class Stripe implements PeerChannels.Listener {
       summaries.sendRound();
     }
     sessions.tick();
-    offers.tick();
+    if (offers.tick() || slowDisk) {
+      nudges.suspect(context.peers().self());
+    }
     summaries.tick();
     liveRepair.tick(false);
     bulkRepair.tick(sessions.isBusyWithReplay() || receipts.isBusyWithReplay());

@@ -85,7 +85,8 @@ class ParserFuzzTest {
     RangeSet some = RangeSet.of(3, 900);
     ParserFuzzer.fuzz(
         Stream.of(
-                new ToAgent.Welcome(1, new Credit(2, 3)),
+                new ToAgent.Nudge(1),
+                new ToAgent.Welcome(2, 1, new Credit(2, 3)),
                 new ToAgent.Ack(some, some, new Credit(2, 3)),
                 new ToAgent.Reject(ToAgent.Reject.Cause.CONFLICT, some, some, 1),
                 new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "busy"))

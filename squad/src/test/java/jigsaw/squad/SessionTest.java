@@ -91,6 +91,15 @@ class SessionTest {
   }
 
   @Test
+  void aNodeThatIsCutOffDoesNotSitOnAReplay() {
+    TestLink link = cluster.connect(0, 0);
+    world.network().dropIf((from, to, topic, message) -> from == 0 || to == 0);
+    link.replay(TestCluster.positions(0, 1, 10));
+    world.runFor(1200);
+    expectRefusal(link, Refused.Cause.BUSY);
+  }
+
+  @Test
   void aNodeWithoutPeersSendsItsAgentsAwayAndKeepsWhatItHas() {
     TestLink link = cluster.connect(0, 0);
     world.network().dropIf((from, to, topic, message) -> from == 0 || to == 0);

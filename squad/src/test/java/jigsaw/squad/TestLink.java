@@ -28,6 +28,9 @@ final class TestLink implements Link.Handler {
   final RangeSet ackedWindows = new RangeSet();
   final List<ToAgent.Reject> rejects = new ArrayList<>();
   Refused.@Nullable Cause refusal;
+  final List<Integer> nudges = new ArrayList<>();
+  int acks;
+  int version;
   long hotRules;
   boolean closed;
 
@@ -95,15 +98,20 @@ final class TestLink implements Link.Handler {
   @Override
   public void onFrame(byte[] frame) {
     switch (ToAgent.decode(frame)) {
-      case ToAgent.Welcome welcome -> credit = welcome.credit();
+      case ToAgent.Welcome welcome -> {
+        version = welcome.version();
+        credit = welcome.credit();
+      }
       case Refused refused -> refusal = refused.cause();
       case ToAgent.Ack ack -> {
+        acks++;
         ackedEvents.addAll(ack.events());
         ackedWindows.addAll(ack.windows());
         credit = ack.credit();
       }
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Nudge nudge -> nudges.add(nudge.node());
       case ToAgent.Pong _, ToAgent.Moved _ -> {}
     }
     sendBacklog();

@@ -53,8 +53,11 @@ final class Failover {
       Session home = replicas.home();
       if (home != null
           && !home.awaitsPong()
+          && !home.equals(active)
           && wantsHome(nowMs)
           && nowMs >= home.dialledMs + warmUpMs) {
+        // So that it holds no acknowledgement until it has shown that it works.
+        home.ping();
         active = home;
       }
       return false;
@@ -68,6 +71,16 @@ final class Failover {
     }
     moveTo(next, nowMs);
     return next != null;
+  }
+
+  /** A replica says that the node is silent or slow. If it is in use, it must now answer soon. */
+  void suspect(int node) {
+    if (active != null
+        && active.node == node
+        && replicas.open().contains(active)
+        && !active.awaitsPong()) {
+      active.ping();
+    }
   }
 
   /** An acknowledgement is late. Returns whether another session has taken over. */

@@ -2,6 +2,7 @@ package jigsaw.agent.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import jigsaw.wire.agent.ToAgent;
 
 /** What went, or should have gone, by the live lane lately, and when its answer is late. */
@@ -20,6 +21,7 @@ final class LiveFlights {
 
     long patienceMs(Session session) {
       long batchingMs = items.events().isEmpty() ? MARKER_PATIENCE_MS : ToAgent.Ack.PATIENCE_MS;
+      batchingMs += session.holdMs(sentMs, batchingMs);
       return urgent ? session.patienceMs() : batchingMs + 3 * session.roundTripMs();
     }
   }
@@ -57,6 +59,17 @@ final class LiveFlights {
         flights.stream().filter(flight -> nowMs - flight.firstSentMs <= LIVE_FOR_MS).toList();
     flights.clear();
     return live;
+  }
+
+  /** As {@link #take}, but as one flight, since a node's cost is in frames and not in events. */
+  Optional<Flight> takeJoined(long nowMs) {
+    return take(nowMs).stream()
+        .reduce(
+            (joined, next) -> {
+              joined.items.addAll(next.items);
+              return new Flight(
+                  joined.items, joined.urgent || next.urgent, next.firstSentMs, next.sentMs);
+            });
   }
 
   /** Nothing can be done for them now, so their waits start again. */

@@ -18,6 +18,12 @@ final class Session implements Link.Handler {
   private static final long MIN_PATIENCE_MS = 100;
   private static final int MAX_OPEN_PINGS = 64;
 
+  /** The node counts from the ping's arrival, and decides when a frame has become durable. */
+  private static final long PROMPT_MS = ToAgent.Ack.PROMPT_MS - ToAgent.Ack.PATIENCE_MS;
+
+  /** How long a ping may take to bring out held acknowledgements, beyond three round trips. */
+  private static final long RELEASE_MS = 175;
+
   /** What a session tells. It has already taken note itself. */
   interface Owner {
     FromAgent.Hello hello(byte[] binding);
@@ -45,6 +51,9 @@ final class Session implements Link.Handler {
   private @Nullable Link link;
   private boolean reached;
   private boolean welcomed;
+  private boolean holdsAcks;
+  private long promptFromMs;
+  private long promptUntilMs = Long.MIN_VALUE;
   private long helloMs;
   private long heardMs;
   private long acknowledgedMs = Long.MIN_VALUE;
@@ -93,6 +102,16 @@ final class Session implements Link.Handler {
     return Math.max(MIN_PATIENCE_MS, 3 * roundTripMs);
   }
 
+  /** How much later than usual an answer may come to what was sent then, and was not urgent. */
+  long holdMs(long sentMs, long usualMs) {
+    if (!holdsAcks) {
+      return 0;
+    }
+    return sentMs < promptUntilMs
+        ? Math.clamp(promptFromMs + RELEASE_MS - sentMs - usualMs, 0, ToAgent.Ack.HOLD_MS)
+        : ToAgent.Ack.HOLD_MS;
+  }
+
   /** Whether its node has lately made something durable, so that what it holds is only queued. */
   boolean working(long nowMs) {
     return acknowledgedMs > nowMs - StallWatch.STALL_MS;
@@ -125,7 +144,10 @@ final class Session implements Link.Handler {
     if (pingsMs.size() >= MAX_OPEN_PINGS) {
       return false;
     }
-    pingsMs.add(Alarm.nowMs(loop));
+    long nowMs = Alarm.nowMs(loop);
+    pingsMs.add(nowMs);
+    promptFromMs = nowMs < promptUntilMs ? promptFromMs : nowMs;
+    promptUntilMs = nowMs + PROMPT_MS;
     Objects.requireNonNull(link).send(new FromAgent.Ping().encode());
     return true;
   }
@@ -164,6 +186,7 @@ final class Session implements Link.Handler {
     switch (message) {
       case ToAgent.Welcome welcome -> {
         welcomed = true;
+        holdsAcks = welcome.version() > 1;
         // A Hello waits for a signature check, so it only bounds the first round trips.
         roundTripMs = Math.min(heardMs - helloMs, Suspicion.LEAST_MS);
         grant(welcome.credit());
@@ -176,7 +199,7 @@ final class Session implements Link.Handler {
       }
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pong _ -> ponged();
-      case ToAgent.Reject _, ToAgent.Moved _, ToAgent.Refused _ -> {}
+      case ToAgent.Reject _, ToAgent.Moved _, ToAgent.Nudge _, ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);
   }

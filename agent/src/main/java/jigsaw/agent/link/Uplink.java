@@ -227,9 +227,10 @@ public final class Uplink {
       }
     }
     if (moved) {
-      for (Flight old : flights.take(nowMs)) {
-        launch(new Flight(old.items(), old.urgent(), old.firstSentMs(), nowMs));
-      }
+      flights
+          .takeJoined(nowMs)
+          .ifPresent(
+              old -> launch(new Flight(old.items(), old.urgent(), old.firstSentMs(), nowMs)));
     }
   }
 
@@ -267,6 +268,7 @@ public final class Uplink {
         case ToAgent.Ack ack -> acknowledge(session, new Items(ack.events(), ack.windows()));
         case ToAgent.Reject reject -> reject(session, reject);
         case ToAgent.Refused refusal -> listener.refused(session.node, refusal);
+        case ToAgent.Nudge nudge -> failover.suspect(nudge.node());
         case ToAgent.Welcome _ -> flights.resume();
         case ToAgent.Moved _, ToAgent.Hint _, ToAgent.Pong _ -> {}
       }

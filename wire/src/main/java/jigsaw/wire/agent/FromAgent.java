@@ -12,8 +12,8 @@ import jigsaw.core.log.Marker;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /** The protocol's version. */
-  int VERSION = 1;
+  /** The protocol's latest version. Version 1 has no held acknowledgements and no nudges. */
+  int VERSION = 2;
 
   int HELLO = 0x01;
   int PING = 0x02;
@@ -25,6 +25,16 @@ public sealed interface FromAgent {
   int MARKERS = 0x08;
 
   byte[] encode();
+
+  /** Reads a version of the protocol, and refuses one that this code does not speak. */
+  static int readVersion(ByteReader in) {
+    int version = in.u8();
+    if (version < 1 || version > VERSION) {
+      throw new MalformedException(
+          "the agent protocol has version " + version + ", not 1 to " + VERSION);
+    }
+    return version;
+  }
 
   /** Whether the frame holds urgent events, without reading them. */
   static boolean isUrgent(byte[] frame) {
@@ -84,10 +94,13 @@ public sealed interface FromAgent {
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
     FromAgent message =
         switch (tag) {
-          case HELLO -> {
-            in.version(VERSION, "the agent protocol");
-            yield new Hello(in.text(), in.text(), in.varint(), in.raw(Marker.SIGNATURE_BYTES));
-          }
+          case HELLO ->
+              new Hello(
+                  readVersion(in),
+                  in.text(),
+                  in.text(),
+                  in.varint(),
+                  in.raw(Marker.SIGNATURE_BYTES));
           case PING -> new Ping();
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
@@ -105,12 +118,13 @@ public sealed interface FromAgent {
    *
    * @param wallMs the agent's clock, for operators to see; it decides nothing
    */
-  record Hello(String mission, String agent, long wallMs, byte[] signature) implements FromAgent {
+  record Hello(int version, String mission, String agent, long wallMs, byte[] signature)
+      implements FromAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter()
           .u8(HELLO)
-          .u8(VERSION)
+          .u8(version)
           .text(mission)
           .text(agent)
           .varint(wallMs)

@@ -16,6 +16,7 @@ public sealed interface ToAgent {
   int HINT = 0x15;
   int PONG = 0x16;
   int MOVED = 0x17;
+  int NUDGE = 0x18;
 
   byte[] encode();
 
@@ -25,10 +26,7 @@ public sealed interface ToAgent {
     int tag = in.u8();
     ToAgent message =
         switch (tag) {
-          case WELCOME -> {
-            in.version(FromAgent.VERSION, "the agent protocol");
-            yield new Welcome(in.varint(), Credit.read(in));
-          }
+          case WELCOME -> new Welcome(FromAgent.readVersion(in), in.varint(), Credit.read(in));
           case REFUSED -> new Refused(in.choice(Refused.Cause.values()), in.text());
           case ACK -> new Ack(RangeSet.read(in), RangeSet.read(in), Credit.read(in));
           case REJECT ->
@@ -39,6 +37,7 @@ public sealed interface ToAgent {
                   in.varint());
           case HINT -> new Hint(in.varint());
           case PONG -> new Pong();
+          case NUDGE -> new Nudge(in.index());
           case MOVED ->
               new Moved(
                   in.varint(),
@@ -56,12 +55,13 @@ public sealed interface ToAgent {
   /**
    * Accepts a Hello.
    *
+   * @param version the version of the protocol that the link follows: that of the Hello
    * @param wallMs the node's clock
    */
-  record Welcome(long wallMs, Credit credit) implements ToAgent {
+  record Welcome(int version, long wallMs, Credit credit) implements ToAgent {
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter().u8(WELCOME).u8(FromAgent.VERSION).varint(wallMs);
+      ByteWriter out = new ByteWriter().u8(WELCOME).u8(version).varint(wallMs);
       credit.write(out);
       return out.toBytes();
     }
@@ -98,6 +98,14 @@ public sealed interface ToAgent {
   record Ack(RangeSet events, RangeSet windows, Credit credit) implements ToAgent {
     /** How long an agent waits on live events that are not urgent before it tries another node. */
     public static final long PATIENCE_MS = 350;
+
+    /**
+     * From version 2 on, how much longer a node may hold such an Ack, to merge it with the next.
+     */
+    public static final long HOLD_MS = 1000;
+
+    /** For this long after a Hello or a Ping, a node holds no Ack of that link. */
+    public static final long PROMPT_MS = 3000;
 
     @Override
     public byte[] encode() {
@@ -154,6 +162,14 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new byte[] {PONG};
+    }
+  }
+
+  /** Says that a replica, perhaps the sender, is silent or slow. An agent that uses it pings it. */
+  record Nudge(int node) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(NUDGE).varint(node).toBytes();
     }
   }
 

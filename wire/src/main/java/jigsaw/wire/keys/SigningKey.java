@@ -45,7 +45,7 @@ public final class SigningKey {
 
   public FromAgent.Hello hello(String mission, String agent, long wallMs, byte[] binding) {
     return new FromAgent.Hello(
-        mission, agent, wallMs, sign(Statements.hello(mission, agent, binding)));
+        FromAgent.VERSION, mission, agent, wallMs, sign(Statements.hello(mission, agent, binding)));
   }
 
   /** The same account with this key's signature in place of any that it had. */

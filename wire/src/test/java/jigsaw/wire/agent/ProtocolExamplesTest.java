@@ -58,13 +58,14 @@ class ProtocolExamplesTest {
           "markers", new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
   private static final Map<String, ToAgent> TO_AGENT =
       Map.of(
-          "welcome", new ToAgent.Welcome(T, CREDIT),
+          "welcome", new ToAgent.Welcome(2, T, CREDIT),
           "refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting"),
           "ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT),
           "reject",
               new ToAgent.Reject(
                   ToAgent.Reject.Cause.CONFLICT, RangeSet.of(2, 2), new RangeSet(), T),
           "hint", new ToAgent.Hint(0b100),
+          "nudge", new ToAgent.Nudge(2),
           "pong", new ToAgent.Pong());
 
   @Test
@@ -98,7 +99,8 @@ class ProtocolExamplesTest {
     assertThat(PUBLIC.signed(HELLO, BINDING)).isTrue();
     assertThat(PUBLIC.signed(HELLO, filled(3))).isFalse();
     assertThat(
-            PUBLIC.signed(new FromAgent.Hello("harrowgate", "d-18", T, HELLO.signature()), BINDING))
+            PUBLIC.signed(
+                new FromAgent.Hello(2, "harrowgate", "d-18", T, HELLO.signature()), BINDING))
         .isFalse();
     assertThat(PUBLIC.signed("harrowgate", "d-17", MARKER)).isTrue();
     assertThat(PUBLIC.signed("other", "d-17", MARKER)).isFalse();

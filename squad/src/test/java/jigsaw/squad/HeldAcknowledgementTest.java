@@ -1,0 +1,102 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.EventBatch;
+import jigsaw.host.sim.World;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.Test;
+
+class HeldAcknowledgementTest {
+  private final TestCluster cluster = new TestCluster(5);
+  private final World world = cluster.world;
+  private long sent;
+
+  private TestLink settled(int node) {
+    TestLink link = cluster.connect(0, node);
+    world.runFor(ToAgent.Ack.PROMPT_MS);
+    return link;
+  }
+
+  private EventBatch sendNext(TestLink link) {
+    EventBatch batch = cluster.emission(0, ++sent, 1);
+    link.send(batch);
+    world.runFor(300);
+    return batch;
+  }
+
+  @Test
+  void oneAcknowledgementCoversASecondOfFrames() {
+    TestLink link = settled(0);
+    for (int frame = 0; frame < 4; frame++) {
+      sendNext(link);
+    }
+    assertThat(link.ackedEvents).hasToString("[1-4]");
+    assertThat(link.acks).isOne();
+    assertThat(link.nudges).isEmpty();
+  }
+
+  @Test
+  void anUrgentFrameBringsOutWhatIsHeld() {
+    TestLink link = settled(0);
+    EventBatch held = sendNext(link);
+    link.sendUrgent(cluster.emission(0, 2, 1));
+    cluster.await(() -> link.hasAck(held), 50);
+  }
+
+  @Test
+  void aPingBringsOutWhatIsHeldAndNothingIsHeldForAWhile() {
+    TestLink link = settled(0);
+    EventBatch held = sendNext(link);
+    link.sendFrame(new FromAgent.Ping().encode());
+    cluster.await(() -> link.hasAck(held), 5);
+    world.runFor(2000);
+    assertThat(link.hasAck(sendNext(link))).isTrue();
+    world.runFor(1000);
+    assertThat(link.hasAck(sendNext(link))).isFalse();
+  }
+
+  @Test
+  void aStandbyNamesAPeerThatFallsSilentOnce() {
+    TestLink standby = settled(1);
+    cluster.node(0).pause();
+    cluster.await(() -> !standby.nudges.isEmpty(), 190);
+    world.runFor(10_000);
+    assertThat(standby.nudges).containsExactly(0);
+  }
+
+  @Test
+  void aReplicaWithASlowDiskNamesItself() {
+    TestLink link = settled(0);
+    cluster.node(0).disk().holdSyncs(1000);
+    sendNext(link);
+    assertThat(link.nudges).containsExactly(0);
+  }
+
+  @Test
+  void aReplicaThatItsPeersDoNotHearNamesItself() {
+    TestLink link = settled(0);
+    world.network().dropIf((from, to, topic, message) -> from == 0);
+    sendNext(link);
+    assertThat(link.nudges).containsExactly(0);
+  }
+
+  @Test
+  void anAgentOfVersionOneGetsPromptAcknowledgementsAndNoNudge() {
+    TestLink link =
+        cluster.dial(
+            0,
+            binding -> {
+              FromAgent.Hello latest =
+                  TestCluster.key(0).hello(TestCluster.MISSION, "d-0", 0, binding);
+              return new FromAgent.Hello(1, latest.mission(), "d-0", 0, latest.signature());
+            });
+    world.runFor(2 * ToAgent.Ack.PROMPT_MS);
+    assertThat(link.version).isOne();
+    assertThat(link.hasAck(sendNext(link))).isTrue();
+    cluster.node(0).disk().holdSyncs(1000);
+    sendNext(link);
+    assertThat(link.nudges).isEmpty();
+  }
+}

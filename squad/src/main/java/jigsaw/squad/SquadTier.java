@@ -51,6 +51,7 @@ public final class SquadTier {
   }
 
   private final StoreSettings storeSettings;
+  private final Loop statusWorker;
   private final List<Slot> slots = new ArrayList<>();
 
   /**
@@ -74,6 +75,7 @@ public final class SquadTier {
       Placement placement,
       StoreSettings storeSettings) {
     this.storeSettings = storeSettings;
+    this.statusWorker = host.newWorker("status");
     this.plan = new Plan(rulebook, placement);
     for (int index = 0; index < placement.stripes(); index++) {
       Loop loop = host.newLoop("stripe-" + index);
@@ -184,9 +186,9 @@ public final class SquadTier {
     for (Slot slot : slots) {
       Stripe stripe = slot.stripe;
       if (stripe != null) {
-        total =
-            total.thenCombine(
-                CompletableFuture.supplyAsync(stripe::status, slot.loop), TierStatus::plus);
+        CompletableFuture<TierStatus> part = new CompletableFuture<>();
+        slot.loop.execute(() -> stripe.status(part::complete));
+        total = total.thenCombineAsync(part, TierStatus::plus, statusWorker);
       }
     }
     return total;

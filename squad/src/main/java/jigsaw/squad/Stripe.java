@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +49,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Sessions sessions;
   private final Nudges nudges;
   private final Checkpointer checkpointer;
+  private final Census census;
   private Placement placement;
   private boolean reloading;
   private long ticks;
@@ -79,6 +79,7 @@ final class Stripe implements PeerChannels.Listener {
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
     sessions = new Sessions(context, logs, replicas, reports, offers, signatures, placement);
     nudges = new Nudges(context, replicas, sessions);
+    census = new Census(context, logs, replicas, sessions);
     checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
   }
 
@@ -249,21 +250,7 @@ final class Stripe implements PeerChannels.Listener {
     return evidence.markers(agent, fromWindow);
   }
 
-  TierStatus status() {
-    List<AgentStatus> agents = new ArrayList<>();
-    List<SquadStatus> squads = new ArrayList<>();
-    for (SquadReplica squad : replicas.squads()) {
-      squads.add(squad.status(context.nowMs()));
-      for (AgentReplica agent : squad.agents) {
-        agents.add(
-            new AgentStatus(
-                agent.index,
-                sessions.isConnected(agent),
-                agent.lastHeardMs,
-                agent.clockOffsetMs,
-                agent.problemsAt(context.loop().wallMs())));
-      }
-    }
-    return new TierStatus(agents, squads, logs.isFull(), context.counters().snapshot());
+  void status(Consumer<TierStatus> taken) {
+    census.take(taken);
   }
 }

@@ -17,6 +17,9 @@ final class Leadership {
   /** How long input that is not urgent waits for company. */
   private static final long LINGER_MICROS = 30_000;
 
+  /** More does not linger, because an urgent report that joined it would wait for all of it. */
+  private static final int LINGERING_BYTES = 10 << 10;
+
   /** Input that arrives while this many entries commit shares the next one. */
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
@@ -40,6 +43,7 @@ final class Leadership {
   private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
   private final Deque<Witnessed> testimonies = new ArrayDeque<>();
   private final Triage triage;
+  private long reportBytes;
   private long testimonyBytes;
   private int entriesInFlight;
   private long proposedTimeMs;
@@ -117,7 +121,9 @@ final class Leadership {
 
   private void enqueue(Intake.Waiting waiting) {
     reports.add(waiting);
-    if (triage.admit(waiting.report().report(), waiting.urgent(), clock::nowMs)) {
+    reportBytes += waiting.bytes();
+    if (triage.admit(waiting.report().report(), waiting.urgent(), clock::nowMs)
+        || reportBytes > LINGERING_BYTES) {
       pressed = true;
       considerSoon();
     }
@@ -175,6 +181,7 @@ final class Leadership {
       taken.add(next);
       news.add(next.report().with(state.decider().withoutKnown(next.report().report())));
       bytes += next.bytes();
+      reportBytes -= next.bytes();
     }
     overdue = !reports.isEmpty();
     pressed = false;

@@ -78,7 +78,15 @@ public final class ShardMember implements StateMachine {
         new LedgerRepair(
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
     clock = new ShardClock(shard, group.loop(), peers, others);
-    queries = new QueryServer(shard, peers, group, worker, state, repair, this::fence);
+    queries =
+        new QueryServer(
+            shard,
+            peers,
+            group,
+            host.newBackgroundWorker("pages-" + shard),
+            state,
+            repair,
+            this::fence);
     peers.listen(
         ToShard.topic(shard),
         group.loop(),

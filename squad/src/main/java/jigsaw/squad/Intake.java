@@ -25,7 +25,12 @@ final class Intake {
   private static final long WAITING_BYTES = 32 << 20;
 
   /** What is under way is served in order, so more would only be a queue that nothing can pass. */
-  private static final int MOST_UNDER_WAY = 1024;
+  private static final int MOST_UNDER_WAY = 256;
+
+  /** Urgent frames have room beyond that, so that they need not wait for a slot. */
+  private static final int MOST_UNDER_WAY_IF_URGENT = 1024;
+
+  private static final int STEP_TURNS = 32;
 
   /** A log with this many holes takes only events that join what it has. */
   private static final int MOST_RANGES = 16_384;
@@ -40,6 +45,7 @@ final class Intake {
   private final Acknowledgements acknowledgements;
   private final WaitingFrames<Session> waiting;
   private int underWay;
+  private int awaitingSignatures;
   private long underWayBytes;
   private boolean stepQueued;
 
@@ -53,7 +59,7 @@ final class Intake {
     this.stripe = stripe;
     this.lane = lane;
     this.priority = lane == Lane.LIVE ? Priority.LIVE : Priority.REPLAY;
-    this.underWayLimitBytes = lane == Lane.LIVE ? 2 << 20 : 512 << 10;
+    this.underWayLimitBytes = lane == Lane.LIVE ? 2 << 20 : 256 << 10;
     this.waiting = new WaitingFrames<>(lane);
     this.replicas = replicas;
     this.offers = offers;
@@ -67,7 +73,7 @@ final class Intake {
 
   /** Takes a frame of events or markers for which the session had credit. */
   void take(Session session, byte[] frame) {
-    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom()) {
+    if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(frame))) {
       start(session, List.of(frame));
     } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
@@ -79,19 +85,27 @@ final class Intake {
     }
   }
 
-  private boolean hasRoom() {
-    return underWay < MOST_UNDER_WAY && underWayBytes < underWayLimitBytes;
+  private boolean hasRoom(boolean urgent) {
+    return underWay - awaitingSignatures < (urgent ? MOST_UNDER_WAY_IF_URGENT : MOST_UNDER_WAY)
+        && underWayBytes < underWayLimitBytes;
+  }
+
+  private boolean canStep() {
+    return !waiting.isEmpty() && hasRoom(waiting.hasUrgent());
   }
 
   private void queueStep() {
-    if (!stepQueued && !waiting.isEmpty() && hasRoom()) {
+    if (!stepQueued && canStep()) {
       stepQueued = true;
       stripe.scheduler().defer(priority, this::step);
     }
   }
 
   private int step() {
-    int entries = waiting.serve(this::start);
+    int entries = 0;
+    for (int turn = 0; turn < STEP_TURNS && entries < Parcel.STEP_EVENTS && canStep(); turn++) {
+      entries += waiting.serve(this::start);
+    }
     stepQueued = false;
     queueStep();
     return entries;
@@ -190,10 +204,12 @@ final class Intake {
         }
       }
       unfinished++;
+      awaitingSignatures++;
       signatures.check(lane, due, this::takeChecked);
     }
 
     private void takeChecked(Map<Boolean, List<Marker>> bySigned) {
+      awaitingSignatures--;
       for (Marker forged : bySigned.getOrDefault(false, List.of())) {
         noteProblem(
             Problem.Cause.BAD_SIGNATURE,

@@ -127,6 +127,7 @@ final class Offers {
     int lane = laneOf(receipt.id());
     if (receipt.id() < nextId) {
       peer.latestAnswered[lane] = Math.max(peer.latestAnswered[lane], receipt.id());
+      peer.answeredMs[lane] = stripe.nowMs();
     }
     Pending entry = pending.get(receipt.id());
     if (entry == null || peer.equals(entry.refusedBy) || !entry.agent.squad.peers.contains(peer)) {
@@ -193,13 +194,15 @@ final class Offers {
       if (entry.refusedBy != null && heard < 2) {
         pending.remove(entry.offer.id());
         conclude(entry, new RangeSet(), true);
-      } else if (ageMs
-          >= (heard == 0 && entry.priority != Priority.LIVE ? CUT_OFF_EXPIRY_MS : EXPIRY_MS)) {
+      } else if (heard == 0
+          ? ageMs >= (entry.priority == Priority.LIVE ? EXPIRY_MS : CUT_OFF_EXPIRY_MS)
+          : ageMs >= EXPIRY_MS && !isQueued(entry, nowMs)) {
         pending.remove(entry.offer.id());
         entry.agent.unconfirmed.add(entry.offer.parcel());
         entry.outcome.finished(false);
       } else if (seemsLost(entry)) {
-        entry.repeatAtMs = Math.min(nowMs + ageMs, entry.offeredMs + EXPIRY_MS);
+        entry.repeatAtMs =
+            nowMs + (ageMs < EXPIRY_MS ? Math.min(ageMs, EXPIRY_MS - ageMs) : EXPIRY_MS);
         stripe.count(Counters.Name.OFFERS_REPEATED, 1);
         channels.send(entry.agent.squad.peers, entry.priority, entry.offer);
       }
@@ -216,6 +219,18 @@ final class Offers {
     int lane = laneOf(id);
     for (Peer peer : entry.agent.squad.peers) {
       if (peer.latestAnswered[lane] > id || peer.latestOffered[lane] == id) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a peer is still answering earlier offers. Expiry would only add a repeat to those. */
+  private static boolean isQueued(Pending entry, long nowMs) {
+    int lane = laneOf(entry.offer.id());
+    for (Peer peer : entry.agent.squad.peers) {
+      if (peer.latestAnswered[lane] < entry.offer.id()
+          && nowMs - peer.answeredMs[lane] < EXPIRY_MS) {
         return true;
       }
     }

@@ -18,6 +18,9 @@ final class Peer {
   /** By lane, the highest id that it has answered. */
   final long[] latestAnswered = new long[2];
 
+  /** By lane, when it last answered. */
+  final long[] answeredMs = {Long.MIN_VALUE / 2, Long.MIN_VALUE / 2};
+
   /** Whether it last said that it is steady, under the placement that this stripe follows. */
   boolean steady;
 

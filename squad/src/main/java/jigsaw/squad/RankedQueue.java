@@ -27,6 +27,10 @@ final class RankedQueue<T> {
     return size == 0;
   }
 
+  boolean has(int rank) {
+    return !ranks.get(rank).isEmpty();
+  }
+
   void add(int rank, T item) {
     // Idle time earns no savings with which to shut the others out.
     spent[rank] = Math.max(spent[rank], spentByLatest);
@@ -47,7 +51,7 @@ final class RankedQueue<T> {
   private int leastServed() {
     int least = -1;
     for (int rank = 0; rank < spent.length; rank++) {
-      if (!ranks.get(rank).isEmpty() && (least < 0 || spent[rank] < spent[least])) {
+      if (has(rank) && (least < 0 || spent[rank] < spent[least])) {
         least = rank;
       }
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reoffers {
   /** About as much as agents' replay has under way, so that the two share the peers evenly. */
-  private static final int MOST_UNANSWERED_ENTRIES = 64 << 10;
+  private static final int MOST_UNANSWERED_ENTRIES = 32 << 10;
 
   /** A parcel counts for at least this many entries. */
   private static final int LEAST_ENTRIES = 64;

@@ -26,12 +26,14 @@ final class Scheduler {
   private static final int EVENT_NANOS = 1000;
 
   private static final int SLICE_EVENTS = Parcel.STEP_EVENTS;
+  private static final int LONGEST_SLICE_EVENTS = 50 * SLICE_EVENTS;
   private static final int LEAST_JOB_EVENTS = 8;
 
   private final Loop loop;
 
   private final RankedQueue<Job> jobs = new RankedQueue<>(1, 2, 4, 8, 16);
   private boolean sliceScheduled;
+  private long scheduledNanos;
 
   Scheduler(Loop loop) {
     this.loop = loop;
@@ -65,6 +67,7 @@ final class Scheduler {
   private void scheduleSlice() {
     if (!sliceScheduled) {
       sliceScheduled = true;
+      scheduledNanos = loop.monotonicNanos();
       // A timer and not a task: a loop may run all its tasks before it next reads a socket.
       loop.schedule(1, this::runSlice);
     }
@@ -77,8 +80,11 @@ final class Scheduler {
         (loop.monotonicNanos() - startNanos) / EVENT_NANOS, events, Integer.MAX_VALUE);
   }
 
+  /** A slice lasts half as long as the loop kept it waiting, or live work could shut it out. */
   private void runSlice() {
-    for (int left = SLICE_EVENTS; left > 0 && !jobs.isEmpty(); ) {
+    long owedEvents = (loop.monotonicNanos() - scheduledNanos) / 2 / EVENT_NANOS;
+    for (int left = Math.clamp(owedEvents, SLICE_EVENTS, LONGEST_SLICE_EVENTS);
+        left > 0 && !jobs.isEmpty(); ) {
       left -= jobs.serve(this::runAndCharge);
     }
     sliceScheduled = false;

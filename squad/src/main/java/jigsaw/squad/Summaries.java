@@ -13,6 +13,9 @@ final class Summaries {
   /** How long a gap may be put down to an offer that is still on its way. */
   private static final long GRACE_MS = 50;
 
+  /** A replica that is behind on every agent must spend its time on catching up. */
+  private static final int REVIEWS_PER_TICK = 64;
+
   private static final int ROUNDS_PER_SWEEP = 40;
 
   private record Suspicion(Holdings lacking, long sinceMs) {}
@@ -88,7 +91,9 @@ final class Summaries {
 
   void tick() {
     long graceEndMs = stripe.nowMs() - GRACE_MS;
-    while (!suspicions.isEmpty() && suspicions.firstEntry().getValue().sinceMs() <= graceEndMs) {
+    for (int left = Math.min(REVIEWS_PER_TICK, suspicions.size());
+        left > 0 && suspicions.firstEntry().getValue().sinceMs() <= graceEndMs;
+        left--) {
       Map.Entry<AgentReplica, Suspicion> oldest = suspicions.pollFirstEntry();
       AgentReplica agent = oldest.getKey();
       if (!agent.durable.containsAll(oldest.getValue().lacking())) {

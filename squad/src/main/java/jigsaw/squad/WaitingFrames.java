@@ -48,6 +48,10 @@ final class WaitingFrames<L> {
     return turns.isEmpty();
   }
 
+  boolean hasUrgent() {
+    return turns.has(URGENT);
+  }
+
   long bytes() {
     return bytes;
   }

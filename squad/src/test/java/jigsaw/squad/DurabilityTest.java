@@ -3,6 +3,7 @@ package jigsaw.squad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.sim.World;
 import jigsaw.wire.agent.ToAgent.Refused;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,21 @@ class DurabilityTest {
   }
 
   @Test
+  void anOfferDoesNotExpireWhileItsPeersAnswerEarlierOnes() {
+    cluster.store(0, cluster.emission(1, 1, 0));
+    world.runFor(100);
+    cluster.node(1).disk().syncTime(3_000_000, 3_000_001);
+    cluster.node(2).disk().syncTime(3_000_000, 3_000_001);
+    link.sendUrgent(cluster.emission(0, 1, 0));
+    world.runFor(50);
+    link.sendUrgent(cluster.emission(0, 2, 0));
+    world.runFor(5000);
+    assertThat(link.ackedEvents).isEqualTo(RangeSet.of(1, 1));
+    cluster.await(() -> link.ackedEvents.contains(2), 2000);
+    assertThat(link.closed).isFalse();
+  }
+
+  @Test
   void liveFramesThatHadToWaitAreStoredAsOneBatch() {
     TestLink other = cluster.connect(1, 0);
     cluster.node(0).disk().holdSyncs(500);
@@ -79,7 +95,7 @@ class DurabilityTest {
     }
     cluster.await(
         () -> link.ackedEvents.containsAll(1, 700) && other.ackedEvents.containsAll(1, 700), 2000);
-    assertThat(cluster.counter(0, Counters.Name.BATCHES_FROM_AGENTS)).isLessThan(1100);
+    assertThat(cluster.counter(0, Counters.Name.BATCHES_FROM_AGENTS)).isLessThan(300);
     assertThat(cluster.evidence(2, 1)).isEqualTo(TestCluster.positions(1, 1, 700).events());
   }
 

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.host.Loop;
+import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +34,29 @@ class SchedulerTest {
     List<Priority> first = served.subList(0, 84);
     assertThat(Stream.of(Priority.values()).map(p -> Collections.frequency(first, p)))
         .containsExactly(64, 16, 4);
+  }
+
+  @Test
+  void aSliceThatWasKeptWaitingIsLonger() {
+    World world = new World(6);
+    Machine machine = world.addMachine();
+    Loop loop = machine.host().newLoop("stripe");
+    Scheduler scheduler = new Scheduler(loop);
+    List<Long> ranAtNanos = new ArrayList<>();
+    machine.pause();
+    for (int job = 0; job < 100; job++) {
+      scheduler.defer(
+          Priority.REPLAY,
+          () -> {
+            ranAtNanos.add(loop.monotonicNanos());
+            return 1000;
+          });
+    }
+    world.runFor(39);
+    machine.resume();
+    world.runFor(100);
+
+    assertThat(Collections.frequency(ranAtNanos, ranAtNanos.getFirst())).isEqualTo(20);
+    assertThat(Collections.frequency(ranAtNanos, ranAtNanos.getLast())).isEqualTo(2);
   }
 }

@@ -157,7 +157,7 @@ final class AgentFold {
 
   /** Whether {@link #catchUp} or {@link #foldPast} has anything to do, or to try again. */
   boolean isBehind() {
-    return log.numbers().contains(sealer.nextSeq()) || !waitingMarkers.isEmpty() || owesThePast();
+    return log.numbers().contains(sealer.nextSeq()) || hasMarkerToSeal() || owesThePast();
   }
 
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
@@ -332,12 +332,15 @@ final class AgentFold {
     return event.timeMs() >= countsFromMs;
   }
 
+  private boolean hasMarkerToSeal() {
+    return !waitingMarkers.isEmpty()
+        && fault != Missing.Cause.TWO_ACCOUNTS
+        && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq();
+  }
+
   private void sealWaitingMarkers() {
     boolean settledAny = false;
-    while (!waitingMarkers.isEmpty()
-        && fault != Missing.Cause.TWO_ACCOUNTS
-        && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq()
-        && sealer.rehash(source)) {
+    while (hasMarkerToSeal() && sealer.rehash(source)) {
       Marker marker = waitingMarkers.pollFirstEntry().getValue();
       Sealer.Outcome outcome = sealer.seal(marker);
       fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;

@@ -9,7 +9,6 @@ import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
@@ -59,12 +58,7 @@ public final class Agent {
     notary = new Notary(group, log, member.key(), name, batcher::add);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
-    log.forEachHeld(
-        event -> {
-          if (monitor.observe(event) == Urgency.NOW) {
-            uplink.flagUrgent(event.seq());
-          }
-        });
+    log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
   }
 
   /** Its index in the roster. */

@@ -51,9 +51,7 @@ final class Batcher {
   void add(Event event, Urgency urgency) {
     gathered.events().add(event.seq(), event.seq());
     newestMs = Math.max(newestMs, event.timeMs());
-    if (urgency == Urgency.NOW) {
-      uplink.flagUrgent(event.seq());
-    }
+    uplink.flag(event.seq(), urgency);
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }

@@ -229,6 +229,24 @@ class SendingTest {
   }
 
   @Test
+  void anOldStayInACellGoesBeforeTheOlderEventsThatProveNothing() {
+    rig.robot.radio().jam();
+    rig.work(30_000);
+    rig.cross();
+    rig.work(5000);
+    Event staying = rig.step();
+    rig.work(5000);
+    rig.cross();
+    rig.work(40_000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(squad.arrivals)
+        .containsSubsequence(squad.arrivalOf(staying.seq()), squad.arrivalOf(10));
+    squad.assertSealed();
+  }
+
+  @Test
   void slowPongsAloneDoNotShrinkTheBursts() {
     rig.work(1000);
     rig.robot.radio().jam();

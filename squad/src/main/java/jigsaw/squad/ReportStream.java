@@ -78,6 +78,7 @@ final class ReportStream {
 
   private long resentThrough;
   private boolean batchDue;
+  private boolean hurried;
   private final int maxWaitingItems;
   private StreamPosition committed = StreamPosition.NONE;
   private long claimAtMs = Long.MIN_VALUE;
@@ -129,7 +130,13 @@ final class ReportStream {
     return !lazy.isEmpty() || !reliances.isEmpty();
   }
 
+  /** Brings the next batch forward to the first tick at which the shard has committed all. */
+  void hurryBatch() {
+    hurried = true;
+  }
+
   void sendBatch() {
+    hurried = false;
     batchDue = true;
     send();
   }
@@ -308,6 +315,9 @@ final class ReportStream {
   }
 
   void tick() {
+    if (hurried && unacknowledged.isEmpty()) {
+      sendBatch();
+    }
     overflowed |=
         urgent.size() + lazy.size() > maxWaitingItems
             && !unacknowledged.isEmpty()

@@ -44,6 +44,9 @@ final class Reports implements FoldSink {
   private boolean urgent;
   private boolean past = true;
 
+  /** Whether what is being folded was held up by a jam, and live windows look back on it. */
+  private boolean overdue;
+
   Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
     this.hintedMs = new long[placement.shardCount()];
@@ -110,12 +113,15 @@ final class Reports implements FoldSink {
   /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
   void beginFolding(boolean isUrgent, long recordedMs) {
     urgent = isUrgent;
-    past = stripe.loop().wallMs() - recordedMs > LIVE_AGE_MS;
+    long ageMs = stripe.loop().wallMs() - recordedMs;
+    past = ageMs > LIVE_AGE_MS;
+    overdue = past && ageMs < stripe.rulebook().recentMs() + stripe.mission().windowMs();
   }
 
   void endFolding() {
     urgent = false;
     past = true;
+    overdue = false;
   }
 
   /** Whether a continuation that is being folded is known to complete no violation. */
@@ -199,6 +205,9 @@ final class Reports implements FoldSink {
       sendUrgent.request();
     } else {
       stream.lazy.fact(fact);
+      if (overdue) {
+        stream.hurryBatch();
+      }
     }
   }
 

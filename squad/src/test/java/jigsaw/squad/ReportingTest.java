@@ -43,6 +43,15 @@ class ReportingTest {
     cluster.await(() -> shard.hasViolation(0), 250);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAJamHeldUpDoesNotWaitForTheNextBatch(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+    cluster.connect(0, 0).replay(piece);
+    cluster.await(() -> shard.hasViolation(0), 50);
+  }
+
   @Test
   void anAgentInAZoneNearItsBudgetIsTold() {
     TestLink link = cluster.connect(0, 0);

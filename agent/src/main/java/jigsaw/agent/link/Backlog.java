@@ -7,43 +7,38 @@ import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Urgency;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What waits for the replay lane, and the order in which it goes: urgent events, the recent past
- * that live windows look back on, the rest, markers.
+ * that live windows look back on, the older pieces, the rest, markers.
  */
 final class Backlog {
-  /** Urgent events this close share a frame, which is cheaper than starting another. */
-  private static final int JOIN_EVENTS = 8;
-
-  /** Beyond this many stretches, the last one simply grows. */
-  private static final int MAX_URGENT_RANGES = 4096;
-
   private static final int MAX_FRAME_BYTES = 8 << 10;
   private static final int MARKER_BYTES = 105;
 
   final Items waiting = new Items();
 
   private final AgentLog log;
-  private final RangeSet urgent = new RangeSet();
+  private final Stretches urgent = new Stretches(8);
+  private final Stretches pieces = new Stretches(64);
 
   Backlog(AgentLog log) {
     this.log = log;
   }
 
-  /** Its neighbours go with it, as only consecutive events prove that the agent stayed. */
-  void flagUrgent(long seq) {
-    boolean join =
-        !urgent.isEmpty()
-            && (seq - urgent.max() <= JOIN_EVENTS || urgent.rangeCount() >= MAX_URGENT_RANGES);
-    urgent.add(join ? urgent.max() : seq - 1, seq + 1);
+  void flag(long seq, Urgency urgency) {
+    if (urgency != Urgency.LATER) {
+      (urgency == Urgency.NOW ? urgent : pieces).flag(seq);
+    }
   }
 
   void acknowledged(RangeSet events) {
-    Items.remove(urgent, events);
+    urgent.remove(events);
+    pieces.remove(events);
   }
 
   /** Sends one burst of what is due, between the two pings that time it. */
@@ -76,28 +71,30 @@ final class Backlog {
       return null;
     }
     // While the node's clock holds events back, they fall due in order.
-    long first = gate.holding() ? Long.MAX_VALUE : firstUrgent();
-    boolean isUrgent = first != Long.MAX_VALUE;
-    if (!isUrgent && !gate.holding()) {
-      first = events.nextPresent(log.firstSeqSince(recentFromMs));
+    RangeSet run = gate.holding() ? firstRunFrom(0) : urgent.firstRunIn(events);
+    boolean isUrgent = !gate.holding() && !run.isEmpty();
+    if (run.isEmpty()) {
+      run = firstRunFrom(log.firstSeqSince(recentFromMs));
     }
-    first = first == Long.MAX_VALUE ? events.first(0) : first;
-    long end = events.nextAbsent(first);
-    end = isUrgent ? Math.min(end, urgent.nextAbsent(first)) : end;
-    EventBatch batch = gate.duePart(log.read(first, end - 1, frameBytes));
+    if (run.isEmpty()) {
+      run = pieces.firstRunIn(events);
+    }
+    if (run.isEmpty()) {
+      run = firstRunFrom(0);
+    }
+    EventBatch batch = gate.duePart(log.read(run.first(0), run.last(0), frameBytes));
     if (batch == null) {
       return null;
     }
-    events.remove(first, batch.lastSeq());
+    events.remove(batch.firstSeq(), batch.lastSeq());
     return new FromAgent.Events(Lane.REPLAY, isUrgent, batch);
   }
 
-  private long firstUrgent() {
-    long seq = 0;
-    while (seq != Long.MAX_VALUE && !(urgent.contains(seq) && waiting.events().contains(seq))) {
-      seq = urgent.nextPresent(waiting.events().nextPresent(seq));
-    }
-    return seq;
+  private RangeSet firstRunFrom(long seq) {
+    long first = waiting.events().nextPresent(seq);
+    return first == Long.MAX_VALUE
+        ? new RangeSet()
+        : RangeSet.of(first, waiting.events().nextAbsent(first) - 1);
   }
 
   private List<Marker> takeMarkers(DueGate gate, long frameBytes) {

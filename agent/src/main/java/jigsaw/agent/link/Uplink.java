@@ -9,6 +9,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Urgency;
 import jigsaw.host.Loop;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
@@ -105,9 +106,9 @@ public final class Uplink {
     return !backlog.waiting.isEmpty();
   }
 
-  /** Should this event end up in the backlog, it goes ahead of the rest. */
-  public void flagUrgent(long seq) {
-    backlog.flagUrgent(seq);
+  /** Should this event end up in the backlog, its urgency decides when it goes. */
+  public void flag(long seq, Urgency urgency) {
+    backlog.flag(seq, urgency);
   }
 
   /**

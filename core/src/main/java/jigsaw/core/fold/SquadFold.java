@@ -64,7 +64,7 @@ public final class SquadFold {
             .map(agent -> new AgentFold(rulebook, agent, folders, source, sink))
             .toList();
     this.positions = new int[2 * agents.size()];
-    this.deferred = new Deferred(agents.size());
+    this.deferred = new Deferred(rulebook.roster().members(squad));
   }
 
   public void fold(EventBatch batch) {

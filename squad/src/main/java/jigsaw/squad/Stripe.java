@@ -29,7 +29,7 @@ final class Stripe implements PeerChannels.Listener {
   private static final int TICKS_PER_REPORT = 7;
 
   private static final int TICKS_PER_OVERDUE_CHECK = 10;
-  private static final int TICKS_PER_SWEEP = 40;
+  private static final int TICKS_PER_SWEEP = 160;
 
   private final StripeContext context;
   private final StoredLogs logs;

@@ -230,6 +230,16 @@ paths:
       responses:
         "200": {description: What was overridden}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    post:
+      summary: This node's data as of now, put on record in the audit log. It needs the admin token
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [who, reason], properties: {who: {}, reason: {}, id: {}}}
+      responses:
+        "200": {description: "A zip archive of data/, and last SHA256SUMS", content: {application/zip: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/openapi:
     get:
       summary: This description

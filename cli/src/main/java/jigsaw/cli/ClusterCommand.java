@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
       OverrideGateCommand.class,
       ClusterNodeCommands.Add.class,
       ClusterNodeCommands.Drain.class,
+      ClusterNodeCommands.Revoke.class,
+      ClusterNodeCommands.Rebalance.class,
       ClusterNodeCommands.Ready.class,
       ClusterNodeCommands.Restart.class,
       ClusterNodeCommands.Backup.class,

@@ -3,15 +3,20 @@ package jigsaw.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.Settling;
+import jigsaw.files.InputException;
 import jigsaw.files.Json;
 import jigsaw.net.Authority;
+import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +27,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** The commands that change which nodes a running cluster has. */
 final class ClusterNodeCommands {
   private ClusterNodeCommands() {}
+
+  private static void revoke(OrderOptions order, String name) {
+    ObjectNode entry = order.send("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
+    if (!order.dryRun()) {
+      ClusterFolder folder = order.folder();
+      folder.remember(ClusterClient.connect(folder, entry.path("revision").asLong()).placement());
+    }
+  }
 
   @Command(name = "add", description = "Adds a spare node, and writes its folder.")
   static final class Add implements Callable<Integer> {
@@ -61,7 +74,7 @@ final class ClusterNodeCommands {
 
   @Command(
       name = "drain",
-      description = "Moves all that a node holds to others, and returns when it may be stopped.")
+      description = "Moves all that a node holds to others, and then revokes it.")
   static final class Drain implements Callable<Integer> {
     @Mixin private OrderOptions order = new OrderOptions();
     @Mixin private Patience patience = new Patience();
@@ -73,8 +86,48 @@ final class ClusterNodeCommands {
     public Integer call() {
       order.send("node-drain", Json.MAPPER.createObjectNode().put("name", name));
       if (!order.dryRun()) {
-        order.folder().remember(Settling.await(order.folder(), patience.length(), List.of(name)));
+        Placement placement = Settling.await(order.folder(), patience.length(), List.of(name));
+        order.folder().remember(placement);
+        if (!placement.nodes().get(placement.indexOf(name)).isRevoked()) {
+          revoke(order, name);
+        }
         System.err.println(name + " holds nothing, and its successors have caught up.");
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Shuts a stolen node out at once. Its work then moves as if it had died.")
+  static final class Revoke implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      revoke(order, name);
+      System.err.println("Its folder holds the operators' tokens: run 'jigsaw key renew-tokens'.");
+      return 0;
+    }
+  }
+
+  @Command(name = "rebalance", description = "Moves squads until the nodes have like shares.")
+  static final class Rebalance implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Override
+    public Integer call() {
+      long revision =
+          order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
+      if (!order.dryRun()) {
+        ClusterFolder folder = order.folder();
+        System.err.println(
+            AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
+        folder.remember(Settling.await(folder, patience.length(), List.of()));
       }
       return 0;
     }
@@ -100,16 +153,10 @@ final class ClusterNodeCommands {
     @Mixin private OrderOptions order = new OrderOptions();
     @Mixin private Patience patience = new Patience();
 
-    @Option(
-        names = "--backup-to",
-        paramLabel = "DIR",
-        description = "Back each node up into DIR/NAME while it is down.")
-    private @Nullable Path backups;
-
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
       ClusterFolder folder = order.folder();
-      order.send(backups == null ? "restart" : "backup", Json.MAPPER.createObjectNode());
+      order.send("restart", Json.MAPPER.createObjectNode());
       if (order.dryRun()) {
         return 0;
       }
@@ -118,13 +165,7 @@ final class ClusterNodeCommands {
       for (int node : local.running()) {
         NodeFolder own = folder.node(node);
         local.kill(node);
-        try {
-          if (backups != null) {
-            NodeBackup.take(own, backups.resolve(own.name()));
-          }
-        } finally {
-          local.start(node);
-        }
+        local.start(node);
         Settling.await(folder, patience.length(), List.of());
         System.err.println(own.name() + " is back.");
       }
@@ -132,18 +173,40 @@ final class ClusterNodeCommands {
     }
   }
 
-  @Command(name = "backup", description = "Copies a stopped node's data, with checksums.")
+  @Command(name = "backup", description = "Copies running nodes' data to this machine.")
   static final class Backup implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "NODE_DIR")
-    private Path node = Path.of("");
+    @Mixin private OrderOptions order = new OrderOptions();
 
-    @Parameters(index = "1", paramLabel = "BACKUP", description = "A new folder.")
+    @Parameters(paramLabel = "BACKUP", description = "A new folder, for one folder a node.")
     private Path backup = Path.of("");
 
+    @Option(
+        names = "--node",
+        paramLabel = "NAME",
+        description = "May be repeated. Default: every node that holds something.")
+    private List<String> names = new ArrayList<>();
+
     @Override
-    public Integer call() throws IOException {
-      NodeBackup.take(NodeFolder.open(node), backup);
+    public Integer call() {
+      NodeBackup.requireNew(backup);
+      Placement placement = ClusterClient.connect(order.folder()).placement();
+      for (int node : chosen(placement)) {
+        Path copy = backup.resolve(placement.nodes().get(node).name());
+        order.backUp(node, copy);
+        System.err.println((order.dryRun() ? "Would write " : "Wrote ") + copy);
+      }
       return 0;
+    }
+
+    private int[] chosen(Placement placement) {
+      for (String name : names) {
+        if (placement.indexOf(name) < 0) {
+          throw new InputException(name, 0, "the cluster has no node of that name");
+        }
+      }
+      return names.isEmpty()
+          ? IntStream.range(0, placement.nodes().size()).filter(placement::holdsAnything).toArray()
+          : names.stream().distinct().mapToInt(placement::indexOf).toArray();
     }
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.cli;
 
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,6 +61,12 @@ final class OrderOptions {
     }
     return keys.entrySet().stream()
         .collect(Collectors.toMap(Map.Entry::getKey, key -> key.getValue().publicBase64()));
+  }
+
+  void backUp(int node, Path backup) {
+    if (!dryRun) {
+      new AdminClient(folder()).backUp(node, backup, who, reason);
+    }
   }
 
   /** Sends the order, prints what it changed, and returns that. */

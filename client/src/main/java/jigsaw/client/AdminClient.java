@@ -1,7 +1,12 @@
 package jigsaw.client;
 
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import jigsaw.files.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,6 +37,17 @@ public final class AdminClient {
   /** What the order would change. */
   public ObjectNode dryRun(String action, ObjectNode fields) {
     return post(action, fields.deepCopy().put("dry_run", true));
+  }
+
+  /** Copies a running node's data into a new folder, and puts that on record. */
+  public void backUp(int node, Path backup, String who, String reason) {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("who", who).put("reason", reason);
+    try (InputStream archive = requests.postForBytes(node, NodeRequests.target("backup"), body)) {
+      NodeBackup.unpack(new BufferedInputStream(archive, 1 << 16), backup);
+    } catch (IOException e) {
+      throw new UnreachableException(
+          backup + " is no finished backup. " + requests.describe(node, e));
+    }
   }
 
   private ObjectNode post(String action, ObjectNode body) {

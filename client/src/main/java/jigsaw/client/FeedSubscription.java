@@ -141,7 +141,7 @@ public final class FeedSubscription implements AutoCloseable {
     if (latest.revision() > known.revision()) {
       known = latest;
       json = new VerdictJson(latest.mission());
-      if (latest.placement().nodes().size() > requests.nodes().size()) {
+      if (latest.placement().nodes().size() >= requests.nodes().size()) {
         requests = requests.to(latest.placement().nodes());
       }
     }

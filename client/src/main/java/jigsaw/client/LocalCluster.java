@@ -47,7 +47,10 @@ public final class LocalCluster {
   public void up() {
     Placement latest = folder.latestPlacement();
     // A drained node's folder may have been deleted.
-    IntPredicate wanted = node -> latest.holdsAnything(node) || folder.holdsNode(node);
+    IntPredicate wanted =
+        node ->
+            !latest.nodes().get(node).isRevoked()
+                && (latest.holdsAnything(node) || folder.holdsNode(node));
     List<LocalNode> nodes = indexes().filter(wanted).mapToObj(this::node).toList();
     nodes.forEach(LocalNode::forgetLaunch);
     nodes.forEach(LocalNode::ensureLaunched);

@@ -3,6 +3,7 @@ package jigsaw.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,16 +13,22 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import jigsaw.files.InputException;
 import jigsaw.net.FileDisk;
 
 /**
- * A copy of a stopped node's data: the mission, the audit log, its shards' ledgers and its
- * evidence. A node recovers from any earlier state of its own disk, so restoring is copying back.
+ * A copy of a node's data: the mission, the audit log, its shards' ledgers and its evidence. A node
+ * recovers from any earlier state of its own disk, so restoring is copying back.
  */
 public final class NodeBackup {
   /** In the format of sha256sum, and written last. */
@@ -29,17 +36,96 @@ public final class NodeBackup {
 
   private static final String DATA = "data";
 
+  /** One file's bytes. */
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** A backup as it travels: a zip archive of its folder. */
+  public static final class Archive {
+    private final ZipOutputStream zip;
+    private final Sums sums = new Sums();
+
+    public Archive(OutputStream out) {
+      zip = new ZipOutputStream(out);
+      zip.setLevel(Deflater.NO_COMPRESSION);
+    }
+
+    /** The name is relative to the node's data. */
+    public void add(Path name, Content content) throws IOException {
+      zip.putNextEntry(new ZipEntry(DATA + "/" + name));
+      sums.copy(name, content, zip);
+    }
+
+    public void finish() throws IOException {
+      zip.putNextEntry(new ZipEntry(SUMS));
+      zip.write(sums.text().getBytes(StandardCharsets.UTF_8));
+      zip.finish();
+    }
+  }
+
+  private static final class Sums {
+    private final Map<Path, String> byName = new TreeMap<>();
+
+    void copy(Path name, Content content, OutputStream out) throws IOException {
+      try {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        content.writeTo(new DigestOutputStream(out, digest));
+        byName.put(name, HexFormat.of().formatHex(digest.digest()));
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every JVM has SHA-256", e);
+      }
+    }
+
+    /** Writes a file under the folder, durably. */
+    void store(Path name, Content content, Path folder) throws IOException {
+      Path file = folder.resolve(name);
+      FileDisk parent = new FileDisk(Objects.requireNonNull(file.getParent()));
+      try (FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        copy(name, content, Channels.newOutputStream(channel));
+        channel.force(true);
+      }
+      parent.syncFolder();
+    }
+
+    String text() {
+      return byName.entrySet().stream()
+          .map(sum -> sum.getValue() + "  " + DATA + "/" + sum.getKey() + "\n")
+          .collect(Collectors.joining());
+    }
+  }
+
   private NodeBackup() {}
 
-  /** Copies into a new folder that only its owner can read. The node cannot start meanwhile. */
-  public static void take(NodeFolder node, Path backup) throws IOException {
-    if (Files.exists(backup) || backup.toAbsolutePath().normalize().startsWith(node.data())) {
-      throw new InputException(backup.toString(), 0, "give a new folder, outside the node's data");
+  /** Checks that a backup may be written there. */
+  public static void requireNew(Path backup) {
+    if (Files.exists(backup)) {
+      throw new InputException(backup.toString(), 0, "give a new folder");
     }
-    try (NodeLock _ = NodeLock.acquire(node)) {
-      String sums = copy(node.data(), privateFolder(backup).resolve(DATA));
-      new FileDisk(backup).replace(SUMS, sums.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Checks an {@link Archive} and writes it into a new folder that only its owner can read. */
+  public static void unpack(InputStream archive, Path backup) throws IOException {
+    requireNew(backup);
+    Files.setPosixFilePermissions(
+        Files.createDirectories(backup), PosixFilePermissions.fromString("rwx------"));
+    Sums sums = new Sums();
+    ZipInputStream zip = new ZipInputStream(archive);
+    for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+      Path name = Path.of(entry.getName()).normalize();
+      if (name.startsWith(DATA)) {
+        sums.store(Path.of(DATA).relativize(name), zip::transferTo, backup.resolve(DATA));
+      } else {
+        byte[] stated = zip.readAllBytes();
+        if (!new String(stated, StandardCharsets.UTF_8).equals(sums.text())) {
+          throw new IOException("what it sent differs from its own checksums");
+        }
+        new FileDisk(backup).replace(SUMS, stated);
+        return;
+      }
     }
+    throw new IOException("its answer was cut short");
   }
 
   /** Checks the copy and makes it the node's data. It never overwrites any. */
@@ -57,54 +143,19 @@ public final class NodeBackup {
             backup.toString(), 0, "differs from its %s; delete %s".formatted(SUMS, draft));
       }
       Files.move(draft, node.data());
-      sync(node.path());
+      new FileDisk(node.path()).syncFolder();
     }
-  }
-
-  private static Path privateFolder(Path folder) throws IOException {
-    return Files.setPosixFilePermissions(
-        Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
   }
 
   /** Returns the checksums of what it has copied and synced. */
   private static String copy(Path from, Path to) throws IOException {
-    List<Path> paths;
-    try (Stream<Path> walk = Files.walk(from.toRealPath())) {
-      paths = walk.sorted().toList();
-    }
-    StringBuilder sums = new StringBuilder();
-    List<Path> made = new ArrayList<>();
-    for (Path source : paths) {
-      Path name = paths.getFirst().relativize(source);
-      Path target = to.resolve(name);
-      made.add(target);
-      if (Files.isDirectory(source)) {
-        Files.createDirectories(target);
-      } else {
-        sums.append(copyFile(source, target)).append("  " + DATA + "/").append(name).append('\n');
+    Path root = from.toRealPath();
+    Sums sums = new Sums();
+    try (Stream<Path> walk = Files.walk(root)) {
+      for (Path file : walk.filter(Files::isRegularFile).toList()) {
+        sums.store(root.relativize(file), out -> Files.copy(file, out), to);
       }
     }
-    for (Path path : made) {
-      sync(path);
-    }
-    return sums.toString();
-  }
-
-  private static String copyFile(Path source, Path target) throws IOException {
-    try (InputStream in = Files.newInputStream(source);
-        OutputStream file = Files.newOutputStream(target);
-        DigestOutputStream out =
-            new DigestOutputStream(file, MessageDigest.getInstance("SHA-256"))) {
-      in.transferTo(out);
-      return HexFormat.of().formatHex(out.getMessageDigest().digest());
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    return sums.text();
   }
 }

@@ -74,13 +74,21 @@ final class NodeRequests {
   }
 
   ObjectNode post(int node, String target, ObjectNode body) throws IOException {
+    return documentIn(linesOf(postForBytes(node, target, body)));
+  }
+
+  InputStream postForBytes(int node, String target, ObjectNode body) throws IOException {
     HttpsURLConnection http = connection(node, target);
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
     try (OutputStream out = http.getOutputStream()) {
       out.write(Json.MAPPER.writeValueAsBytes(body));
     }
-    return documentIn(answerOf(http));
+    return answerOf(http);
+  }
+
+  private static BufferedReader linesOf(InputStream body) {
+    return new BufferedReader(new InputStreamReader(body, StandardCharsets.UTF_8));
   }
 
   private static ObjectNode documentIn(BufferedReader answer) throws IOException {
@@ -142,7 +150,7 @@ final class NodeRequests {
    * @throws RefusedException if none will
    */
   BufferedReader open(int node, String target) throws IOException {
-    return answerOf(connection(node, target));
+    return linesOf(answerOf(connection(node, target)));
   }
 
   private HttpsURLConnection connection(int node, String target) throws IOException {
@@ -156,11 +164,10 @@ final class NodeRequests {
     return http;
   }
 
-  private static BufferedReader answerOf(HttpsURLConnection http) throws IOException {
+  private static InputStream answerOf(HttpsURLConnection http) throws IOException {
     int status = http.getResponseCode();
     if (status == HttpsURLConnection.HTTP_OK) {
-      return new BufferedReader(
-          new InputStreamReader(http.getInputStream(), StandardCharsets.UTF_8));
+      return http.getInputStream();
     }
     try (InputStream error = http.getErrorStream()) {
       String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
@@ -183,6 +190,9 @@ final class NodeRequests {
 
   private URI address(int node, String target) throws IOException {
     Placement.Node at = nodes.get(node);
+    if (at.isRevoked()) {
+      throw new IOException("it is revoked");
+    }
     try {
       return new URI("https", null, at.host(), at.httpPort(), null, null, null).resolve(target);
     } catch (URISyntaxException e) {

@@ -2,10 +2,14 @@ package jigsaw.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import jigsaw.files.Json;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
+import tools.jackson.databind.JsonNode;
 
 /** Waits until every node that holds something has caught up, so that any one may stop. */
 public final class Settling {
@@ -28,6 +32,29 @@ public final class Settling {
       throw new UnreachableException("Not ready:\n  " + String.join("\n  ", settling.awaited));
     }
     return settling.client.placement();
+  }
+
+  /**
+   * Waits for the end of the rebalancing that this revision ordered, and returns its audit entry.
+   */
+  public static JsonNode awaitRebalanced(ClusterFolder folder, Duration patience, long revision) {
+    ClusterClient client = ClusterClient.connect(folder);
+    List<JsonNode> ends = new ArrayList<>();
+    if (!Polling.until(
+        patience,
+        () ->
+            ends.addAll(
+                client.audit().stream()
+                    .map(Json.MAPPER::readTree)
+                    .filter(
+                        entry ->
+                            entry.path("revision").asLong() > revision
+                                && entry.path("action").asString().equals(NodeChanges.REBALANCED))
+                    .toList()))) {
+      throw new UnreachableException(
+          "The moves go on. They wait while a node that has work is down.");
+    }
+    return ends.getFirst();
   }
 
   private boolean look(List<String> leaving) {

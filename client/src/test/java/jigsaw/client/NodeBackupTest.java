@@ -3,6 +3,8 @@ package jigsaw.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +20,15 @@ class NodeBackupTest {
     NodeFolder node = NodeFolder.create(temp.resolve("n1"), at, Authority.create(), 1);
     Files.writeString(Files.createDirectories(node.data().resolve("shard")).resolve("log"), "x");
     Path backup = temp.resolve("backup");
-    NodeBackup.take(node, backup);
-    assertThatThrownBy(() -> NodeBackup.take(node, backup)).hasMessageContaining("new folder");
+    ByteArrayOutputStream sent = new ByteArrayOutputStream();
+    NodeBackup.Archive archive = new NodeBackup.Archive(sent);
+    archive.add(Path.of("shard/log"), out -> out.write('x'));
+    assertThatThrownBy(() -> unpack(sent, temp.resolve("half"))).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> NodeBackup.restore(temp.resolve("half"), node))
+        .hasMessageContaining("not a finished");
+    archive.finish();
+    unpack(sent, backup);
+    assertThatThrownBy(() -> unpack(sent, backup)).hasMessageContaining("new folder");
     assertThatThrownBy(() -> NodeBackup.restore(backup, node)).hasMessageContaining("in the way");
 
     Files.move(node.data(), temp.resolve("aside"));
@@ -30,5 +39,9 @@ class NodeBackupTest {
     Files.writeString(backup.resolve("data/shard/log"), "x");
     NodeBackup.restore(backup, node);
     assertThat(node.data().resolve("shard/log")).hasContent("x");
+  }
+
+  private static void unpack(ByteArrayOutputStream sent, Path backup) throws IOException {
+    NodeBackup.unpack(new ByteArrayInputStream(sent.toByteArray()), backup);
   }
 }

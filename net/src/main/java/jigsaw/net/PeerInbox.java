@@ -21,6 +21,7 @@ final class PeerInbox {
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> handedOffBytes = new ConcurrentHashMap<>();
   private volatile long incarnation;
+  private volatile boolean shut;
   private long latestArrival;
 
   PeerInbox(int node, Map<String, Listener> listeners) {
@@ -39,6 +40,16 @@ final class PeerInbox {
       incarnation = claimedIncarnation;
     }
     return incarnation == claimedIncarnation;
+  }
+
+  /** Closes the peer's connections and takes nothing from it again. */
+  void shut() {
+    shut = true;
+    connections.values().forEach(PeerInbox::close);
+  }
+
+  boolean isShut() {
+    return shut;
   }
 
   /** Takes a connection, on its loop, in place of the topic's earlier one. */
@@ -87,7 +98,7 @@ final class PeerInbox {
   }
 
   private void receive(Listener listener, String topic, long sentBy, byte[] message) {
-    if (sentBy != incarnation) {
+    if (shut || sentBy != incarnation) {
       return;
     }
     try {

@@ -31,6 +31,7 @@ final class PeerRoute implements Link.Handler {
   private final NettyLoop pulseLoop;
   private final Map<String, TopicLine> lines = new ConcurrentHashMap<>();
   private volatile boolean up;
+  private volatile boolean stopped;
   private int silentTicks;
 
   PeerRoute(
@@ -47,16 +48,23 @@ final class PeerRoute implements Link.Handler {
   }
 
   void start() {
-    dial(PeerHello.PULSE, pulseLoop, this::watch, this);
+    if (!stopped) {
+      dial(PeerHello.PULSE, pulseLoop, this::watch, this);
+    }
+  }
+
+  /** Sends nothing more, and hangs up for good at the next tick. */
+  void stop() {
+    stopped = true;
   }
 
   boolean isUp() {
-    return up;
+    return up && !stopped;
   }
 
   /** A topic's connection lives on the loop that first sends on it, if that can carry sockets. */
   boolean send(String topic, byte[] message, NettyLoop fallback) {
-    if (!up) {
+    if (!isUp()) {
       return false;
     }
     return lines
@@ -102,7 +110,7 @@ final class PeerRoute implements Link.Handler {
     if (!pulses.isOpen()) {
       return;
     }
-    if (silentTicks++ > MAX_SILENT_TICKS) {
+    if (stopped || silentTicks++ > MAX_SILENT_TICKS) {
       pulses.breakOff();
     } else {
       pulseLoop.schedule(PULSE_MICROS, () -> tick(pulses));

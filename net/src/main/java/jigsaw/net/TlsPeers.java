@@ -78,7 +78,7 @@ public final class TlsPeers implements Peers {
     dialFrom(0);
   }
 
-  /** Takes in the nodes that a newer placement has added. */
+  /** Takes in the nodes that a newer placement has added, and shuts out those that it revokes. */
   public synchronized void include(List<Placement.Node> nodes) {
     int known = peers.size();
     for (int index = known; index < nodes.size(); index++) {
@@ -91,6 +91,12 @@ public final class TlsPeers implements Peers {
               topic -> new PeerHello(self, incarnation, topic),
               pulseLoop);
       peers.add(new Peer(node.name(), route, new PeerInbox(index, listeners)));
+    }
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).isRevoked() && index != self) {
+        peers.get(index).route.stop();
+        peers.get(index).inbox.shut();
+      }
     }
     if (open) {
       dialFrom(known);
@@ -149,6 +155,9 @@ public final class TlsPeers implements Peers {
     Peer peer = peers.get(hello.node());
     if (hello.node() == self || !Tls.isNode(connection.channel(), peer.name)) {
       throw new MalformedException("it has no right to speak as " + peer.name);
+    }
+    if (peer.inbox.isShut()) {
+      throw new MalformedException("the certificates of " + peer.name + " are revoked");
     }
     if (!peer.inbox.admit(hello.incarnation(), arrival)) {
       throw new MalformedException("it comes from an earlier run of " + peer.name);

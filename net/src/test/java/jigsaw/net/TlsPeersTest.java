@@ -141,6 +141,19 @@ class TlsPeersTest {
   }
 
   @Test
+  void aRevokedNodeIsCutOffBothWaysAndNotAdmittedAgain() throws Exception {
+    Running a = start(0);
+    Running thief = start(1);
+    await(() -> a.peers.reaches(1) && thief.peers.reaches(0));
+
+    a.peers.include(List.of(nodes.get(0), nodes.get(1).revoked()));
+
+    assertThat(a.peers.send(1, "live", new byte[1])).isFalse();
+    await(() -> !thief.peers.reaches(0));
+    assertThat(getsPulse(Tls.toPeers(sockets.authority.issue("n2", LOOPBACK)))).isFalse();
+  }
+
+  @Test
   void anEarlierIncarnationIsNotHeardOnceALaterOneHasArrived() {
     Loop loop = sockets.newHost().newLoop("stripe");
     PeerInbox inbox = new PeerInbox(1, Map.of("live", new PeerInbox.Listener(loop, this::hear)));

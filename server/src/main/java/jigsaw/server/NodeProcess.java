@@ -16,6 +16,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.net.AgentListener;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsPeers;
+import jigsaw.server.backup.FreezableHost;
 import jigsaw.server.http.HttpApi;
 import jigsaw.server.http.NodeServices;
 import jigsaw.store.StoreSettings;
@@ -37,12 +38,18 @@ public final class NodeProcess {
   private final NettyHost host;
   private final TlsPeers peers;
   private final Node node;
+  private final FreezableHost data;
+  private final CountDownLatch revoked = new CountDownLatch(1);
 
   private NodeProcess(NodeFolder folder, NettyHost host, Host forRoles) {
     this.folder = folder;
     this.host = host;
     List<Placement.Node> nodes = folder.latestPlacement().nodes();
     self = nodes.get(folder.index());
+    if (self.isRevoked()) {
+      throw revocation();
+    }
+    data = new FreezableHost(forRoles, folder.data());
     identity = new IdentityWatch(folder);
     Map<String, InetSocketAddress> detours = folder.peerDetours();
     peers =
@@ -54,7 +61,7 @@ public final class NodeProcess {
             peer -> detours.getOrDefault(peer.name(), TlsPeers.directAddress(peer)));
     node =
         new Node(
-            forRoles,
+            data,
             peers,
             identity.get().trust().clusterId(),
             new Configuration(folder.mission(), folder.placement()),
@@ -63,7 +70,7 @@ public final class NodeProcess {
   }
 
   /**
-   * Runs the node until the process ends.
+   * Runs the node until the process ends, or it hears that it is revoked.
    *
    * @param wrap gives the host that the node's roles see
    */
@@ -95,14 +102,23 @@ public final class NodeProcess {
     try (HttpApi api = openHttpApi()) {
       watcher.execute(() -> identity.watch(watcher, api::renew));
       watcher.execute(() -> logProgress(watcher, List.of("")));
-      new CountDownLatch(1).await();
+      revoked.await();
     }
+    throw revocation();
   }
 
   /** After data/ is emptied, the node must still know its peers and refuse old tokens. */
   private void keepOutsideData(Configuration latest) {
     folder.remember(latest.placement());
     folder.tokens(latest.settings());
+    if (folder.latestPlacement().nodes().get(folder.index()).isRevoked()) {
+      revoked.countDown();
+    }
+  }
+
+  private InputException revocation() {
+    return new InputException(
+        folder.path().toString(), 0, "this node is revoked; wipe its folder, and add a new node");
   }
 
   private HttpApi openHttpApi() {
@@ -116,7 +132,8 @@ public final class NodeProcess {
             node::awaited,
             node::groups,
             node::groupStatuses,
-            node.administration()));
+            node.administration()),
+        data);
   }
 
   /** Logs what the node awaits whenever that changes, until it serves. */

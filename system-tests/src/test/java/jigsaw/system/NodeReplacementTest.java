@@ -3,8 +3,10 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.RangeSet;
@@ -41,6 +43,33 @@ class NodeReplacementTest {
   }
 
   @Test
+  void rebalancingGivesAnAddedNodeItsShareAndLosesNothing() {
+    SimulatedOperations cluster = new SimulatedOperations(0, 4);
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.runFor(3000);
+    cluster.order(0, NodeChanges.rebalance());
+    Supplier<Configuration> known = cluster.node(0).control()::current;
+    cluster.await(
+        () -> known.get().audit().getLast().order().action().equals(NodeChanges.REBALANCED));
+
+    assertThat(known.get().audit().getLast().changes())
+        .hasSize(4)
+        .allMatch(share -> share.endsWith(": " + 3 * Posts.CREW + " agents"));
+    cluster.world.machine(0).crash();
+    assertThat(cluster.statusAfterWindow(3).blockers()).isEmpty();
+    List<List<Integer>> squads = cluster.node(3).control().current().placement().squadReplicas();
+    for (int agent = 0; agent < 4 * Posts.CREW; agent++) {
+      RangeSet acknowledged = cluster.acknowledgedOf(agent).copy();
+      assertThat(acknowledged.size()).isGreaterThan(10);
+      assertThat(
+              acknowledged.minus(
+                  cluster.stored(Collections.max(squads.get(agent / Posts.CREW)), agent)))
+          .isEqualTo(new RangeSet());
+    }
+  }
+
+  @Test
   void ordersThatWouldLeaveTooFewNodesOrReuseANameAreRefused() {
     SimulatedOperations cluster = new SimulatedOperations(0);
     assertThatThrownBy(() -> cluster.order(0, NodeChanges.drain("n1")))
@@ -49,6 +78,9 @@ class NodeReplacementTest {
         .hasMessageContaining("no node named n9");
     assertThatThrownBy(() -> cluster.order(0, NodeChanges.add(SimulatedOperations.at(1))))
         .hasMessageContaining("has been used");
+    cluster.order(0, NodeChanges.revoke("n1"));
+    assertThatThrownBy(() -> cluster.order(0, NodeChanges.revoke("n2")))
+        .hasMessageContaining("one copy would be left");
   }
 
   private static boolean hasTakenOver(SimulatedOperations cluster, int node) {

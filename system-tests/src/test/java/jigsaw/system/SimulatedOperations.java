@@ -41,7 +41,7 @@ final class SimulatedOperations {
   static final int MACHINES = 6;
 
   final World world;
-  final Mission mission = Posts.mission(1, World.START_MS, Mission.NO_END);
+  final Mission mission;
   final Map<Integer, Node> nodes = new TreeMap<>();
   final Machine robots;
   private final Configuration first;
@@ -51,6 +51,15 @@ final class SimulatedOperations {
   private int orders;
 
   SimulatedOperations(long seed) {
+    this(seed, 1);
+  }
+
+  SimulatedOperations(long seed, int posts) {
+    this(seed, Posts.mission(posts, World.START_MS, Mission.NO_END));
+  }
+
+  SimulatedOperations(long seed, Mission mission) {
+    this.mission = mission;
     world = new World(seed);
     IntStream.range(0, MACHINES).forEach(_ -> world.addMachine());
     List<Placement.Node> founders =
@@ -126,8 +135,11 @@ final class SimulatedOperations {
   }
 
   private void record(Loop loop) {
-    Event position = Event.position(loop.wallMs(), Posts.outsideLatE7(0), Posts.LON_E7);
-    agents.values().forEach(agent -> agent.record(position));
+    agents.forEach(
+        (index, agent) ->
+            agent.record(
+                Event.position(
+                    loop.wallMs(), Posts.outsideLatE7(index / Posts.CREW), Posts.LON_E7)));
     loop.schedule(200_000, () -> record(loop));
   }
 

@@ -29,6 +29,18 @@ public record Placement(
   /** A machine, and where agents, other nodes and operators reach it. */
   public record Node(
       String name, String site, String host, int agentPort, int peerPort, int httpPort) {
+    /** A name that is reserved never to resolve. */
+    private static final String NOWHERE = "revoked.invalid";
+
+    /** The same node once its certificates count no more. It keeps its name, but has no address. */
+    public Node revoked() {
+      return new Node(name, site, NOWHERE, 0, 0, 0);
+    }
+
+    public boolean isRevoked() {
+      return host.equals(NOWHERE);
+    }
+
     public String consoleAddress() {
       return "https://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + httpPort + "/";
     }
@@ -42,6 +54,23 @@ public record Placement(
     }
   }
 
+  /** The next version, with these nodes. */
+  public Placement withNodes(List<Node> next) {
+    return new Placement(
+        version + 1,
+        List.copyOf(next),
+        stripes,
+        squadReplicas,
+        shardMembers,
+        controlMembers,
+        shardOfPlace);
+  }
+
+  /** The replica sets of all squads, shards and the control group. */
+  public Stream<List<Integer>> sets() {
+    return Stream.of(squadReplicas, shardMembers, List.of(controlMembers)).flatMap(List::stream);
+  }
+
   /** The node of that name, or -1. */
   public int indexOf(String name) {
     return nodes.stream().map(Node::name).toList().indexOf(name);
@@ -49,9 +78,7 @@ public record Placement(
 
   /** False for a spare, and for a node whose work has moved away. */
   public boolean holdsAnything(int node) {
-    return Stream.of(squadReplicas, shardMembers, List.of(controlMembers))
-        .flatMap(List::stream)
-        .anyMatch(set -> set.contains(node));
+    return sets().anyMatch(set -> set.contains(node));
   }
 
   public int stripeOf(int squad) {

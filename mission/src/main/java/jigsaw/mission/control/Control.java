@@ -150,30 +150,16 @@ public final class Control implements Administration {
     Group group = member;
     liveness.tick(group != null && group.leading());
     if (group != null && group.leading()) {
-      replaceOneNode();
+      Steward.next(current, liveness).ifPresent(this::take);
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
   }
 
-  private void replaceOneNode() {
-    Placement placement = current.placement();
-    List<Integer> drained = NodeChanges.drained(current);
-    List<Integer> leaving = new ArrayList<>(liveness.dead(placement.nodes().size()));
-    leaving.addAll(drained);
-    for (int dead : leaving) {
-      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
-      if (next.isPresent()) {
-        String name = placement.nodes().get(dead).name();
-        String why = name + (drained.contains(dead) ? " is drained" : " stays silent");
-        LOG.warn("Node {}; replacing it", why);
-        Order order =
-            new Order("placement " + next.get().version(), "the cluster", "node-replace", why);
-        // Should this not commit, the next tick proposes it again.
-        propose(
-            current.withPlacement(next.get()).audited(loop.wallMs(), order, List.of()).changes());
-        return;
-      }
-    }
+  /** Should this not commit, the next tick proposes it again. */
+  private void take(Steward.Step step) {
+    LOG.warn("{}: {}", step.order().action(), step.order().reason());
+    Outcome outcome = step.outcome();
+    propose(outcome.next().audited(loop.wallMs(), step.order(), outcome.changes()).changes());
   }
 
   /** Gets the entry to the leader, whichever member that is. */

@@ -11,9 +11,12 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /** Fills replica sets: other machines first, then other sites, then the least loaded node. */
 final class NodeLoads {
+  private record Move(int set, int from, int to, long gap) {}
+
   private final List<Placement.Node> nodes;
   private final long[] loads;
 
@@ -71,6 +74,59 @@ final class NodeLoads {
       replaced.add(List.copyOf(set));
     }
     return List.copyOf(replaced);
+  }
+
+  /**
+   * The sets after up to that many moves, at most one in each. Every move narrows the widest gap
+   * between two loads that it can, and leaves its set on as many hosts and sites.
+   */
+  List<List<Integer>> even(
+      List<List<Integer>> sets, IntUnaryOperator weightOf, Set<Integer> takers, int moves) {
+    List<Integer> unmoved = new ArrayList<>();
+    for (int i = 0; i < sets.size(); i++) {
+      count(sets.get(i), weightOf.applyAsInt(i));
+      unmoved.add(i);
+    }
+    List<List<Integer>> evened = new ArrayList<>(sets);
+    for (int made = 0; made < moves; made++) {
+      Move best = null;
+      for (int i : unmoved) {
+        best = betterMove(best, i, sets.get(i), weightOf.applyAsInt(i), takers);
+      }
+      if (best == null) {
+        break;
+      }
+      List<Integer> set = new ArrayList<>(sets.get(best.set));
+      set.set(set.indexOf(best.from), best.to);
+      evened.set(best.set, List.copyOf(set));
+      loads[best.from] -= weightOf.applyAsInt(best.set);
+      loads[best.to] += weightOf.applyAsInt(best.set);
+      unmoved.remove(Integer.valueOf(best.set));
+    }
+    return List.copyOf(evened);
+  }
+
+  private @Nullable Move betterMove(
+      @Nullable Move known, int index, List<Integer> set, int weight, Set<Integer> takers) {
+    Move best = known;
+    for (int from : set) {
+      for (int to : takers) {
+        long gap = loads[from] - loads[to];
+        if (gap > weight
+            && (best == null || gap > best.gap)
+            && !set.contains(to)
+            && staysSpread(set, from, to)) {
+          best = new Move(index, from, to, gap);
+        }
+      }
+    }
+    return best;
+  }
+
+  private boolean staysSpread(List<Integer> set, int from, int to) {
+    List<Integer> kept = set.stream().filter(node -> node != from).toList();
+    return alike(kept, to, Placement.Node::host) <= alike(kept, from, Placement.Node::host)
+        && alike(kept, to, Placement.Node::site) <= alike(kept, from, Placement.Node::site);
   }
 
   void count(List<Integer> set, int weight) {

@@ -91,6 +91,39 @@ public final class PlacementPlanner {
   }
 
   /**
+   * The next placement, in which up to that many squads have one replica on a less loaded node
+   * among the live ones. Empty if no move would even the load.
+   */
+  static Optional<Placement> rebalance(Configuration current, Set<Integer> live, int moves) {
+    Placement placement = current.placement();
+    Roster roster = new Roster(current.mission());
+    List<List<Integer>> squads =
+        new NodeLoads(placement.nodes())
+            .even(
+                placement.squadReplicas(),
+                squad -> roster.members(squad).size(),
+                takers(current, live),
+                moves);
+    return squads.equals(placement.squadReplicas())
+        ? Optional.empty()
+        : Optional.of(
+            new Placement(
+                placement.version() + 1,
+                placement.nodes(),
+                placement.stripes(),
+                squads,
+                placement.shardMembers(),
+                placement.controlMembers(),
+                placement.shardOfPlace()));
+  }
+
+  private static Set<Integer> takers(Configuration current, Set<Integer> live) {
+    Set<Integer> takers = new TreeSet<>(live);
+    NodeChanges.drained(current).forEach(takers::remove);
+    return takers;
+  }
+
+  /**
    * The next placement, in which live nodes take over all that a dead one held. Every other replica
    * keeps its position. A squad whose last newcomer is not yet filled waits. Empty if nothing can
    * move.
@@ -98,8 +131,7 @@ public final class PlacementPlanner {
   public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) {
     Placement placement = current.placement();
     Roster roster = new Roster(current.mission());
-    Set<Integer> spares = new TreeSet<>(live);
-    NodeChanges.drained(current).forEach(spares::remove);
+    Set<Integer> spares = takers(current, live);
     NodeLoads agentLoads = new NodeLoads(placement.nodes());
     List<List<Integer>> squads =
         agentLoads.replace(

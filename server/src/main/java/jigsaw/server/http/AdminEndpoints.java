@@ -70,7 +70,9 @@ final class AdminEndpoints {
   Reply.Endpoint serving(String name, Action action) {
     return (request, reply) -> {
       try {
-        JsonNode body = bodyOf(request, action);
+        JsonNode body =
+            bodyOf(
+                request, Stream.concat(action.fields().stream(), COMMON_FIELDS.stream()).toList());
         Administration.Change change = action.read(body);
         reply.document(
             body.path("dry_run").asBoolean(false)
@@ -80,6 +82,15 @@ final class AdminEndpoints {
         throw ApiException.badRequest(String.valueOf(e.getMessage()));
       }
     };
+  }
+
+  /** An order whose body says only who gives it and why. */
+  static Order plainOrderIn(Context request, String action) {
+    try {
+      return orderIn(bodyOf(request, List.of("id", "who", "reason")), action);
+    } catch (IllegalArgumentException | JacksonException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
   }
 
   private ObjectNode rehearse(Administration.Change change) {
@@ -108,12 +119,12 @@ final class AdminEndpoints {
             .toList();
   }
 
-  private static JsonNode bodyOf(Context request, Action action) {
+  private static JsonNode bodyOf(Context request, List<String> known) {
     JsonNode body = Json.MAPPER.readTree(request.bodyAsBytes());
     if (!body.isObject()) {
       throw new IllegalArgumentException("the body must be one JSON object");
     }
-    List<String> known = Stream.concat(action.fields().stream(), COMMON_FIELDS.stream()).toList();
+
     for (String field : body.propertyNames()) {
       if (!known.contains(field)) {
         throw new IllegalArgumentException("'" + field + "' is not one of the fields " + known);

@@ -17,6 +17,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.net.FileDisk;
 import jigsaw.net.NodeIdentity;
+import jigsaw.server.backup.FreezableHost;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -38,7 +39,8 @@ public final class HttpApi implements AutoCloseable {
   private final OperatorEndpoints operator;
 
   /** Binds the node's HTTP port and starts to serve. */
-  public HttpApi(NodeFolder node, NodeServices services) {
+  public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
+    BackupEndpoint backup = new BackupEndpoint(node.name(), services.administration(), data);
     Supplier<Selections> selections =
         new Derived<>(services.administration()::current, now -> new Selections(now.mission()));
     operator =
@@ -60,6 +62,7 @@ public final class HttpApi implements AutoCloseable {
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before("/v1/*", request -> tokens.get().admit(request));
               route(config, node, services, selections, operator, disk);
+              config.routes.post("/v1/backup", request -> Reply.serve(request, backup::backup));
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);
             });

@@ -6,7 +6,7 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
-/** Reads the orders that add and drain nodes. */
+/** Reads the orders about nodes. */
 final class NodeActions {
   private static final int LAST_BASE_PORT = 65_533;
 
@@ -17,6 +17,10 @@ final class NodeActions {
     actions.put(
         "node-drain",
         AdminActions.of(body -> NodeChanges.drain(AdminEndpoints.text(body, "name")), "name"));
+    actions.put(
+        "node-revoke",
+        AdminActions.of(body -> NodeChanges.revoke(AdminEndpoints.text(body, "name")), "name"));
+    actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
   }
 
   private static Administration.Change add(JsonNode body) {

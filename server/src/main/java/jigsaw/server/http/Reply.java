@@ -88,7 +88,7 @@ final class Reply {
     return begin(LINES);
   }
 
-  private OutputStream begin(String contentType) throws IOException {
+  OutputStream begin(String contentType) throws IOException {
     if (stream == null) {
       request.contentType(contentType);
       stream = new BufferedOutputStream(request.res().getOutputStream());

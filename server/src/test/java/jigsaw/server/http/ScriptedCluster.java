@@ -16,6 +16,8 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Configuration;
+import jigsaw.net.NettyHost;
+import jigsaw.server.backup.FreezableHost;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Point;
@@ -67,7 +69,8 @@ final class ScriptedCluster implements AutoCloseable {
         node,
         new HttpApi(
             folder.node(node),
-            nodes.get(node).services(new Configuration(MISSION, folder.placement()))));
+            nodes.get(node).services(new Configuration(MISSION, folder.placement())),
+            new FreezableHost(new NettyHost(folder.path()), folder.path())));
   }
 
   void stop(int node) {

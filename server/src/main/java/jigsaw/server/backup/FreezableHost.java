@@ -1,0 +1,173 @@
+package jigsaw.server.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+import jigsaw.host.ForwardingFile;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.mission.control.RefusedChangeException;
+import org.jspecify.annotations.Nullable;
+
+/** A host whose data can be backed up while the node works on. */
+public final class FreezableHost implements Host {
+  private final Host host;
+  private final Path root;
+  private final Set<Path> folders = ConcurrentHashMap.newKeySet();
+
+  /** Changes share it. A freeze takes it alone, while it lists the files. */
+  private final ReadWriteLock changes = new ReentrantReadWriteLock();
+
+  private volatile @Nullable FrozenData frozen;
+
+  /** {@code root} is the host's data folder. */
+  public FreezableHost(Host host, Path root) {
+    this.host = host;
+    this.root = root;
+  }
+
+  /** The data as it is now, until that is closed. */
+  public FrozenData freeze() throws IOException {
+    Lock alone = changes.writeLock();
+    alone.lock();
+    try {
+      if (frozen != null) {
+        throw new RefusedChangeException("another backup of this node is under way");
+      }
+      FrozenData data = new FrozenData(root, folders, () -> frozen = null);
+      frozen = data;
+      return data;
+    } finally {
+      alone.unlock();
+    }
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    return host.newLoop(name);
+  }
+
+  @Override
+  public Loop newWorker(String name) {
+    return host.newWorker(name);
+  }
+
+  @Override
+  public Loop newBackgroundWorker(String name) {
+    return host.newBackgroundWorker(name);
+  }
+
+  @Override
+  public RandomGenerator newRandom() {
+    return host.newRandom();
+  }
+
+  @Override
+  public Disk disk(String folder) {
+    Path path = root.resolve(folder);
+    folders.add(path);
+    return new Folder(host.disk(folder), path);
+  }
+
+  private void change(Consumer<FrozenData> precaution, Runnable change) {
+    Lock shared = changes.readLock();
+    shared.lock();
+    try {
+      FrozenData data = frozen;
+      if (data != null) {
+        precaution.accept(data);
+      }
+      change.run();
+    } finally {
+      shared.unlock();
+    }
+  }
+
+  private final class Folder implements Disk {
+    private final Disk disk;
+    private final Path path;
+
+    Folder(Disk disk, Path path) {
+      this.disk = disk;
+      this.path = path;
+    }
+
+    @Override
+    public DiskFile open(String name) {
+      DiskFile file = disk.open(name);
+      try {
+        // An open file may be renamed, so it is known by its inode.
+        return new File(
+            file, Files.readAttributes(path.resolve(name), BasicFileAttributes.class).fileKey());
+      } catch (NoSuchFileException _) {
+        // Another thread has just deleted it, so no backup will find it.
+        return file;
+      } catch (IOException e) {
+        file.close();
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void rename(String from, String to) {
+      change(
+          data -> List.of(from, to).forEach(name -> data.beforeUnlinking(path.resolve(name))),
+          () -> disk.rename(from, to));
+    }
+
+    @Override
+    public void delete(String name) {
+      change(data -> data.beforeUnlinking(path.resolve(name)), () -> disk.delete(name));
+    }
+
+    @Override
+    public List<String> list() {
+      return disk.list();
+    }
+
+    @Override
+    public void syncFolder() {
+      disk.syncFolder();
+    }
+
+    @Override
+    public long freeBytes() {
+      return disk.freeBytes();
+    }
+  }
+
+  private final class File extends ForwardingFile {
+    private final Object key;
+
+    File(DiskFile file, Object key) {
+      super(file);
+      this.key = key;
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer bytes) {
+      change(
+          data -> data.beforeChanging(key, offset, offset + bytes.remaining()),
+          () -> super.write(offset, bytes));
+    }
+
+    @Override
+    public void truncate(long size) {
+      change(data -> data.beforeChanging(key, size, Long.MAX_VALUE), () -> super.truncate(size));
+    }
+  }
+}

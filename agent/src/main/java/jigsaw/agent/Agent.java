@@ -6,9 +6,11 @@ import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;
 import jigsaw.agent.link.Uplink;
 import jigsaw.agent.spool.AgentLog;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
@@ -38,13 +40,21 @@ public final class Agent {
   private final Notary notary;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
+  private final int squad;
   private boolean refusing;
+  private Mission known;
+
+  /** The signing thread's. It is null once a briefing could not be followed. */
+  private @Nullable Rulebook briefed;
 
   Agent(GroupParts group, AgentLog log, Member member) {
     this.group = group;
     this.log = log;
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
+    known = mission;
+    briefed = group.rulebook();
+    squad = group.rulebook().roster().squadOf(log.agent());
     monitor = new AgentMonitor(group.rulebook(), log.agent());
     Route route =
         new Route(
@@ -53,6 +63,10 @@ public final class Agent {
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
     uplink = new Uplink(group.loop(), group.random(), group.rulebook(), log, route, new Answers());
+    ToAgent.Moved recalled = group.tidings().whereIs(squad);
+    if (recalled != null) {
+      uplink.recall(recalled);
+    }
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
     notary = new Notary(group, log, member.key(), name, batcher::add);
@@ -64,6 +78,11 @@ public final class Agent {
   /** Its index in the roster. */
   public int index() {
     return log.agent();
+  }
+
+  /** The latest version that it has heard of. Other agents' roster rows are not kept up. */
+  public Mission mission() {
+    return known;
   }
 
   /**
@@ -142,12 +161,41 @@ public final class Agent {
     group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
   }
 
+  private void compile(byte[] briefing) {
+    if (briefed == null) {
+      return;
+    }
+    try {
+      Rulebook next = group.editions().after(briefed, log.agent(), briefing);
+      briefed = next;
+      group.loop().execute(() -> follow(next));
+    } catch (MalformedException e) {
+      briefed = null;
+      group
+          .loop()
+          .execute(
+              () ->
+                  report(
+                      Trouble.Kind.OUTDATED,
+                      "it cannot follow the mission's change: " + e.getMessage()));
+    }
+  }
+
+  private void follow(Rulebook next) {
+    known = next.mission();
+    monitor.follow(next);
+    long endsMs = Math.min(known.endsMs(), group.stopsMs());
+    group.tidings().keepEnd(known.version(), endsMs);
+    log.endAt(endsMs);
+    scheduleMarker();
+  }
+
   private void scheduleMarker() {
     Mission mission = group.mission();
     long nowMs = group.clockMs().getAsLong();
     if (recorder.windowEndedBy(nowMs)) {
       markerAlarm.ringWithin(MARKER_RETRY_MS);
-    } else if (log.nextWindow() <= mission.lastWindow()) {
+    } else if (log.nextWindow() <= log.lastWindow()) {
       // Under a sealed off the next marker is far away, unless an event breaks the promise.
       long dueInMs = mission.endOf(mission.windowOf(nowMs)) + markerDelayMs - nowMs;
       long previousDueInMs = dueInMs - mission.windowMs();
@@ -189,6 +237,16 @@ public final class Agent {
             Trouble.Kind.REFUSED,
             "%s refused the link (%s): %s".formatted(nodeName, refusal.cause(), refusal.detail()));
       }
+    }
+
+    @Override
+    public void moved(ToAgent.Moved moved) {
+      group.tidings().keep(squad, moved);
+    }
+
+    @Override
+    public void briefed(byte[] briefing) {
+      group.signer().execute(() -> compile(briefing));
     }
 
     @Override

@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 import jigsaw.agent.spool.Spool;
+import jigsaw.agent.spool.Tidings;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.wire.Placement;
@@ -20,9 +22,19 @@ public final class AgentGroup {
    * What a group works for.
    *
    * @param clockMs the agents' clock: the loop's wall clock, unless the past is being played
+   * @param stopsMs they mark no window from then on, however the mission's end changes
    */
   public record Setup(
-      Rulebook rulebook, Placement placement, AgentSettings settings, LongSupplier clockMs) {}
+      Rulebook rulebook,
+      Placement placement,
+      AgentSettings settings,
+      LongSupplier clockMs,
+      long stopsMs) {
+    public Setup(
+        Rulebook rulebook, Placement placement, AgentSettings settings, LongSupplier clockMs) {
+      this(rulebook, placement, settings, clockMs, Mission.NO_END);
+    }
+  }
 
   private final Spool spool;
   private final List<Agent> agents = new ArrayList<>();
@@ -41,7 +53,13 @@ public final class AgentGroup {
       List<Member> members,
       GroupListener listener) {
     List<Integer> indexes = members.stream().map(Member::agent).toList();
-    spool = new Spool(host, loop, folder, setup.rulebook().mission(), indexes, this::diskFailed);
+    Mission enrolled = setup.rulebook().mission();
+    Loop signer = host.newBackgroundWorker(folder + "-sign");
+    Tidings tidings =
+        new Tidings(host.disk(folder + "-tidings"), signer, enrolled, setup.placement());
+    spool =
+        new Spool(
+            host, loop, folder, enrolled.endingAt(tidings.endsMs()), indexes, this::diskFailed);
     GroupParts parts =
         new GroupParts(
             setup.rulebook(),
@@ -49,9 +67,12 @@ public final class AgentGroup {
             setup.settings(),
             setup.clockMs(),
             loop,
-            host.newBackgroundWorker(folder + "-sign"),
+            signer,
             host.newRandom(),
             spool,
+            tidings,
+            new Editions(),
+            setup.stopsMs(),
             listener);
     for (int i = 0; i < members.size(); i++) {
       agents.add(new Agent(parts, spool.logs().get(i), members.get(i)));

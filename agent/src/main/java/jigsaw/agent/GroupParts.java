@@ -3,6 +3,7 @@ package jigsaw.agent;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.spool.Spool;
+import jigsaw.agent.spool.Tidings;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
@@ -18,6 +19,9 @@ record GroupParts(
     Loop signer,
     RandomGenerator random,
     Spool spool,
+    Tidings tidings,
+    Editions editions,
+    long stopsMs,
     GroupListener listener) {
 
   Mission mission() {

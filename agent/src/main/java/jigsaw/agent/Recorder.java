@@ -81,7 +81,7 @@ final class Recorder {
 
   boolean windowEndedBy(long timeMs) {
     long window = log.nextWindow();
-    return window <= mission.lastWindow() && mission.endOf(window) <= timeMs;
+    return window <= log.lastWindow() && mission.endOf(window) <= timeMs;
   }
 
   private long nowMs() {

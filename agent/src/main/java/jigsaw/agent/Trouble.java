@@ -12,6 +12,8 @@ public record Trouble(Kind kind, int agent, String message) {
     REFUSED,
     /** A node will never acknowledge some events or markers. They stay in the spool. */
     REJECTED,
+    /** It cannot read a change of the mission, so some urgent events go with the routine ones. */
+    OUTDATED,
     /** The spool has begun to refuse events. */
     SPOOL_FULL,
     /**

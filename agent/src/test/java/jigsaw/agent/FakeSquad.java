@@ -129,6 +129,7 @@ final class FakeSquad {
               welcomeDelayMs * 1000,
               () -> link.send(new ToAgent.Welcome(version, world.wallMs(), grant()).encode()));
         }
+        case FromAgent.Ask _ -> {}
         case FromAgent.Ping _ ->
             loop.schedule(pongDelayMs * 1000, () -> link.send(new ToAgent.Pong().encode()));
         case FromAgent.Events sent -> {

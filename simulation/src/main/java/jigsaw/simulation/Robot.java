@@ -140,7 +140,8 @@ final class Robot implements GroupListener {
                 setup.rulebook(),
                 setup.placement(),
                 bulky ? SMALL_SPOOL : AgentSettings.DEFAULT,
-                loop::wallMs),
+                loop::wallMs,
+                setup.mission().endsMs()),
             List.of(new Member(index, Setup.key(index), dialer)),
             this);
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {

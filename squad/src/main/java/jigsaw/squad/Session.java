@@ -20,6 +20,7 @@ final class Session {
 
   final AgentReplica agent;
   final String key;
+  long nextPageMs = Long.MIN_VALUE;
   private final StripeContext stripe;
   private final Link link;
   private final int version;

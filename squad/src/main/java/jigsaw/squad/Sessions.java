@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
 import jigsaw.wire.Placement;
@@ -28,12 +29,14 @@ final class Sessions {
   private final Reports reports;
   private final Signatures signatures;
   private final Acknowledgements acknowledgements;
+  private final BriefingDesk briefings;
   private final Intake live;
   private final Intake replay;
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
 
   private int uncheckedHellos;
   private Placement placement;
+  private int edition;
 
   Sessions(
       StripeContext stripe,
@@ -45,6 +48,8 @@ final class Sessions {
       Placement placement) {
     this.placement = placement;
     this.stripe = stripe;
+    this.edition = stripe.mission().edition();
+    this.briefings = new BriefingDesk(stripe);
     this.logs = logs;
     this.replicas = replicas;
     this.reports = reports;
@@ -74,14 +79,17 @@ final class Sessions {
     return caller;
   }
 
-  /** Tells the agents whose squads have moved. */
+  /** Tells the agents whose squads have moved, and all of them if the mission has changed. */
   void follow(Placement next) {
     Placement before = placement;
     placement = next;
+    boolean changed = edition != stripe.mission().edition();
+    edition = stripe.mission().edition();
     byAgent.forEach(
         (agent, sessions) -> {
           int squad = agent.squad.index;
-          if (!next.squadReplicas().get(squad).equals(before.squadReplicas().get(squad))) {
+          if (changed
+              || !next.squadReplicas().get(squad).equals(before.squadReplicas().get(squad))) {
             sessions.forEach(session -> session.send(ToAgent.Moved.of(next, squad)));
           }
         });
@@ -159,6 +167,8 @@ final class Sessions {
     if (tag == FromAgent.PING && frame.length == 1) {
       acknowledgements.onPing(session);
       session.send(new ToAgent.Pong());
+    } else if (tag == FromAgent.ASK) {
+      brief(session, frame);
     } else if (tag < FromAgent.EVENTS) {
       breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
     } else if (!session.spend(lane, frame.length)) {
@@ -167,6 +177,17 @@ final class Sessions {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
     } else {
       (lane == Lane.LIVE ? live : replay).take(session, frame);
+    }
+  }
+
+  private void brief(Session session, byte[] frame) {
+    try {
+      briefings.answer(
+          session,
+          (FromAgent.Ask) FromAgent.decode(session.agent.index, frame),
+          placement.version());
+    } catch (MalformedException e) {
+      breach(session, String.valueOf(e.getMessage()));
     }
   }
 

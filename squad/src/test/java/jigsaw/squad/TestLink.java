@@ -112,7 +112,7 @@ final class TestLink implements Link.Handler {
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());
-      case ToAgent.Pong _, ToAgent.Moved _ -> {}
+      case ToAgent.Pong _, ToAgent.Moved _, ToAgent.Page _ -> {}
     }
     sendBacklog();
   }

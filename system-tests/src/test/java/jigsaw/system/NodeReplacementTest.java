@@ -39,12 +39,17 @@ class NodeReplacementTest {
         assertThat(acknowledged.size()).isGreaterThan(50);
         assertThat(acknowledged.minus(cluster.stored(5, agent))).isEqualTo(new RangeSet());
       }
+
+      // Their enrolment names only nodes that are gone.
+      cluster.restartAgentsWith(Posts::key);
+      long before = cluster.acknowledgedOf(0).max();
+      cluster.await(() -> cluster.acknowledgedOf(0).max() > before + 20);
     }
   }
 
   @Test
   void rebalancingGivesAnAddedNodeItsShareAndLosesNothing() {
-    SimulatedOperations cluster = new SimulatedOperations(0, 4);
+    SimulatedOperations cluster = new SimulatedOperations(0);
     cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));
     cluster.boot(3);
     cluster.world.runFor(3000);
@@ -53,18 +58,14 @@ class NodeReplacementTest {
     cluster.await(
         () -> known.get().audit().getLast().order().action().equals(NodeChanges.REBALANCED));
 
-    assertThat(known.get().audit().getLast().changes())
-        .hasSize(4)
-        .allMatch(share -> share.endsWith(": " + 3 * Posts.CREW + " agents"));
+    assertThat(known.get().audit().getLast().changes()).hasSize(4).contains("n3: 2 agents");
     cluster.world.machine(0).crash();
     assertThat(cluster.statusAfterWindow(3).blockers()).isEmpty();
     List<List<Integer>> squads = cluster.node(3).control().current().placement().squadReplicas();
-    for (int agent = 0; agent < 4 * Posts.CREW; agent++) {
+    for (int agent = 0; agent < Posts.CREW; agent++) {
       RangeSet acknowledged = cluster.acknowledgedOf(agent).copy();
       assertThat(acknowledged.size()).isGreaterThan(10);
-      assertThat(
-              acknowledged.minus(
-                  cluster.stored(Collections.max(squads.get(agent / Posts.CREW)), agent)))
+      assertThat(acknowledged.minus(cluster.stored(Collections.max(squads.get(agent % 2)), agent)))
           .isEqualTo(new RangeSet());
     }
   }

@@ -180,7 +180,11 @@ final class ScriptedAgent {
             ackedWindows.addAll(ack.windows());
             credit = ack.credit();
           }
-          case ToAgent.Hint _, ToAgent.Moved _, ToAgent.Nudge _, ToAgent.Pong _ -> {}
+          case ToAgent.Hint _,
+              ToAgent.Moved _,
+              ToAgent.Page _,
+              ToAgent.Nudge _,
+              ToAgent.Pong _ -> {}
         }
       }
       flush();

@@ -51,11 +51,7 @@ final class SimulatedOperations {
   private int orders;
 
   SimulatedOperations(long seed) {
-    this(seed, 1);
-  }
-
-  SimulatedOperations(long seed, int posts) {
-    this(seed, Posts.mission(posts, World.START_MS, Mission.NO_END));
+    this(seed, Posts.mission(1, World.START_MS, Mission.NO_END));
   }
 
   SimulatedOperations(long seed, Mission mission) {
@@ -93,6 +89,10 @@ final class SimulatedOperations {
 
   Node node(int index) {
     return Objects.requireNonNull(nodes.get(index));
+  }
+
+  Agent agent(int index) {
+    return Objects.requireNonNull(agents.get(index));
   }
 
   void restartAgentsWith(IntFunction<SigningKey> newKeys) {

@@ -37,6 +37,8 @@ final class Replicas implements Session.Owner {
 
     /** The session is no longer among the open ones. */
     void lost(Session session);
+
+    void moved(ToAgent.Moved moved);
   }
 
   final Suspicion suspicion = new Suspicion();
@@ -150,8 +152,10 @@ final class Replicas implements Session.Owner {
         drop(replaced);
       }
     }
-    if (message instanceof ToAgent.Moved moved) {
-      follow(moved);
+    if (message instanceof ToAgent.Moved moved && moved.placementVersion() > placementVersion) {
+      placementVersion = moved.placementVersion();
+      use(moved);
+      listener.moved(moved);
     }
     listener.heard(session, message);
     if (message instanceof ToAgent.Refused refused) {
@@ -165,12 +169,11 @@ final class Replicas implements Session.Owner {
   }
 
   /** A newcomer takes the rank of the node that it replaces, so the squad stays evenly spread. */
-  private void follow(ToAgent.Moved moved) {
+  void use(ToAgent.Moved moved) {
     List<Integer> placed = moved.replicas().stream().map(ToAgent.Moved.Replica::node).toList();
-    if (moved.placementVersion() <= placementVersion || placed.size() != redialers.size()) {
+    if (placed.size() != redialers.size()) {
       return;
     }
-    placementVersion = moved.placementVersion();
     moved.replicas().forEach(at -> dialer.learn(at.node(), at.name(), at.host(), at.port()));
     List<Integer> newcomers = new ArrayList<>(placed);
     redialers.forEach(redialer -> newcomers.remove(Integer.valueOf(redialer.node)));

@@ -152,6 +152,10 @@ final class Session implements Link.Handler {
     return true;
   }
 
+  void ask(FromAgent.Ask ask) {
+    Objects.requireNonNull(link).send(ask.encode());
+  }
+
   boolean hasCredit(Lane lane) {
     return sentBytes[lane.ordinal()] < limitBytes[lane.ordinal()];
   }
@@ -199,7 +203,11 @@ final class Session implements Link.Handler {
       }
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pong _ -> ponged();
-      case ToAgent.Reject _, ToAgent.Moved _, ToAgent.Nudge _, ToAgent.Refused _ -> {}
+      case ToAgent.Reject _,
+          ToAgent.Moved _,
+          ToAgent.Page _,
+          ToAgent.Nudge _,
+          ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);
   }

@@ -14,6 +14,7 @@ import jigsaw.host.Loop;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one agent's synced events and signed markers to its replicas until they are acknowledged.
@@ -38,6 +39,12 @@ public final class Uplink {
     void refused(int node, ToAgent.Refused refusal);
 
     void hinted(long hotRules);
+
+    /** The agent now uses these replicas. */
+    void moved(ToAgent.Moved moved);
+
+    /** A whole briefing, which follows on the one before. */
+    void briefed(byte[] briefing);
   }
 
   private final Loop loop;
@@ -46,6 +53,7 @@ public final class Uplink {
   private final Replicas replicas;
   private final Failover failover;
   private final Backlog backlog;
+  private final BriefingFetch briefing;
   private final DueGate gate;
   private final Alarm alarm;
   private final Alarm starter;
@@ -70,6 +78,9 @@ public final class Uplink {
     this.listener = listener;
     replicas = new Replicas(route, loop, random, new Answers());
     failover = new Failover(replicas, random);
+    briefing =
+        new BriefingFetch(
+            loop, random, rulebook.mission().edition(), this::openSession, listener::briefed);
     backlog = new Backlog(log);
     gate = new DueGate(loop, rulebook.mission());
     recentMs = rulebook.recentMs();
@@ -83,6 +94,13 @@ public final class Uplink {
             });
     unanswered.events().addAll(log.unacknowledgedEvents());
     backlog.waiting.addAll(unanswered);
+  }
+
+  /**
+   * Begins with the replicas that an earlier run heard of. Whatever a node now says overrides it.
+   */
+  public void recall(ToAgent.Moved moved) {
+    replicas.use(moved);
   }
 
   /** Starts to call the replicas after the delay. */
@@ -130,8 +148,14 @@ public final class Uplink {
   public void close() {
     running = false;
     starter.stop();
+    briefing.close();
     alarm.stop();
     replicas.close();
+  }
+
+  private @Nullable Session openSession() {
+    Session session = failover.active();
+    return replicas.open().contains(session) ? session : null;
   }
 
   private void launch(Flight flight) {
@@ -271,9 +295,16 @@ public final class Uplink {
         case ToAgent.Refused refusal -> listener.refused(session.node, refusal);
         case ToAgent.Nudge nudge -> failover.suspect(nudge.node());
         case ToAgent.Welcome _ -> flights.resume();
-        case ToAgent.Moved _, ToAgent.Hint _, ToAgent.Pong _ -> {}
+        case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
+        case ToAgent.Page page -> briefing.heard(page);
+        case ToAgent.Hint _, ToAgent.Pong _ -> {}
       }
       review();
+    }
+
+    @Override
+    public void moved(ToAgent.Moved moved) {
+      listener.moved(moved);
     }
 
     @Override

@@ -29,7 +29,7 @@ public final class AgentLog {
 
   private final int slot;
   private final int agent;
-  private final Mission mission;
+  private Mission mission;
   private final HeldEvents held = new HeldEvents();
   private final NavigableMap<Long, Marker> markers = new TreeMap<>();
   private RangeSet acknowledged = new RangeSet();
@@ -74,6 +74,14 @@ public final class AgentLog {
   /** Takes back what was vouched for after this time. */
   public void retract(long timeMs) {
     vouchedMs = Math.min(vouchedMs, timeMs);
+  }
+
+  public long lastWindow() {
+    return mission.lastWindow();
+  }
+
+  public void endAt(long endsMs) {
+    mission = mission.endingAt(endsMs);
   }
 
   /** The window whose marker comes next. Windows under a sealed {@code off} need none. */
@@ -166,11 +174,10 @@ public final class AgentLog {
     vouchedMs = Math.max(event.timeMs(), hasUntil ? event.value() : 0);
   }
 
-  /** Closes the next window. */
-  Marker mark(boolean withinLimits) {
+  /** Closes the window that is, or was when it was first marked, the next. */
+  Marker mark(long window, boolean withinLimits) {
     long before = markedSeq();
-    Marker marker =
-        new Marker(agent, nextWindow(), lastSeq(), chain.close(), withinLimits, new byte[0]);
+    Marker marker = new Marker(agent, window, lastSeq(), chain.close(), withinLimits, new byte[0]);
     markers.put(marker.window(), marker);
     lastMarker = marker;
     vouch(mission.endOf(marker.window()));

@@ -101,7 +101,7 @@ public final class Spool {
 
   /** Closes the log's next window. */
   public void mark(AgentLog log, boolean withinLimits) {
-    SpoolFormat.writeMarker(log, log.mark(withinLimits), unwritten);
+    SpoolFormat.writeMarker(log, log.mark(log.nextWindow(), withinLimits), unwritten);
   }
 
   /** While this stays the same, a task that waits for a sync also covers what is appended later. */

@@ -15,7 +15,7 @@ import jigsaw.core.spec.Mission;
 final class SpoolFormat {
   private static final int VERSION = 2;
 
-  /** Its snapshots are the same, and its logs have no {@link #NEXT_EVENT}. */
+  /** Its snapshots are the same, and its logs have only the first two kinds of record. */
   private static final int RELEASED_VERSION = 1;
 
   private static final int MARKER = 0;
@@ -23,6 +23,9 @@ final class SpoolFormat {
 
   /** An event relative to its agent's last. */
   private static final int NEXT_EVENT = 2;
+
+  /** Which window comes next depends on the mission's end, which may have changed by a restart. */
+  private static final int MARKER_OF_WINDOW = 3;
 
   private SpoolFormat() {}
 
@@ -60,14 +63,15 @@ final class SpoolFormat {
 
   /** The rest of a marker follows from the log before it. */
   static void writeMarker(AgentLog log, Marker marker, ByteWriter out) {
-    out.varint(log.slot()).u8(MARKER).bool(marker.withinLimits());
+    out.varint(log.slot()).u8(MARKER_OF_WINDOW).varint(marker.window()).bool(marker.withinLimits());
   }
 
   static void replay(List<AgentLog> logs, ByteReader block) {
     while (block.remaining() > 0) {
       AgentLog log = logs.get(block.index(logs.size()));
       switch (block.u8()) {
-        case MARKER -> log.mark(block.bool());
+        case MARKER -> log.mark(log.nextWindow(), block.bool());
+        case MARKER_OF_WINDOW -> log.mark(block.varint(), block.bool());
         case WHOLE_EVENT ->
             log.add(EventCodec.read(log.lastSeq() + 1, EventCodec.ORIGIN, block), new ByteWriter());
         case NEXT_EVENT ->

@@ -37,7 +37,7 @@ class ParserFuzzTest {
           Event.collect(0, seq, seq, "kind", "site")
               .stamped(seq, World.START_MS + 4000L * (seq - 1));
       if (seq == 4) {
-        SpoolFormat.writeMarker(log, log.mark(true), out);
+        SpoolFormat.writeMarker(log, log.mark(log.nextWindow(), true), out);
       }
       log.add(event, SpoolFormat.beginEvent(log, out));
     }

@@ -19,11 +19,16 @@ public record Amendment(Mission mission, List<String> changes) {
   public static Amendment apply(Mission current, Mission stated, long fromMs) {
     requireSame("name", current.name(), stated.name());
     requireSame("starts", current.startsMs(), stated.startsMs());
-    requireSame("ends", current.endsMs(), stated.endsMs());
+
     requireSame("window", current.windowMs(), stated.windowMs());
     requireSame("position_error", current.positionErrorM(), stated.positionErrorM());
     long edgeMs = changeEdge(current, fromMs);
     Draft draft = new Draft(current);
+    if (stated.endsMs() < edgeMs) {
+      throw new IllegalArgumentException(
+          "'ends' lies before " + Instant.ofEpochMilli(edgeMs) + ", from when the change applies");
+    }
+    draft.endAt(stated.endsMs());
     new RuleChanges(draft, edgeMs).apply(stated.rules());
     new RosterChanges(draft, edgeMs).apply(stated);
     if (draft.isUnchanged()) {

@@ -22,7 +22,10 @@ final class Draft {
   private final Map<Integer, Service> services;
   private final List<String> changes = new ArrayList<>();
 
+  private long endsMs;
+
   Draft(Mission current) {
+    endsMs = current.endsMs();
     this.current = current;
     agents = new ArrayList<>(current.agents());
     areas = new ArrayList<>(current.areas());
@@ -49,6 +52,17 @@ final class Draft {
     agents.add(spec.withStart(at == null ? null : new Fix(fromMs, at.latE7(), at.lonE7())));
   }
 
+  void endAt(long newEndsMs) {
+    if (newEndsMs != endsMs) {
+      note("~ ends: " + endWord(endsMs) + " -> " + endWord(newEndsMs));
+      endsMs = newEndsMs;
+    }
+  }
+
+  private static String endWord(long ms) {
+    return ms == Mission.NO_END ? "never" : Instant.ofEpochMilli(ms).toString();
+  }
+
   void note(String change) {
     changes.add(change);
   }
@@ -66,7 +80,7 @@ final class Draft {
             current.name(),
             current.version() + 1,
             current.startsMs(),
-            current.endsMs(),
+            endsMs,
             current.windowMs(),
             current.positionErrorM(),
             List.copyOf(agents),

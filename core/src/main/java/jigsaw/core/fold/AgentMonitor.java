@@ -6,22 +6,43 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
 
 /** An agent's own partial state: which of its events are urgent, and its verdict on its limits. */
 public final class AgentMonitor {
   private final long startsMs;
-  private final Watch[] watches;
-  private final LimitsCheck limits;
+  private final int agent;
   private final RangeSet breachedWindows = new RangeSet();
+  private Watch[] watches;
+  private LimitsCheck limits;
+  private Career career;
   private long hotRules;
 
   public AgentMonitor(Rulebook rulebook, int agent) {
-    AgentSpec spec = rulebook.mission().agents().get(agent);
+    this.agent = agent;
     startsMs = rulebook.mission().countsFromMs(agent);
-    watches = rulebook.rules().stream().map(rule -> rule.newWatch(spec)).toArray(Watch[]::new);
-    limits =
-        new LimitsCheck(
-            rulebook, agent, (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
+    career = rulebook.mission().career(agent);
+    watches = newWatches(rulebook);
+    limits = newLimits(rulebook);
+  }
+
+  /** Goes on under a later version. What it has seen of each place is news again, once. */
+  public void follow(Rulebook rulebook) {
+    watches = newWatches(rulebook);
+    if (!career.equals(rulebook.mission().career(agent))) {
+      career = rulebook.mission().career(agent);
+      limits = newLimits(rulebook);
+    }
+  }
+
+  private Watch[] newWatches(Rulebook rulebook) {
+    AgentSpec spec = rulebook.mission().agents().get(agent);
+    return rulebook.rules().stream().map(rule -> rule.newWatch(spec)).toArray(Watch[]::new);
+  }
+
+  private LimitsCheck newLimits(Rulebook rulebook) {
+    return new LimitsCheck(
+        rulebook, agent, (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
   }
 
   /** Takes the agent's next event, already numbered. */

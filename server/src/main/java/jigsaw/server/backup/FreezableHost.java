@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
-import jigsaw.host.ForwardingFile;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.RefusedChangeException;
@@ -97,18 +97,17 @@ public final class FreezableHost implements Host {
     }
   }
 
-  private final class Folder implements Disk {
-    private final Disk disk;
+  private final class Folder extends Forwarding.ToDisk {
     private final Path path;
 
     Folder(Disk disk, Path path) {
-      this.disk = disk;
+      super(disk);
       this.path = path;
     }
 
     @Override
     public DiskFile open(String name) {
-      DiskFile file = disk.open(name);
+      DiskFile file = super.open(name);
       try {
         // An open file may be renamed, so it is known by its inode.
         return new File(
@@ -126,31 +125,16 @@ public final class FreezableHost implements Host {
     public void rename(String from, String to) {
       change(
           data -> List.of(from, to).forEach(name -> data.beforeUnlinking(path.resolve(name))),
-          () -> disk.rename(from, to));
+          () -> super.rename(from, to));
     }
 
     @Override
     public void delete(String name) {
-      change(data -> data.beforeUnlinking(path.resolve(name)), () -> disk.delete(name));
-    }
-
-    @Override
-    public List<String> list() {
-      return disk.list();
-    }
-
-    @Override
-    public void syncFolder() {
-      disk.syncFolder();
-    }
-
-    @Override
-    public long freeBytes() {
-      return disk.freeBytes();
+      change(data -> data.beforeUnlinking(path.resolve(name)), () -> super.delete(name));
     }
   }
 
-  private final class File extends ForwardingFile {
+  private final class File extends Forwarding.ToFile {
     private final Object key;
 
     File(DiskFile file, Object key) {

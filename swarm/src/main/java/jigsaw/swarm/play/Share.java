@@ -83,7 +83,12 @@ final class Share implements GroupListener {
 
     TraceClock clock = new TraceClock();
     AgentGroup.Setup setup =
-        new AgentGroup.Setup(stage.rulebook(), stage.placement(), SETTINGS, clock);
+        new AgentGroup.Setup(
+            stage.rulebook(),
+            stage.placement(),
+            SETTINGS,
+            clock,
+            stage.rulebook().mission().endsMs());
     AgentGroup group = new AgentGroup(stage.host(), loop, "spool-" + index, setup, members, this);
     Map<Integer, Unit> units = new LinkedHashMap<>();
     for (int i = 0; i < members.size(); i++) {

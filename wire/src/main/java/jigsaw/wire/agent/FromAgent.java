@@ -17,6 +17,7 @@ public sealed interface FromAgent {
 
   int HELLO = 0x01;
   int PING = 0x02;
+  int ASK = 0x03;
 
   /** The lowest bit of this tag says replay lane, and the next says urgent. */
   int EVENTS = 0x04;
@@ -102,6 +103,7 @@ public sealed interface FromAgent {
                   in.varint(),
                   in.raw(Marker.SIGNATURE_BYTES));
           case PING -> new Ping();
+          case ASK -> new Ask(in.index(), in.index());
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
           case MARKERS, MARKERS + 1 -> new Markers(lane, in.list(from -> Marker.read(agent, from)));
@@ -138,6 +140,19 @@ public sealed interface FromAgent {
     @Override
     public byte[] encode() {
       return new byte[] {PING};
+    }
+  }
+
+  /**
+   * Asks for a {@link ToAgent.Page} of how the mission has changed. It needs no credit.
+   *
+   * @param edition how many changes the agent knows
+   * @param offset how many bytes of the briefing it has
+   */
+  record Ask(int edition, int offset) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(ASK).varint(edition).varint(offset).toBytes();
     }
   }
 

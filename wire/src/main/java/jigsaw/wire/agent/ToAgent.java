@@ -17,6 +17,7 @@ public sealed interface ToAgent {
   int PONG = 0x16;
   int MOVED = 0x17;
   int NUDGE = 0x18;
+  int PAGE = 0x19;
 
   byte[] encode();
 
@@ -38,6 +39,13 @@ public sealed interface ToAgent {
           case HINT -> new Hint(in.varint());
           case PONG -> new Pong();
           case NUDGE -> new Nudge(in.index());
+          case PAGE ->
+              new Page(
+                  in.varint(),
+                  new FromAgent.Ask(in.index(), in.index()),
+                  in.index(),
+                  in.bool(),
+                  in.blob());
           case MOVED ->
               new Moved(
                   in.varint(),
@@ -154,6 +162,26 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter().u8(HINT).varint(hotRules).toBytes();
+    }
+  }
+
+  /**
+   * Answers an Ask with the next bytes of a briefing. All nodes give the same bytes for the same
+   * two editions.
+   *
+   * @param edition the one that the briefing leads to
+   */
+  record Page(long placementVersion, FromAgent.Ask ask, int edition, boolean last, byte[] bytes)
+      implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(PAGE).varint(placementVersion);
+      return out.varint(ask.edition())
+          .varint(ask.offset())
+          .varint(edition)
+          .bool(last)
+          .blob(bytes)
+          .toBytes();
     }
   }
 

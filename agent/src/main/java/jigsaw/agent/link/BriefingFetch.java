@@ -1,0 +1,96 @@
+package jigsaw.agent.link;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Loop;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks how the mission has changed whenever the placement has, as every change of the mission makes
+ * a new one. It takes a page at a time, on whichever link is active, so live traffic goes between.
+ */
+final class BriefingFetch {
+  /** A change applies at least 3 s after it is made, and a fleet need not ask all at once. */
+  private static final long SPREAD_MS = 1500;
+
+  private static final long PAGE_PAUSE_MS = 50;
+  private static final long RETRY_MS = 2000;
+  private static final int MAX_BYTES = 8 << 20;
+
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final Supplier<@Nullable Session> active;
+  private final Consumer<byte[]> briefed;
+  private final Alarm alarm;
+  private ByteWriter received = new ByteWriter(0);
+  private int edition;
+  private int comingEdition;
+  private long announcedVersion;
+  private long answeredVersion;
+
+  BriefingFetch(
+      Loop loop,
+      RandomGenerator random,
+      int edition,
+      Supplier<@Nullable Session> active,
+      Consumer<byte[]> briefed) {
+    this.loop = loop;
+    this.random = random;
+    this.edition = edition;
+    this.active = active;
+    this.briefed = briefed;
+    alarm = new Alarm(loop, this::ask);
+  }
+
+  void announced(long placementVersion) {
+    if (placementVersion > announcedVersion) {
+      announcedVersion = placementVersion;
+      alarm.ringWithin(random.nextLong(SPREAD_MS));
+    }
+  }
+
+  void heard(ToAgent.Page page) {
+    if (!page.ask().equals(question())) {
+      return;
+    }
+    boolean continues = received.size() == 0 || page.edition() == comingEdition;
+    comingEdition = page.edition();
+    if (!continues || received.size() > MAX_BYTES) {
+      received = new ByteWriter(0);
+    } else {
+      received.raw(page.bytes());
+    }
+    if (!continues || !page.last()) {
+      alarm.ringWithin(PAGE_PAUSE_MS);
+      return;
+    }
+    answeredVersion = Math.max(answeredVersion, page.placementVersion());
+    if (comingEdition > edition) {
+      edition = comingEdition;
+      briefed.accept(received.toBytes());
+    }
+    received = new ByteWriter(0);
+  }
+
+  void close() {
+    alarm.stop();
+  }
+
+  private FromAgent.Ask question() {
+    return new FromAgent.Ask(edition, received.size());
+  }
+
+  private void ask() {
+    if (answeredVersion < announcedVersion) {
+      Session session = active.get();
+      if (session != null && session.healthy(Alarm.nowMs(loop))) {
+        session.ask(question());
+      }
+      alarm.ringWithin(RETRY_MS);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package jigsaw.agent.spool;
+
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Disk;
+import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a group must still know after a restart out of range, though its enrolment is older: where
+ * its squads are, and when the mission ends. A damaged file counts as none.
+ */
+public final class Tidings {
+  private static final String FILE = "tidings";
+  private static final int FORMAT = 1;
+
+  private final Disk disk;
+  private final Loop worker;
+  private final Map<Integer, ToAgent.Moved> bySquad = new TreeMap<>();
+  private int missionVersion;
+  private long endsMs;
+
+  public Tidings(Disk disk, Loop worker, Mission mission, Placement placement) {
+    this.disk = disk;
+    this.worker = worker;
+    missionVersion = mission.version();
+    endsMs = mission.endsMs();
+    byte[] file = disk.readAll(FILE);
+    for (ByteReader in : Blocks.read(FILE, file == null ? new byte[0] : file)) {
+      in.version(FORMAT, "the agent's tidings");
+      int storedVersion = in.index();
+      long storedEndsMs = in.varint();
+      if (storedVersion > missionVersion) {
+        missionVersion = storedVersion;
+        endsMs = storedEndsMs;
+      }
+      for (int left = in.count(); left > 0; left--) {
+        int squad = in.index();
+        if (ToAgent.decode(in.blob()) instanceof ToAgent.Moved moved
+            && moved.placementVersion() > placement.version()) {
+          bySquad.put(squad, moved);
+        }
+      }
+    }
+  }
+
+  public long endsMs() {
+    return endsMs;
+  }
+
+  public ToAgent.@Nullable Moved whereIs(int squad) {
+    return bySquad.get(squad);
+  }
+
+  public void keep(int squad, ToAgent.Moved moved) {
+    ToAgent.Moved before = bySquad.put(squad, moved);
+    if (before == null || !before.replicas().equals(moved.replicas())) {
+      store();
+    }
+  }
+
+  public void keepEnd(int version, long newEndsMs) {
+    if (version > missionVersion && newEndsMs != endsMs) {
+      missionVersion = version;
+      endsMs = newEndsMs;
+      store();
+    }
+  }
+
+  private void store() {
+    byte[] content = Blocks.frame(encode()).array();
+    worker.execute(
+        () -> {
+          try {
+            disk.replace(FILE, content);
+          } catch (UncheckedIOException _) {
+            // The spool shares this disk and reports it. A restart hears the tidings again.
+          }
+        });
+  }
+
+  private byte[] encode() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(missionVersion).varint(endsMs);
+    out.list(
+        bySquad.entrySet(), (kept, to) -> to.varint(kept.getKey()).blob(kept.getValue().encode()));
+    return out.toBytes();
+  }
+}

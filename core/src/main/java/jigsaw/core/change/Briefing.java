@@ -1,0 +1,126 @@
+package jigsaw.core.change;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.History;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Service;
+import jigsaw.core.spec.Span;
+
+/**
+ * What an agent needs of the changes since the edition that it knows: the end, the rules and
+ * places, and its own limits. It leaves out the rest of the roster, which is most of a mission. The
+ * part for all agents comes first, and {@link #forAgent} follows it.
+ */
+public final class Briefing {
+  private static final int VERSION = 1;
+
+  private Briefing() {}
+
+  /** A mission with no roster and only the added places; then the places that have ended. */
+  public static byte[] forAll(Mission latest, int knownEdition) {
+    long sinceMs = latest.history().agreesWithUntilMs(knownEdition);
+    List<RuleSpec> added = new ArrayList<>();
+    ByteWriter ended = new ByteWriter();
+    for (RuleSpec rule : latest.rules()) {
+      List<PlaceSpec> places = rule.places();
+      int known = (int) places.stream().filter(p -> p.span().edition() <= knownEdition).count();
+      added.add(rule.withPlaces(places.subList(known, places.size())));
+      ended.list(
+          IntStream.range(0, known)
+              .filter(i -> !places.get(i).span().open() && places.get(i).span().toMs() >= sinceMs)
+              .boxed()
+              .toList(),
+          (place, out) -> out.varint(place).varint(places.get(place).span().toMs()));
+    }
+    byte[] news = MissionCodec.encode(with(latest, List.of(), List.of(), added, Map.of()));
+    return new ByteWriter().u8(VERSION).blob(news).raw(ended.toBytes()).toBytes();
+  }
+
+  /** A mission with only that agent and the areas. It is empty unless its limits have changed. */
+  public static byte[] forAgent(Mission latest, int knownEdition, int agent) {
+    long sinceMs = latest.history().agreesWithUntilMs(knownEdition);
+    AgentSpec row = latest.agents().get(agent);
+    Service service = latest.service(agent);
+    if (service.earlierRows().stream()
+        .allMatch(earlier -> earlier.untilMs() < sinceMs || sameLimits(earlier.spec(), row))) {
+      return new byte[0];
+    }
+    return MissionCodec.encode(
+        with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, service)));
+  }
+
+  /**
+   * The mission as that agent now knows it. Other agents' rows stay as they were.
+   *
+   * @throws MalformedException if the briefing is not one for this mission
+   */
+  public static Mission apply(Mission known, int agent, byte[] briefing) {
+    ByteReader in = new ByteReader(briefing);
+    in.version(VERSION, "the briefing");
+    Mission news = MissionCodec.decode(in.blob());
+    List<RuleSpec> rules = new ArrayList<>();
+    for (RuleSpec rule : news.rules()) {
+      boolean isKnown = rules.size() < known.rules().size();
+      List<PlaceSpec> places =
+          new ArrayList<>(isKnown ? known.rules().get(rules.size()).places() : List.of());
+      for (int left = in.count(); left > 0; left--) {
+        int index = in.index(places.size());
+        Span span = places.get(index).span();
+        places.set(
+            index, places.get(index).during(new Span(span.edition(), span.fromMs(), in.varint())));
+      }
+      places.addAll(rule.places());
+      rules.add(rule.withPlaces(List.copyOf(places)));
+    }
+    if (in.remaining() == 0) {
+      return with(news, known.agents(), known.areas(), rules, known.history().services());
+    }
+    Mission own = MissionCodec.decode(in.raw(in.remaining()));
+    if (own.agents().size() != 1) {
+      throw new MalformedException("a briefing has " + own.agents().size() + " roster rows");
+    }
+    List<AgentSpec> agents = new ArrayList<>(known.agents());
+    agents.set(agent, own.agents().getFirst());
+    Map<Integer, Service> services = new HashMap<>(known.history().services());
+    services.put(agent, own.service(0));
+    return with(news, agents, own.areas(), rules, services);
+  }
+
+  private static boolean sameLimits(AgentSpec one, AgentSpec other) {
+    return one.maxSpeedMps() == other.maxSpeedMps()
+        && one.kinds().equals(other.kinds())
+        && one.sensorRangeM() == other.sensorRangeM()
+        && one.maxEmit() == other.maxEmit()
+        && one.area() == other.area();
+  }
+
+  private static Mission with(
+      Mission terms,
+      List<AgentSpec> agents,
+      List<PlaceSpec> areas,
+      List<RuleSpec> rules,
+      Map<Integer, Service> services) {
+    return new Mission(
+        terms.name(),
+        terms.version(),
+        terms.startsMs(),
+        terms.endsMs(),
+        terms.windowMs(),
+        terms.positionErrorM(),
+        List.copyOf(agents),
+        areas,
+        List.copyOf(rules),
+        new History(terms.history().changesFromMs(), Map.copyOf(services)));
+  }
+}

@@ -113,7 +113,7 @@ final class AgentCommand {
         throw new InputException("--at", 0, "give a latitude and a longitude, such as 53.99,-1.54");
       }
       fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
-      order.send("agent-reenrol", fields);
+      order.sendAndKeep("agent-reenrol", fields);
       return 0;
     }
   }

@@ -29,12 +29,8 @@ final class ClusterNodeCommands {
   private ClusterNodeCommands() {}
 
   private static void revoke(OrderOptions order, String name) {
-    ObjectNode entry = order.send("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
-    if (!order.dryRun()) {
-      ClusterFolder folder = order.folder();
-      folder.remember(ClusterClient.connect(folder, entry.path("revision").asLong()).placement());
-    }
-  }
+order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
+}
 
   @Command(name = "add", description = "Adds a spare node, and writes its folder.")
   static final class Add implements Callable<Integer> {
@@ -135,7 +131,7 @@ final class ClusterNodeCommands {
 
   @Command(
       name = "ready",
-      description = "Waits until any one node may be stopped, and updates the folder's node list.")
+      description = "Waits until any one node may be stopped, and brings the folder up to date.")
   static final class Ready implements Callable<Integer> {
     @Mixin private ClusterOption cluster = new ClusterOption();
     @Mixin private Patience patience = new Patience();
@@ -143,6 +139,7 @@ final class ClusterNodeCommands {
     @Override
     public Integer call() {
       cluster.folder().remember(Settling.await(cluster.folder(), patience.length(), List.of()));
+cluster.folder().catchUp(1);
       System.err.println("Every node has caught up.");
       return 0;
     }

@@ -41,13 +41,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class KeyCommand {
   private KeyCommand() {}
 
-  /** Lets the folder tell which of an agent's private keys is the one in use. */
-  private static void rememberKeys(OrderOptions order, ObjectNode entry) {
-    if (!order.dryRun()) {
-      order.folder().remember(clientAt(order.folder(), entry).keys());
-    }
-  }
-
   private static ClusterClient clientAt(ClusterFolder folder, ObjectNode entry) {
     return ClusterClient.connect(folder, entry.path("revision").asLong());
   }
@@ -121,8 +114,7 @@ final class KeyCommand {
         }
       }
       order.newKeys(agents).forEach(keys::put);
-      rememberKeys(
-          order, order.send("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS)));
+      order.sendAndKeep("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS));
       return 0;
     }
   }
@@ -154,8 +146,7 @@ final class KeyCommand {
       long stolenMs = time("--stolen", stolen);
       ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", stolen);
       fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
-      ObjectNode entry = order.send("key-revoke", fields);
-      rememberKeys(order, entry);
+      ObjectNode entry = order.sendAndKeep("key-revoke", fields);
       listClears(clientAt(order.folder(), entry), agent, stolenMs, order.json());
       return 0;
     }

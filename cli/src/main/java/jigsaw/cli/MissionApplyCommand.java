@@ -49,7 +49,7 @@ final class MissionApplyCommand implements Callable<Integer> {
       fields.put("from", from);
     }
     order.newKeys(keyless).forEach(fields.putObject("keys")::put);
-    order.send("mission-apply", fields);
+    order.sendAndKeep("mission-apply", fields);
     return 0;
   }
 }

@@ -169,7 +169,10 @@ final class AgentRunCommand implements Callable<Integer> {
 
   private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {
     Optional<ClusterClient> client = answeringCluster(folder);
-    Mission mission = client.map(known -> known.keys().withNewestKeys(known.mission())).orElseGet(folder::latestMission);
+    Mission mission =
+        client
+            .map(known -> known.keys().withNewestKeys(known.mission()))
+            .orElseGet(folder::latestMission);
     Placement placement = client.map(ClusterClient::placement).orElseGet(folder::latestPlacement);
     AgentSpec agent = spec(mission);
     String secret =

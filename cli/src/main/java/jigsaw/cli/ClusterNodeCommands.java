@@ -29,8 +29,8 @@ final class ClusterNodeCommands {
   private ClusterNodeCommands() {}
 
   private static void revoke(OrderOptions order, String name) {
-order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
-}
+    order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
+  }
 
   @Command(name = "add", description = "Adds a spare node, and writes its folder.")
   static final class Add implements Callable<Integer> {
@@ -139,7 +139,7 @@ order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name
     @Override
     public Integer call() {
       cluster.folder().remember(Settling.await(cluster.folder(), patience.length(), List.of()));
-cluster.folder().catchUp(1);
+      cluster.folder().catchUp(1);
       System.err.println("Every node has caught up.");
       return 0;
     }

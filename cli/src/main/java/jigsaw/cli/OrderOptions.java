@@ -86,11 +86,12 @@ final class OrderOptions {
     return answer;
   }
 
-/** The same for an order that changes the mission, keys or nodes, which the folder keeps. */
-ObjectNode sendAndKeep(String action, ObjectNode fields) {
-ObjectNode entry = send(action, fields);
-if (!dryRun) { folder().catchUp(entry.path("revision").asLong()); }
-return entry;
-}
-
+  /** The same for an order that changes the mission, keys or nodes, which the folder keeps. */
+  ObjectNode sendAndKeep(String action, ObjectNode fields) {
+    ObjectNode entry = send(action, fields);
+    if (!dryRun) {
+      folder().catchUp(entry.path("revision").asLong());
+    }
+    return entry;
+  }
 }

@@ -28,7 +28,7 @@ public final class ClusterFolder extends SettingsFolder {
   private static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String AGENT_KEYS = "secrets/agents.keys";
   private static final String KEY_RING = "key-ring.bin";
-private static final String LATEST_MISSION = "latest-mission.bin";
+  private static final String LATEST_MISSION = "latest-mission.bin";
 
   private ClusterFolder(Path path) {
     super(path);
@@ -138,19 +138,23 @@ private static final String LATEST_MISSION = "latest-mission.bin";
   }
 
   /** The latest mission that this folder has heard of, with the newest keys. */
-public Mission latestMission() {
-return Files.exists(path().resolve(LATEST_MISSION)) ? read(LATEST_MISSION, MissionCodec::decode) : enrolledMission();
-}
+  public Mission latestMission() {
+    return Files.exists(path().resolve(LATEST_MISSION))
+        ? read(LATEST_MISSION, MissionCodec::decode)
+        : enrolledMission();
+  }
 
-/** Keeps what the cluster says now, for whoever starts from a copy of this folder out of range. */
-public void catchUp(long revision) {
-ClusterClient client = ClusterClient.connect(this, revision);
-remember(client.placement());
-if (client.mission().edition() > 0 || !client.keys().changed().isEmpty()) {
-write(KEY_RING, client.keys().encode());
-write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
-}
-}
+  /**
+   * Keeps what the cluster says now, for whoever starts from a copy of this folder out of range.
+   */
+  public void catchUp(long revision) {
+    ClusterClient client = ClusterClient.connect(this, revision);
+    remember(client.placement());
+    if (client.mission().edition() > 0 || !client.keys().changed().isEmpty()) {
+      write(KEY_RING, client.keys().encode());
+      write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
+    }
+  }
 
   /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
   public void replaceTokens(String admin, String read, Runnable order) {

@@ -99,7 +99,9 @@ paths:
         - {name: from_seq, in: query, schema: {type: integer, minimum: 1}, example: 1}
         - {name: to_seq, in: query, schema: {type: integer}, example: 100}
       responses:
-        "200": {description: Events, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Event"}}}}
+        "200":
+          description: Events, with one line for each run of them that has expired
+          content: {application/x-ndjson: {schema: {anyOf: [{$ref: "#/components/schemas/Event"}, {$ref: "#/components/schemas/Expired"}]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/log:
     get:
@@ -298,6 +300,10 @@ components:
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
         cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired]}
+    Expired:
+      type: object
+      required: [agent, expired, first, last]
+      properties: {agent: {type: string}, expired: {type: boolean}, first: {type: integer}, last: {type: integer}}
     Event:
       type: object
       required: [agent, seq, t, type]

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.ExpiredLine;
 import jigsaw.files.InputException;
 import jigsaw.files.Json;
 import jigsaw.files.Names;
@@ -61,6 +62,11 @@ final class EvidenceCommand implements Callable<Integer> {
 
   static String describe(String traceLine) {
     ObjectNode event = (ObjectNode) Json.MAPPER.readTree(traceLine);
+    if (ExpiredLine.matches(event)) {
+      return "%s #%d to #%d have expired"
+          .formatted(
+              event.path("agent").asString(), ExpiredLine.first(event), ExpiredLine.last(event));
+    }
     String text =
         String.format(
             Locale.ROOT,

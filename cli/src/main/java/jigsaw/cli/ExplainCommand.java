@@ -67,6 +67,9 @@ final class ExplainCommand implements Callable<Integer> {
           new VerdictText(mission)
               .describe(new VerdictJson(mission).read(page.path("verdict")).verdict()));
       page.path("blockers").forEach(blocker -> out.text(reason("blocks", blocker)));
+      if (page.path("evidence_expired").asBoolean(false)) {
+        out.text("Evidence of that time has expired. The verdict stands.");
+      }
       if (page.has("sealed")) {
         out.text(
             "%d agents are sealed through the window, and %d are excused."
@@ -78,6 +81,7 @@ final class ExplainCommand implements Callable<Integer> {
         out.text(reason(agent.path("excused").asBoolean() ? "is excused" : "is in", agent));
       }
     }
+    page.path("expired").forEach(run -> out.text(EvidenceCommand.describe(run.toString())));
     for (JsonNode piece : page.path("events")) {
       ObjectNode event = (ObjectNode) piece.path("event");
       String head =

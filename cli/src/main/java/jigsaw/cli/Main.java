@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       AgentCommand.class,
       KeyCommand.class,
       AuditCommand.class,
+      RetentionCommand.class,
       AutoComplete.GenerateCompletion.class,
       CommandLine.HelpCommand.class,
     })

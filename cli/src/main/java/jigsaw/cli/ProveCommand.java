@@ -53,6 +53,9 @@ final class ProveCommand implements Callable<Integer> {
       Files.move(draft, bundle, StandardCopyOption.REPLACE_EXISTING);
       System.err.println("Wrote " + bundle + ".");
       VerifyCommand.print(proved);
+    } catch (Verifier.ExpiredException e) {
+      throw new RefusedException(
+          "the verdict stands, but can no longer be proved: " + e.getMessage());
     } catch (Verifier.RejectedException e) {
       throw new RefusedException("the sealed evidence does not prove it yet: " + e.getMessage());
     } catch (IOException e) {

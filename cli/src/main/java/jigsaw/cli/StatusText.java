@@ -127,6 +127,11 @@ final class StatusText {
     if (node.has("agents_connected")) {
       notes.add(node.get("agents_connected").asInt() + " agents connected");
     }
+    if (node.has("needed_from")) {
+      notes.add(
+          "keeps evidence for %s, and all from %s"
+              .formatted(node.path("retention").asString(), node.path("needed_from").asString()));
+    }
     if (node.has("days_left")) {
       notes.add("disk for " + node.get("days_left").asDouble() + " more days");
     }

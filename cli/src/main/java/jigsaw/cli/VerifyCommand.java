@@ -76,6 +76,11 @@ final class VerifyCommand implements Callable<Integer> {
                   proved.agents(),
                   proved.mission().name(),
                   proved.mission().version()));
+      if (proved.statedStarts() > 0) {
+        out.text(
+            "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is not signed."
+                .formatted(proved.statedStarts()));
+      }
       out.text("That mission's fingerprint is " + proved.fingerprint());
     }
   }

@@ -14,10 +14,12 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.files.ExpiredLine;
 import jigsaw.files.Json;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -140,7 +142,10 @@ public final class ClusterClient {
     return new VerdictDownload(requests, query).run(failover, lines);
   }
 
-  /** Gives the consumer an agent's durable events in order, each once, as trace lines. */
+  /**
+   * Gives the consumer an agent's durable events in order, each once, as trace lines or an {@link
+   * ExpiredLine}.
+   */
   public void evidence(int agent, Consumer<String> lines) {
     evidence(agent, 1, Long.MAX_VALUE, lines);
   }
@@ -152,7 +157,9 @@ public final class ClusterClient {
     failover.ask(
         placement.squadReplicas().get(roster.squadOf(agent)),
         node -> {
-          long next = Json.MAPPER.readTree(lastLine[0]).path("seq").asLong() + 1;
+          JsonNode last = Json.MAPPER.readTree(lastLine[0]);
+          long next =
+              (ExpiredLine.matches(last) ? ExpiredLine.last(last) : last.path("seq").asLong()) + 1;
           return requests.stream(
               node,
               NodeRequests.target(

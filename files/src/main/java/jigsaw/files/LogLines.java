@@ -4,8 +4,10 @@ import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import tools.jackson.databind.JsonNode;
 
 /** Events and markers as JSON lines that keep the exact bytes which the agent hashed and signed. */
@@ -20,9 +22,20 @@ public final class LogLines {
     return line(marker.agent(), "marker", marker::write);
   }
 
+  /** Says that the log goes on after expired events, from this marker. */
+  public static String of(Base base) {
+    Base stated =
+        new Base(base.marker(), base.throughMs(), base.landmarks(), new RangeSet(), new RangeSet());
+    return line(base.agent(), "base", stated::write);
+  }
+
   /** Gives the line to one of the consumers. */
   public static void read(
-      String line, int agentCount, Consumer<EventBatch> events, Consumer<Marker> markers) {
+      String line,
+      int agentCount,
+      Consumer<EventBatch> events,
+      Consumer<Marker> markers,
+      Consumer<Base> bases) {
     JsonNode json = Json.MAPPER.readTree(line);
     int agent = json.path("agent").asInt(-1);
     if (agent < 0 || agent >= agentCount) {
@@ -30,6 +43,8 @@ public final class LogLines {
     }
     if (json.has("events")) {
       events.accept(EventBatch.read(agent, new ByteReader(json.required("events").binaryValue())));
+    } else if (json.has("base")) {
+      bases.accept(Base.read(new ByteReader(json.required("base").binaryValue())));
     } else {
       markers.accept(Marker.read(agent, new ByteReader(json.required("marker").binaryValue())));
     }

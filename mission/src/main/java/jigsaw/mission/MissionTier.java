@@ -16,6 +16,7 @@ import jigsaw.mission.ledger.FormerLedger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.QueryService;
+import jigsaw.mission.query.ShardNeeds;
 import jigsaw.mission.shard.Edition;
 import jigsaw.mission.shard.ShardMember;
 import jigsaw.wire.Placement;
@@ -139,6 +140,14 @@ public final class MissionTier {
     apply(next.placement());
     known = next;
     members.values().forEach(ShardMember::advance);
+  }
+
+  /** By shard, what it needs of the evidence. It fails if one cannot be reached. */
+  public CompletableFuture<List<ShardNeeds>> needs() {
+    List<CompletableFuture<ShardNeeds>> parts =
+        IntStream.range(0, placement.shardCount()).mapToObj(queries::needs).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::resultNow).toList());
   }
 
   /** Asks a shard to decide nothing from that time on, until the revision is superseded. */

@@ -30,6 +30,7 @@ public final class Node {
   private final SquadTier squads;
   private final MissionTier missionTier;
   private final Fillings fillings;
+  private final Retention retention;
   private final Administration administration;
   private Rulebook rulebook;
 
@@ -73,6 +74,7 @@ public final class Node {
     Loop follower = host.newWorker("placement");
     fillings = new Fillings(follower, control, squads, peers.self());
     followMission(known);
+    retention = new Retention(host, peers.self(), control, missionTier, squads);
     administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
     control.start();
@@ -85,6 +87,10 @@ public final class Node {
   /** Takes operators' orders. Unlike {@link #control}, it may be given changes of the mission. */
   public Administration administration() {
     return administration;
+  }
+
+  public Retention retention() {
+    return retention;
   }
 
   public SquadTier squads() {

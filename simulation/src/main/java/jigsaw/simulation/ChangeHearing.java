@@ -15,6 +15,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
@@ -77,6 +78,8 @@ final class ChangeHearing {
     boolean excused =
         placeOf(cell).span().edition() > 0
             && mission.rules().get(cell.rule).type().equals("collection");
+    // ExpiryWatch checks where this cause may appear.
+    excused |= verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
     if (verdict.answer() == Answer.UNKNOWN && isBroken(cell) && !excused) {
       stage.referee().broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
     }

@@ -2,11 +2,13 @@ package jigsaw.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
@@ -20,16 +22,21 @@ import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.RetentionSetting;
 import jigsaw.server.Node;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed's run of a mission that changes during a storm: rules, places and the roster are amended
- * twice, agents join, and one is lost, given up, and found again.
+ * twice, agents join, and one is lost, given up, and found again. With retention the storm lasts
+ * longer, so that it meets expired evidence.
  */
 final class ChangeRun {
   private static final long LENGTH_MS = 30_000;
+  private static final long EXPIRING_EXTRA_MS = 20_000;
   private static final long PATIENCE_MS = 20_000;
   private static final long RETRY_MS = 300;
   private static final long FOR_GOOD_MS = 3_600_000;
@@ -46,12 +53,16 @@ final class ChangeRun {
   private final long jammedMs;
   private final long lostMs;
   private Mission latest;
+  private @Nullable ExpiryWatch expiry;
   private int ordersOpen;
 
-  private ChangeRun(long seed) {
+  private final long extraMs;
+
+  private ChangeRun(long seed, boolean expiring) {
+    extraMs = expiring ? EXPIRING_EXTRA_MS : 0;
     world = new World(seed);
     random = new Random(world.random().nextLong());
-    stage = Stage.of(world, lengthened(Setup.draw(random), random));
+    stage = Stage.of(world, lengthened(Setup.draw(random), random, LENGTH_MS + extraMs));
     latest = stage.mission();
     cluster = new Cluster(stage);
     lostMs = latest.endOf(latest.windowOf(World.START_MS + random.nextLong(3000, 14_000)));
@@ -73,11 +84,16 @@ final class ChangeRun {
    * @throws BrokenInvariant at the first one
    */
   static Simulation.Result run(long seed) {
-    return new ChangeRun(seed).run();
+    return new ChangeRun(seed, false).run();
   }
 
-  private static Setup lengthened(Setup drawn, Random random) {
-    Mission mission = drawn.mission().endingAt(World.START_MS + LENGTH_MS);
+  /** The same, with evidence kept for only a few seconds. */
+  static Simulation.Result runExpiring(long seed) {
+    return new ChangeRun(seed, true).run();
+  }
+
+  private static Setup lengthened(Setup drawn, Random random, long lengthMs) {
+    Mission mission = drawn.mission().endingAt(World.START_MS + lengthMs);
     Trace actions = RandomLog.trace(mission, random, true, random.nextInt(1, 4));
     return drawn.with(mission, actions, drawn.placement());
   }
@@ -89,8 +105,11 @@ final class ChangeRun {
     query();
     at(jammedMs, () -> lost.machine().radio().jam());
     at(lostMs + random.nextInt(5000), () -> order("lose", lose(), () -> {}));
-    at(World.START_MS + random.nextInt(7000), () -> amend(2));
-    world.runFor(random.nextLong(8000, 20_000));
+    at(World.START_MS + random.nextInt(7000 + (int) extraMs), () -> amend(2));
+    if (extraMs > 0) {
+      setRetention();
+    }
+    world.runFor(extraMs + random.nextLong(8000, 20_000));
     storm.end();
     faults.mend();
     world.runFor(Math.max(0, faults.stalledUntilMs() - world.wallMs()));
@@ -98,6 +117,20 @@ final class ChangeRun {
       finish();
     }
     return new Simulation.Result(world.fingerprint(), stage.elapsedMs(), stage.referee().counts());
+  }
+
+  private void setRetention() {
+    long keepMs = Setup.oneOf(random, 1000, 1000, 3000, 8000);
+    expiry = new ExpiryWatch(stage, cluster, faults, keepMs);
+    order(
+        "retention",
+        (current, _) ->
+            new Outcome(RetentionSetting.with(current, OptionalLong.of(keepMs)), List.of()),
+        () -> {});
+    // It hears no acknowledgement until what it keeps sending has expired.
+    if (!robots.isEmpty() && random.nextBoolean()) {
+      faults.deafen(robots.getFirst().machine(), EXPIRING_EXTRA_MS);
+    }
   }
 
   private void finish() {
@@ -122,6 +155,17 @@ final class ChangeRun {
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);
     hearing.judgeFinal(finals);
+    if (expiry != null) {
+      faults.mend();
+      await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
+      expiry.awaitExpiry(latest);
+      expiry.readEveryReplica(latest);
+      expiry.judge(
+          latest,
+          Stream.concat(reader.seen().stream().map(seen -> seen.verdict()), finals.stream())
+              .toList(),
+          beforeImport);
+    }
     stage.referee().throwIfBroken();
   }
 
@@ -270,7 +314,7 @@ final class ChangeRun {
     return answers.getLast();
   }
 
-  private static boolean isDeclaredLost(Verdict verdict) {
+  static boolean isDeclaredLost(Verdict verdict) {
     return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
   }
 

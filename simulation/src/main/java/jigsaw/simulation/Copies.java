@@ -60,6 +60,10 @@ final class Copies {
     }
   }
 
+  long firstMicros(Item item) {
+    return Arrays.stream(syncedMicros.getOrDefault(item, never())).min().orElseThrow();
+  }
+
   /** When the second machine synced it, or {@link Arrivals#NEVER}. */
   long durableMicros(Item item) {
     long first = Arrivals.NEVER;

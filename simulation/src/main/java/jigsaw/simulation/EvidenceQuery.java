@@ -33,6 +33,12 @@ final class EvidenceQuery {
           page -> {
             if (page instanceof EvidencePage.Events(List<Event> events)) {
               take(fromSeq, events);
+            } else if (page instanceof EvidencePage.Expired(long first, long last)) {
+              if (owed.nextPresent(fromSeq) < first) {
+                wrong(fromSeq, page.toString());
+              }
+              stage.referee().note("evidence read as expired", node);
+              readFrom(last + 1);
             }
           });
     }

@@ -42,6 +42,12 @@ public enum Invariant {
   SECOND_ACCOUNT_IS_REFUSED,
   /** A query shows each verdict or says that it is unavailable, and rolls up no false Clear. */
   UNAVAILABLE_IS_NOT_ABSENT,
+  /** Evidence expires only when it is old enough, and never if a verdict names or awaits it. */
+  ONLY_THE_UNNEEDED_EXPIRES,
+
+  /** What may expire does, on every replica, and its space is freed. */
+  EVIDENCE_EXPIRES,
+
   /** Only an injected fault stops a process, and no message or record is malformed. */
   ONLY_FAULTS_STOP_A_PROCESS
 }

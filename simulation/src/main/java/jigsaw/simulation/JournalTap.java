@@ -54,7 +54,10 @@ final class JournalTap {
           DiskStore.open(scratch.host(), scratch.host().newLoop("audit"), "stripe-" + stripe);
       for (int agent = 0; agent < stage.logs().size(); agent++) {
         for (Copies.Item item :
-            Copies.Item.all(agent, store.heldEvents(agent), store.heldWindows(agent))) {
+            Copies.Item.all(
+                agent,
+                store.heldEvents(agent).minus(store.expiry().events(agent)),
+                store.heldWindows(agent).minus(store.expiry().windows(agent)))) {
           stage.copies().synced(item, node, stage.world().nowMicros());
         }
       }

@@ -15,7 +15,19 @@ import java.util.stream.Stream;
 public final class Sweep {
   private static final int REPEAT_EVERY = 50;
   private static final Map<String, Long> DEFAULTS =
-      Map.of("--from", 0L, "--count", 1L, "--threads", 4L, "--failures", 100L, "--changes", 0L);
+      Map.of(
+          "--from",
+          0L,
+          "--count",
+          1L,
+          "--threads",
+          4L,
+          "--failures",
+          100L,
+          "--changes",
+          0L,
+          "--retention",
+          0L);
 
   private final AtomicLong next;
   private final long endSeed;
@@ -58,7 +70,9 @@ public final class Sweep {
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
     Sweep sweep =
         new Sweep(
-            option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
+            option.applyAsLong("--retention") > 0
+                ? ChangeRun::runExpiring
+                : option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
             option.applyAsLong("--from"),
             count,
             option.applyAsLong("--failures"));

@@ -24,6 +24,9 @@ final class AgentReplica {
   /** Stored here, not known to be durable, and waiting to be offered from the disk. */
   Holdings unconfirmed = Holdings.none();
 
+  /** The version of its base in the store. */
+  long baseVersion;
+
   /** Offers of what was {@link #unconfirmed} that have no answer yet. */
   int offersFromDisk;
 

@@ -31,6 +31,7 @@ final class Counters {
     UNSTEADY_MS,
     SUSPICIONS,
     REFOLDS,
+    BASES_ADOPTED,
     CHECKPOINTS,
     CHECKPOINT_BYTES
   }

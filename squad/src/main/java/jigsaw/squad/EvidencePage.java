@@ -8,6 +8,9 @@ public sealed interface EvidencePage {
   /** The next durable events in order of number. None means that there are no more. */
   record Events(List<Event> events) implements EvidencePage {}
 
+  /** The next events, with these numbers, were durable and have been deleted. */
+  record Expired(long first, long last) implements EvidencePage {}
+
   /** This replica cannot answer now. Ask another, or again later. */
   record Unavailable(String reason) implements EvidencePage {}
 }

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 
 /** Serves pages of durable events that never skip an acknowledged one. */
 final class EvidenceReader {
@@ -46,7 +47,14 @@ final class EvidenceReader {
   /** The next durable markers here; none says only that this replica has no later one. */
   List<Marker> markers(int index, long fromWindow) {
     AgentReplica agent = replicas.agent(index);
-    long first = agent == null ? Long.MAX_VALUE : agent.durable.windows().nextPresent(fromWindow);
+    long first =
+        agent == null
+            ? Long.MAX_VALUE
+            : agent
+                .durable
+                .windows()
+                .minus(logs.expired(index, Log.MARKERS))
+                .nextPresent(fromWindow);
     if (agent == null || first == Long.MAX_VALUE) {
       return List.of();
     }
@@ -72,6 +80,10 @@ final class EvidenceReader {
     }
     if (fromSeq == Long.MAX_VALUE) {
       return new EvidencePage.Events(List.of());
+    }
+    RangeSet expired = logs.expired(agent.index, Log.EVENTS);
+    if (expired.contains(fromSeq)) {
+      return new EvidencePage.Expired(fromSeq, expired.nextAbsent(fromSeq) - 1);
     }
     long throughSeq = agent.durable.events().nextAbsent(fromSeq) - 1;
     return logs.read(agent.index, Log.EVENTS, fromSeq, throughSeq)

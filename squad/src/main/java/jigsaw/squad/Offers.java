@@ -86,6 +86,14 @@ final class Offers {
     if (!differing.isEmpty()) {
       outcome.contradicted(parcel.log(), differing);
     }
+    if (logs.hasExpired(parcel)) {
+      // It was durable and folded before it expired, and no peer could confirm it now.
+      RangeSet expired =
+          logs.expired(agent.index, parcel.log()).within(parcel.first(), parcel.last());
+      parcel.only(expired.minus(differing)).forEach(outcome::durable);
+      differing = differing.copy();
+      differing.addAll(expired);
+    }
     RangeSet agreed = parcel.numbers().minus(differing);
     if (agreed.isEmpty()) {
       outcome.finished(true);

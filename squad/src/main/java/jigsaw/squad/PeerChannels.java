@@ -23,7 +23,7 @@ final class PeerChannels {
     void restarted(Peer peer);
   }
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int DATAGRAM_BYTES = 32 << 10;
 
   private final class Channel {

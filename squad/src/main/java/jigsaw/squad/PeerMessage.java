@@ -4,6 +4,7 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.FoldExtent;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.RangeSet;
 import jigsaw.wire.report.StreamPosition;
 
@@ -15,7 +16,7 @@ sealed interface PeerMessage {
   void write(ByteWriter out);
 
   static PeerMessage read(ByteReader in) {
-    return switch (in.index(9)) {
+    return switch (in.index(10)) {
       case 0 -> new Offer(in.int64(), in.bool(), Parcel.read(in));
       case 1 -> new Receipt(in.int64(), RangeSet.read(in));
       case 2 -> Summary.readBody(in);
@@ -24,6 +25,7 @@ sealed interface PeerMessage {
       case 5 -> new RollCall(in.int64(), in.list(ByteReader::index));
       case 6 -> new Roll(in.int64(), in.bool(), in.list(Summary::readBody));
       case 8 -> new Vouch(in.index(), FoldExtent.read(in), in.list(StreamPosition::read));
+      case 9 -> new NewBase(Base.read(in));
       default -> new Proof(Parcel.read(in));
     };
   }
@@ -45,9 +47,10 @@ sealed interface PeerMessage {
   }
 
   /** All that the sender holds and knows to be durable of one agent, and its known disputes. */
-  record Summary(int agent, Holdings durable, RangeSet disputes) implements PeerMessage {
+  record Summary(int agent, Holdings durable, RangeSet disputes, long baseVersion)
+      implements PeerMessage {
     static Summary of(AgentReplica agent) {
-      return new Summary(agent.index, agent.durable, agent.disputes);
+      return new Summary(agent.index, agent.durable, agent.disputes, agent.baseVersion);
     }
 
     @Override
@@ -58,10 +61,11 @@ sealed interface PeerMessage {
     private void writeBody(ByteWriter out) {
       durable.write(out.varint(agent));
       disputes.write(out);
+      out.varint(baseVersion);
     }
 
     private static Summary readBody(ByteReader in) {
-      return new Summary(in.index(), Holdings.read(in), RangeSet.read(in));
+      return new Summary(in.index(), Holdings.read(in), RangeSet.read(in), in.varint());
     }
   }
 
@@ -124,6 +128,14 @@ sealed interface PeerMessage {
     @Override
     public void write(ByteWriter out) {
       other.write(out.u8(7));
+    }
+  }
+
+  /** The sender's base, which is later than the one in the receiver's {@link Summary}. */
+  record NewBase(Base base) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      base.write(out.u8(9));
     }
   }
 }

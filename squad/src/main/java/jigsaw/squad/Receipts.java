@@ -31,6 +31,7 @@ final class Receipts {
     AgentReplica agent = replicas.sharedWith(peer, offer.parcel().agent());
     if (agent == null
         || logs.isFull()
+        || logs.hasExpired(offer.parcel())
         || unansweredBytes[priority.ordinal()] >= BUDGET_BYTES[priority.ordinal()]) {
       stripe.count(Counters.Name.OFFERS_DROPPED, 1);
       stripe.steadiness().upset();

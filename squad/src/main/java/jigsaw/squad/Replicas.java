@@ -4,11 +4,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
@@ -85,10 +87,14 @@ final class Replicas {
         return add(index, null);
       }
     }
+    if (checkpoint == null) {
+      basesOf(squad).forEach(squad.fold::skipTo);
+    } else if (!basesOf(squad).stream().allMatch(squad.fold::hasPassed)) {
+      return add(index, null);
+    }
     for (AgentReplica agent : squad.agents) {
-      Holdings held = logs.held(agent.index);
-      agent.durable = agent.durable.sharedWith(held);
-      agent.unconfirmed = held.minus(agent.durable);
+      followStore(agent);
+      agent.unconfirmed = logs.held(agent.index).minus(agent.durable);
       logs.proofs(agent.index).forEach(proof -> dispute(agent, disputedNumber(proof)));
     }
     squads.put(index, squad);
@@ -117,8 +123,31 @@ final class Replicas {
       squad.fold = fold;
 
       addMembers(squad);
+      // A node that has lost its configuration may hold bases of agents that it did not know.
+      if (!basesOf(squad).stream().allMatch(fold::hasPassed)) {
+        drop(squad);
+        continue;
+      }
       fold.reportAllCoverage();
     }
+  }
+
+  /**
+   * What the store no longer holds is not durable here, and what has expired needs nothing more.
+   */
+  void followStore(AgentReplica agent) {
+    agent.durable = agent.durable.sharedWith(logs.held(agent.index));
+    agent.durable.addAll(
+        new Holdings(
+            logs.expired(agent.index, Log.EVENTS), logs.expired(agent.index, Log.MARKERS)));
+    agent.baseVersion = logs.store().expiry().version(agent.index);
+  }
+
+  private List<Base> basesOf(SquadReplica squad) {
+    return squad.agents.stream()
+        .map(agent -> logs.store().base(agent.index))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private SquadFold newFold(int index) {

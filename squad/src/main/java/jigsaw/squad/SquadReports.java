@@ -11,6 +11,7 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
+import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +116,8 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void doubt(Doubt doubt) {
-    (speaking ? reports : held).doubt(doubt);
+    // This one is about what this very fold lacks, so no other replica can vouch for it.
+    (speaking || doubt.cause() == Missing.Cause.EXPIRED ? reports : held).doubt(doubt);
   }
 
   @Override

@@ -4,11 +4,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Disk;
@@ -177,6 +181,48 @@ public final class SquadTier {
     return stripe == null
         ? CompletableFuture.completedFuture(List.of())
         : CompletableFuture.supplyAsync(() -> stripe.readMarkers(agent, fromWindow), slot.loop);
+  }
+
+  /** Nothing dated later has expired on this node, and 0 says that nothing has. */
+  public long expiredThroughMs() {
+    return slots.stream()
+        .flatMap(slot -> Stream.ofNullable(slot.stripe))
+        .mapToLong(Stripe::expiredThroughMs)
+        .max()
+        .orElse(0);
+  }
+
+  /** Where the agent's log begins on this node, if some of it has expired. */
+  public CompletableFuture<Optional<Base>> base(int agent) {
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    return stripe == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.supplyAsync(() -> stripe.base(agent), slot.loop);
+  }
+
+  /**
+   * Lets evidence expire, and frees its space. Call it again only after it has completed.
+   *
+   * @return by agent, the last number of its base
+   */
+  public CompletableFuture<Map<Integer, Long>> expire(ExpiryTerms terms) {
+    CompletableFuture<Map<Integer, Long>> all = CompletableFuture.completedFuture(new TreeMap<>());
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        CompletableFuture<Map<Integer, Long>> own = new CompletableFuture<>();
+        slot.loop.execute(() -> stripe.expire(terms, own::complete));
+        all =
+            all.thenCombine(
+                own,
+                (some, more) -> {
+                  some.putAll(more);
+                  return some;
+                });
+      }
+    }
+    return all;
   }
 
   /** A snapshot. It leaves out the squads of a stripe that is still recovering. */

@@ -2,6 +2,8 @@ package jigsaw.squad;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
@@ -47,6 +49,15 @@ final class StoredLogs {
     return log == Log.EVENTS ? store.heldEvents(agent) : store.heldWindows(agent);
   }
 
+  /** What counts as held and cannot be read. Do not change the set. */
+  RangeSet expired(int agent, Log log) {
+    return log == Log.EVENTS ? store.expiry().events(agent) : store.expiry().windows(agent);
+  }
+
+  boolean hasExpired(Parcel parcel) {
+    return expired(parcel.agent(), parcel.log()).intersects(parcel.first(), parcel.last());
+  }
+
   /** Some entries from {@code from} on, or null if that one cannot be read. */
   @Nullable Parcel read(int agent, Log log, long from, long through) {
     if (log == Log.MARKERS) {
@@ -69,7 +80,14 @@ final class StoredLogs {
       return NO_DIFFERENCE;
     }
     RangeSet differing = new RangeSet();
+    RangeSet expired = expired(parcel.agent(), parcel.log());
     while (next <= parcel.last()) {
+      if (expired.contains(next)) {
+        long through = Math.min(parcel.last(), expired.nextAbsent(next) - 1);
+        compareWithBase(parcel.slice(next, through), differing);
+        next = held.nextPresent(through + 1);
+        continue;
+      }
       Parcel stored = read(parcel.agent(), parcel.log(), next, parcel.last());
       if (stored == null) {
         return null;
@@ -78,6 +96,24 @@ final class StoredLogs {
       next = held.nextPresent(stored.last() + 1);
     }
     return differing;
+  }
+
+  /**
+   * Only what cannot have come before the base can be told from a repeat, as with a wiped spool.
+   */
+  private void compareWithBase(Parcel expired, RangeSet differing) {
+    Base base = Objects.requireNonNull(store.base(expired.agent()));
+    switch (expired) {
+      case Parcel.OfEvents(EventBatch batch) ->
+          batch.events().stream()
+              .filter(event -> event.timeMs() > base.throughMs())
+              .forEach(event -> differing.add(event.seq(), event.seq()));
+      case Parcel.OfMarker(Marker marker) -> {
+        if (marker.lastSeq() > base.lastSeq()) {
+          differing.add(marker.window(), marker.window());
+        }
+      }
+    }
   }
 
   private static void compare(Parcel stored, Parcel other, RangeSet differing) {

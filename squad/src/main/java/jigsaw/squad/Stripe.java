@@ -2,8 +2,11 @@ package jigsaw.squad;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
@@ -50,6 +53,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Nudges nudges;
   private final Checkpointer checkpointer;
   private final Census census;
+  private final BaseExchange bases;
   private Placement placement;
   private boolean reloading;
   private long ticks;
@@ -80,6 +84,7 @@ final class Stripe implements PeerChannels.Listener {
     sessions = new Sessions(context, logs, replicas, reports, offers, signatures, placement);
     nudges = new Nudges(context, replicas, sessions);
     census = new Census(context, logs, replicas, sessions);
+    bases = new BaseExchange(context, logs, replicas, channels);
     checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
   }
 
@@ -87,6 +92,7 @@ final class Stripe implements PeerChannels.Listener {
     reports.restart(checkpoint.streams());
     place(placement, checkpoint);
     logs.store().onDamage(this::onDamage);
+    logs.store().expiry().onAdopted(this::onBases);
     channels.listen(this);
     ShardInbox inbox =
         new ShardInbox(
@@ -159,6 +165,15 @@ final class Stripe implements PeerChannels.Listener {
     }
   }
 
+  private void onBases(List<Base> adopted) {
+    if (bases.follow(adopted)) {
+      context.count(Counters.Name.REFOLDS, 1);
+      checkpointer.abandon();
+      place(placement, Checkpoint.NONE);
+      sessions.sweep();
+    }
+  }
+
   private void onDamage(int index, RangeSet events, RangeSet windows) {
     AgentReplica agent = replicas.agent(index);
     if (agent != null) {
@@ -213,7 +228,11 @@ final class Stripe implements PeerChannels.Listener {
     switch (message) {
       case PeerMessage.Offer offer -> receipts.onOffer(peer, priority, offer);
       case PeerMessage.Receipt receipt -> offers.onReceipt(peer, receipt);
-      case PeerMessage.Summary summary -> summaries.onSummary(peer, summary);
+      case PeerMessage.Summary summary -> {
+        summaries.onSummary(peer, summary);
+        bases.onSummary(peer, summary);
+      }
+      case PeerMessage.NewBase(Base base) -> bases.onBase(peer, base);
       case PeerMessage.Fetch fetch -> supplies.onFetch(peer, priority, fetch);
       case PeerMessage.Supply supply ->
           (priority == Priority.LIVE ? liveRepair : bulkRepair).onSupply(peer, supply);
@@ -234,6 +253,10 @@ final class Stripe implements PeerChannels.Listener {
     summaries.forget(peer);
   }
 
+  void expire(ExpiryTerms terms, Consumer<Map<Integer, Long>> done) {
+    new ExpiryRound(context, logs, replicas, terms, done).start();
+  }
+
   void sweepLinks() {
     sessions.sweep();
   }
@@ -244,6 +267,15 @@ final class Stripe implements PeerChannels.Listener {
 
   void readEvidence(int agent, long fromSeq, Consumer<EvidencePage> answer) {
     evidence.read(agent, fromSeq, answer);
+  }
+
+  /** Any thread may call this. */
+  long expiredThroughMs() {
+    return logs.store().expiry().throughMs();
+  }
+
+  Optional<Base> base(int agent) {
+    return Optional.ofNullable(logs.store().base(agent));
   }
 
   List<Marker> readMarkers(int agent, long fromWindow) {

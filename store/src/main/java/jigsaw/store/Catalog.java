@@ -31,6 +31,10 @@ final class Catalog {
     active = new Generation(active.number() + 1, nowMs);
   }
 
+  void readFrom(List<IndexFile> newIndexes) {
+    indexes = newIndexes;
+  }
+
   void compacted(List<IndexFile> newIndexes) {
     compacting = null;
     indexes = newIndexes;

@@ -15,6 +15,7 @@ final class CommitSource implements GroupCommit.Source {
   private JournalFrame filling = new JournalFrame();
   private JournalFrame writing = new JournalFrame();
   private long writingBytes;
+  private long closingGeneration;
 
   CommitSource(
       Catalog catalog,
@@ -39,6 +40,13 @@ final class CommitSource implements GroupCommit.Source {
     catalog.active().add(marker, supersedes);
   }
 
+  /** The next commit ends the present generation. Returns false if that holds nothing. */
+  boolean closeGeneration() {
+    boolean used = catalog.active().weightBytes() > 0;
+    closingGeneration = used ? catalog.active().number() : 0;
+    return used;
+  }
+
   long unsyncedBytes() {
     return filling.recordBytes() + writingBytes;
   }
@@ -46,7 +54,9 @@ final class CommitSource implements GroupCommit.Source {
   @Override
   public @Nullable Runnable takeCommit() {
     Generation generation = catalog.active();
-    if (generation.weightBytes() >= generationBytes && !catalog.isCompacting()) {
+    boolean due =
+        generation.weightBytes() >= generationBytes || generation.number() == closingGeneration;
+    if (due && !catalog.isCompacting()) {
       full.accept(generation);
     } else if (generation.weightBytes() >= 2L * generationBytes) {
       // Compaction is behind. Holding commits back makes the caller refuse input.

@@ -3,12 +3,14 @@ package jigsaw.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 
 /**
  * Turns generations into segments, and merges their indexes so that a lookup reads few files. It
- * blocks, and belongs to the background worker once recovery is over. Segments are never rewritten.
+ * blocks, and belongs to the background worker once recovery is over. A segment is never rewritten,
+ * only deleted.
  */
 final class Compactor {
   private static final int FAN_IN = 8;
@@ -18,6 +20,7 @@ final class Compactor {
 
   private final Disk disk;
   private final List<IndexFile> indexes = new ArrayList<>();
+  private final RangeSet segments = new RangeSet();
 
   /** Opens the indexes, and clears away what an interrupted merge left. */
   Compactor(Disk disk) {
@@ -29,6 +32,8 @@ final class Compactor {
         disk.delete(name);
       }
     }
+    FileName.list(disk, FileName.SEGMENT)
+        .forEach(name -> segments.add(name.generation(), name.generation()));
     for (FileName name : FileName.list(disk, FileName.INDEX)) {
       if (name.detail() <= lastGeneration()) {
         disk.delete(name.toString());
@@ -41,6 +46,11 @@ final class Compactor {
   /** Oldest first. */
   List<IndexFile> indexes() {
     return List.copyOf(indexes);
+  }
+
+  /** The generations that have a segment. The set is live: do not change it. */
+  RangeSet segments() {
+    return segments;
   }
 
   long lastGeneration() {
@@ -63,6 +73,7 @@ final class Compactor {
     }
     // The segment's name must be durable before an index that points into it can be.
     disk.syncFolder();
+    segments.add(number, number);
     indexes.add(IndexFile.write(disk, number, number, agents, stored::get));
   }
 
@@ -93,6 +104,48 @@ final class Compactor {
       index.close();
       disk.delete(index.name());
     }
+  }
+
+  /**
+   * Takes the generations out of the indexes, durably, and returns the indexes that are replaced.
+   */
+  List<IndexFile> forget(RangeSet generations) {
+    List<IndexFile> replaced = new ArrayList<>();
+    indexes.replaceAll(
+        index -> {
+          if (!generations.intersects(index.firstGeneration(), index.lastGeneration())) {
+            return index;
+          }
+          replaced.add(index);
+          return index.without(disk, generations);
+        });
+    // An index outlasts its segments, or a crash would leave some that nothing refers to. The last
+    // one numbers the next.
+    for (int i = indexes.size() - 2; i >= 0; i--) {
+      IndexFile index = indexes.get(i);
+      if (index.isReadable()
+          && index.agents().length == 0
+          && !segments.intersects(index.firstGeneration(), index.lastGeneration())) {
+        replaced.add(indexes.remove(i));
+        disk.delete(index.name());
+      }
+    }
+    return replaced;
+  }
+
+  /** Deletes forgotten generations once nobody reads the replaced indexes, and says how many. */
+  long delete(RangeSet generations, List<IndexFile> replaced) {
+    replaced.forEach(IndexFile::close);
+    for (long next = generations.nextPresent(0);
+        next != Long.MAX_VALUE;
+        next = generations.nextPresent(next + 1)) {
+      disk.delete(FileName.segment(next).toString());
+      segments.remove(next, next);
+    }
+    if (!generations.isEmpty()) {
+      disk.syncFolder();
+    }
+    return generations.size();
   }
 
   private boolean mergeIsDue() {

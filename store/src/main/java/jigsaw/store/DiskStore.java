@@ -1,9 +1,11 @@
 package jigsaw.store;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
@@ -36,6 +38,7 @@ public final class DiskStore implements EvidenceStore {
   private final SegmentReader segments;
   private final EvidenceReader reader;
   private final Upkeep upkeep;
+  private final Expiry expiry;
   private DamageListener listener = (agent, events, windows) -> {};
 
   /** Recovers the store in the folder, blocking until that is done. */
@@ -69,6 +72,7 @@ public final class DiskStore implements EvidenceStore {
         .distinct()
         .forEach(this::recoverHolding);
     upkeep = new Upkeep(loop, host.newWorker(folder + "-upkeep"), disk, compactor);
+    expiry = new Expiry(loop, this, disk, upkeep, compactor, holdings);
     upkeep.scrub(scrubber, settings.scrubIntervalMicros(), f -> reader.audit(f.agent(), f.block()));
   }
 
@@ -116,6 +120,12 @@ public final class DiskStore implements EvidenceStore {
   @Override
   public void keepConflict(EventBatch other) {
     long seq = other.firstSeq();
+    if (expiry.events(other.agent()).contains(seq)) {
+      keep(
+          other.agent(),
+          new Conflict.OfEvents(new EventBatch(other.agent(), List.of(other.first()))));
+      return;
+    }
     while (seq <= other.lastSeq() && conflicts.hasRoom(other.agent())) {
       EventBatch held = read(other.agent(), seq, other.lastSeq());
       if (held != null && keepDifference(other, held)) {
@@ -191,6 +201,16 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public @Nullable Base base(int agent) {
+    return expiry.base(agent);
+  }
+
+  @Override
+  public Expiry expiry() {
+    return expiry;
+  }
+
+  @Override
   public long freeBytes() {
     return upkeep.freeBytes();
   }
@@ -201,6 +221,39 @@ public final class DiskStore implements EvidenceStore {
     upkeep.close();
     segments.close();
     journalWorker.execute(journal::close);
+  }
+
+  void closeGeneration() {
+    if (source.closeGeneration()) {
+      commits.changed();
+      commits.startSoon();
+    }
+  }
+
+  /** Copies some entries of the range into the present generation, and returns how far it got. */
+  long appendAgain(int agent, Log log, long first, long last) {
+    RangeSet readable = holdings.get(agent).readable(log, first, last);
+    if (readable.isEmpty()) {
+      return last;
+    }
+    if (log == Log.MARKERS) {
+      markers(agent, first, last).forEach(marker -> put(marker, true));
+      return last;
+    }
+    // What cannot be read stops being held, and the next call passes over it.
+    EventBatch batch = read(agent, readable.first(0), readable.last(0));
+    if (batch == null) {
+      return first - 1;
+    }
+    put(batch, true);
+    return batch.lastSeq();
+  }
+
+  /** Lets go of segments that are about to be deleted. */
+  void readFrom(List<IndexFile> indexes, Set<Integer> damagedAgents) {
+    catalog.readFrom(indexes);
+    segments.close();
+    damagedAgents.forEach(agent -> reader.audit(agent, StoredBlock.HOLE));
   }
 
   private void put(EventBatch batch, boolean supersedes) {

@@ -35,8 +35,11 @@ final class EvidenceReader {
   private record Part(Block block, RangeSet entries) {}
 
   @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
-    RangeSet held = holdings.get(agent).events;
-    long heldThrough = Math.min(throughSeq, held.nextAbsent(fromSeq) - 1);
+    Holding holding = holdings.get(agent);
+    long unreadable =
+        Math.min(
+            holding.events.nextAbsent(fromSeq), holding.expired(Log.EVENTS).nextPresent(fromSeq));
+    long heldThrough = Math.min(throughSeq, unreadable - 1);
     if (heldThrough < fromSeq) {
       return null;
     }
@@ -66,7 +69,7 @@ final class EvidenceReader {
   /** Gives the batches in order of their numbers. */
   void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
     Predicate<Block> overlaps = block -> block.minTimeMs() < toMs && block.maxTimeMs() >= fromMs;
-    RangeSet wanted = holdings.get(agent).events.copy();
+    RangeSet wanted = holdings.get(agent).readable(Log.EVENTS, 0, Long.MAX_VALUE);
     for (Part part : parts(agent, Log.EVENTS, wanted, fromMs, overlaps)) {
       RangeSet own = part.entries;
       EventBatch all = events(agent, part.block, own.first(0), own.max());
@@ -77,7 +80,7 @@ final class EvidenceReader {
   }
 
   List<Marker> markers(int agent, long fromWindow, long throughWindow) {
-    RangeSet wanted = holdings.get(agent).windows.within(fromWindow, throughWindow);
+    RangeSet wanted = holdings.get(agent).readable(Log.MARKERS, fromWindow, throughWindow);
     List<Marker> markers = new ArrayList<>();
     for (Part part : parts(agent, Log.MARKERS, wanted, 0, block -> true)) {
       ByteReader in = payload(agent, part.block);
@@ -109,7 +112,7 @@ final class EvidenceReader {
   }
 
   private RangeSet dropUnreadable(int agent, Log log, RangeSet held, StoredBlock damaged) {
-    RangeSet lost = held.copy();
+    RangeSet lost = held.minus(holdings.get(agent).expired(log));
     for (Part part : parts(agent, log, lost, 0, damaged::equals)) {
       lost.addAll(part.entries);
     }
@@ -141,9 +144,10 @@ final class EvidenceReader {
 
   private @Nullable EventBatch events(int agent, Block block, long fromSeq, long throughSeq) {
     ByteReader in = payload(agent, block);
-    if (in == null) {
-      return null;
-    }
+    return in == null ? null : decode(agent, block, in, fromSeq, throughSeq);
+  }
+
+  static EventBatch decode(int agent, Block block, ByteReader in, long fromSeq, long throughSeq) {
     List<Event> events = new ArrayList<>((int) (throughSeq - fromSeq + 1));
     Event event = EventCodec.skip(fromSeq - block.first(), in);
     for (long seq = fromSeq; seq <= throughSeq; seq++) {

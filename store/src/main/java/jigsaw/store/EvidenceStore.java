@@ -56,10 +56,10 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** How long the oldest caller that waits for a sync has waited, or 0. */
   long syncWaitMicros();
 
-  /** The numbers held. The set is live: do not change it. */
+  /** The numbers held, or expired. The set is live: do not change it. */
   RangeSet heldEvents(int agent);
 
-  /** The windows whose markers are held. The set is live: do not change it. */
+  /** The windows whose markers are held, or expired. The set is live: do not change it. */
   RangeSet heldWindows(int agent);
 
   /** The held markers of the windows in the range, both ends included, in ascending order. */
@@ -73,6 +73,8 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
 
   /** Replaces the listener. It is called in a task of its own, never inside a read. */
   void onDamage(DamageListener listener);
+
+  Expiry expiry();
 
   /** Free space on the store's disk, as last measured. Cheap. */
   long freeBytes();

@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,17 @@ final class IndexFile {
     } catch (MalformedException e) {
       return UNREADABLE;
     }
+  }
+
+  /** Writes, in this one's place, an index that lists nothing of those generations. */
+  IndexFile without(Disk disk, RangeSet generations) {
+    IntFunction<List<StoredBlock>> left =
+        agent ->
+            blocksOf(agent).stream()
+                .filter(block -> !generations.contains(block.generation()))
+                .toList();
+    int[] agents = Arrays.stream(agents()).filter(agent -> !left.apply(agent).isEmpty()).toArray();
+    return write(disk, firstGeneration(), lastGeneration(), agents, left);
   }
 
   boolean isReadable() {

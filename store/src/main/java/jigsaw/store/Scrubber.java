@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
 
 /** Checks one segment at a time, round and round, on the background worker. */
@@ -18,7 +19,7 @@ final class Scrubber {
     this.generation = generation;
   }
 
-  List<Finding> checkNext(List<IndexFile> indexes) {
+  List<Finding> checkNext(List<IndexFile> indexes, RangeSet present) {
     if (indexes.isEmpty()) {
       return List.of();
     }
@@ -28,19 +29,20 @@ final class Scrubber {
     IndexFile index =
         indexes.stream().filter(i -> i.lastGeneration() >= generation).findFirst().orElseThrow();
     generation = Math.max(generation, index.firstGeneration());
-    List<Finding> findings = check(index);
-    generation++;
+    List<Finding> findings = check(index, present);
+    generation = Math.min(present.nextPresent(generation + 1), index.lastGeneration() + 1);
     return findings;
   }
 
-  private List<Finding> check(IndexFile index) {
+  private List<Finding> check(IndexFile index, RangeSet present) {
     List<Finding> findings = new ArrayList<>();
     SegmentReader segments = new SegmentReader(disk);
-    boolean sound = segments.isSound(generation);
+    boolean sound = !present.contains(generation) || segments.isSound(generation);
     if (!sound || generation == index.firstGeneration()) {
       for (int agent : index.agents()) {
         for (StoredBlock block : index.blocksOf(agent)) {
-          boolean suspect = !sound && block.generation() == generation;
+          boolean suspect =
+              (!sound && block.generation() == generation) || !present.contains(block.generation());
           if (block.isHole() || (suspect && segments.payload(agent, block) == null)) {
             findings.add(new Finding(agent, block));
           }

@@ -55,6 +55,21 @@ final class SegmentReader {
         && piece.getInt(0) == (int) whole.getValue();
   }
 
+  /**
+   * When the last of the segment's evidence arrived, or {@link Long#MAX_VALUE} if that cannot be
+   * read.
+   */
+  long arrivedThroughMs(long generation) {
+    ByteReader in = Checksums.read(file(generation), 0, SegmentWriter.HEADER_BYTES);
+    if (in == null) {
+      return Long.MAX_VALUE;
+    }
+    in.version(SegmentWriter.FORMAT, "a segment");
+    long fromMs = in.int64();
+    // The clock may have stepped back meanwhile.
+    return Math.max(fromMs, in.int64());
+  }
+
   void close() {
     open.values().forEach(DiskFile::close);
     open.clear();

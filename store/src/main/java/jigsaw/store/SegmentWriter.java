@@ -11,6 +11,7 @@ import jigsaw.host.DiskFile;
  */
 final class SegmentWriter {
   static final int FORMAT = 1;
+  static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Checksums.BYTES;
 
   /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
   private static final int PIECE_BYTES = 1 << 20;

@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
 
@@ -48,10 +49,25 @@ final class Upkeep {
         intervalMicros,
         unlessClosed(
             () -> {
-              for (Scrubber.Finding finding : scrubber.checkNext(compactor.indexes())) {
+              for (Scrubber.Finding finding :
+                  scrubber.checkNext(compactor.indexes(), compactor.segments())) {
                 loop.execute(unlessClosed(() -> found.accept(finding)));
               }
               scrub(scrubber, intervalMicros, found);
+            }));
+  }
+
+  Loop worker() {
+    return worker;
+  }
+
+  /** Does the work on the worker, and gives the loop its result. */
+  <T> void call(Supplier<T> work, Consumer<T> result) {
+    worker.execute(
+        unlessClosed(
+            () -> {
+              T value = work.get();
+              loop.execute(unlessClosed(() -> result.accept(value)));
             }));
   }
 

@@ -54,6 +54,9 @@ public final class Decider {
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
 
+  /** While a backlog is replayed, state is dropped this often, and not only as a window ends. */
+  private static final int BACKLOG_WINDOWS = 16;
+
   private static final int NOT_OWNED = -1;
 
   private final Rulebook rulebook;
@@ -241,8 +244,10 @@ public final class Decider {
     if (now.foreseen() > before.foreseen()) {
       agenda.addToAll(Agenda.JUDGE);
     }
-    if (now.overdue() > before.overdue()) {
-      keptFrom = mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
+    if (now.overdue() > before.overdue()
+        || (now.nowMs() / 1000 > before.nowMs() / 1000
+            && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
+      keptFrom = keepableFrom();
       agenda.addToAll(Agenda.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
@@ -264,6 +269,10 @@ public final class Decider {
     }
     limits.decide(now.before(fenceWindow), records);
     return records;
+  }
+
+  private long keepableFrom() {
+    return mission.windowOf(coverage.markedThroughMs()) - Rulebook.SPARE_WINDOWS;
   }
 
   /** Decides for one docket, does those chores, and returns the effort. */

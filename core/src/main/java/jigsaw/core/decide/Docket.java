@@ -109,7 +109,7 @@ final class Docket {
     // Every agent raises this one, so a few are named and the rest must be cheap.
     if (expired
         && ((to <= settledTo && findings.reserved().isEmpty())
-            || lost.covers(doubt.cause(), openIn(0, to)))) {
+            || lost.covers(doubt.cause(), doubted(doubt, 0, to)))) {
       return;
     }
 
@@ -120,7 +120,7 @@ final class Docket {
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
       long from = mission.windowOf(Math.max(earliestMs, doubt.fromMs()));
-      RangeSet open = openIn(from, to);
+      RangeSet open = doubted(doubt, from, to);
       for (int i = 0; i < open.rangeCount(); i++) {
         lost.add(
             open.first(i),
@@ -170,9 +170,20 @@ final class Docket {
     }
   }
 
-  /** The windows in {@code [from, to)} whose answer can still change. */
-  private RangeSet openIn(long from, long to) {
-    RangeSet open = findings.reserved().within(from, to - 1);
+  /**
+   * A reserved window has the facts of expired events already. Only a total, to which a lost
+   * agent's spool would add, must come again from a replica that has seen them.
+   */
+  private boolean isHarmlessWhereReserved(Doubt doubt) {
+    return doubt.cause() == Missing.Cause.EXPIRED
+        && coverage.of(doubt.agent()).sealedSeq() >= doubt.seq()
+        && !(rule.raisesInquiries() && coverage.hasLossesInSquadOf(doubt.agent()));
+  }
+
+  /** The windows in {@code [from, to)} whose answer the doubt can still change. */
+  private RangeSet doubted(Doubt doubt, long from, long to) {
+    RangeSet open =
+        isHarmlessWhereReserved(doubt) ? new RangeSet() : findings.reserved().within(from, to - 1);
     open.add(Math.max(settledTo, from), Math.min(to, endWindow) - 1);
     return open;
   }

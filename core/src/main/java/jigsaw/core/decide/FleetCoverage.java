@@ -192,6 +192,10 @@ final class FleetCoverage {
     return List.of();
   }
 
+  boolean hasLossesInSquadOf(int agent) {
+    return squads[roster.squadOf(agent)].hasLosses();
+  }
+
   Coverage of(int agent) {
     return squads[roster.squadOf(agent)].best(agent);
   }

@@ -109,7 +109,8 @@ public final class SquadFold {
 
   /** Starts a log from its base. Nothing after the base may have been folded. */
   public void skipTo(Base base) {
-    of(base.agent()).skipTo(base);
+    current(base.agent()).skipTo(base);
+    folders.forEach(folder -> folder.skippedThrough(base.throughMs()));
     noteChange(rulebook.roster().slotOf(base.agent()));
   }
 

@@ -38,6 +38,9 @@ public interface Folder {
     throw new MalformedException("rule " + inquiry.rule() + " raises no inquiries");
   }
 
+  /** Events up to this time have been passed over. Those that are still stored can be read. */
+  default void skippedThrough(long timeMs) {}
+
   /** No more events before this time will come, except in the seconds that lost agents owe. */
   default void forgetBefore(long timeMs, RangeSet owedSeconds) {}
 

@@ -114,6 +114,8 @@ public final class QueryServer {
                             .varint(state.timeMs())
                             .varint(state.ledger().records()));
               });
+      case Question.Needed _ ->
+          whenCurrent(call, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
       case Question.Look look -> whenCurrent(call, () -> look(call, look));
       case Question.Scan scan -> whenCurrent(call, () -> scan(call, scan));
       case Question.Fence(long revision, long fromMs) -> {

@@ -156,6 +156,11 @@ public final class QueryService implements MissionQueries {
     return part;
   }
 
+  /** Fails with {@link UnavailableException}. */
+  public CompletableFuture<ShardNeeds> needs(int shard) {
+    return ask(shard, new Question.Needed(), ShardNeeds::read);
+  }
+
   /** Asks a shard for a fence. It fails with {@link UnavailableException}. */
   public CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
     return ask(shard, new Question.Fence(revision, fromMs), Fencing::read);

@@ -37,6 +37,9 @@ sealed interface Question {
   /** Asks for the shard's part of a {@link Situation}; one shard is enough for the agents. */
   record Look(int edition) implements Question {}
 
+  /** Asks for the {@link ShardNeeds}. */
+  record Needed() implements Question {}
+
   /** What a scan's records carry. */
   enum Detail {
     FULL,
@@ -49,6 +52,7 @@ sealed interface Question {
   default void write(ByteWriter out) {
     switch (this) {
       case Head _ -> out.u8(0);
+      case Needed _ -> out.u8(5);
       case Look look -> out.u8(3).varint(look.edition);
       case Follow follow -> out.u8(1).signed(follow.position);
       case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
@@ -64,9 +68,10 @@ sealed interface Question {
   }
 
   static Question read(ByteReader in) {
-    return switch (in.index(5)) {
+    return switch (in.index(6)) {
       case 3 -> new Look(in.index());
       case 0 -> new Head();
+      case 5 -> new Needed();
       case 1 -> new Follow(Math.max(0, in.signed()));
       case 4 -> new Fence(in.varint(), in.varint());
       default ->

@@ -13,4 +13,7 @@ public interface ShardView {
   Ledger ledger();
 
   long timeMs();
+
+  /** The configuration that the shard has reached. */
+  long revision();
 }

@@ -128,6 +128,11 @@ final class ShardState implements ShardView {
     return timeMs;
   }
 
+  @Override
+  public long revision() {
+    return edition.revision();
+  }
+
   StreamPosition positionOf(Source source) {
     return streams.positionOf(source);
   }

@@ -25,6 +25,11 @@ class PageBuilderTest {
 
   private record View(Decider decider, Ledger ledger, long timeMs) implements ShardView {
     @Override
+    public long revision() {
+      return 1;
+    }
+
+    @Override
     public Selector selector() {
       throw new AssertionError("a page builder is given its selector");
     }

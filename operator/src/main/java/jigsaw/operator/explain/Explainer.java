@@ -17,6 +17,7 @@ import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Degrees;
+import jigsaw.files.ExpiredLine;
 import jigsaw.files.Json;
 import jigsaw.files.Names;
 import jigsaw.files.Times;
@@ -80,7 +81,7 @@ public final class Explainer {
     }
     long total =
         switch (verdict.answer()) {
-          case VIOLATION -> addEvents(verdict, page, document.putArray("events"));
+          case VIOLATION -> addEvents(verdict, page, document);
           case CLEAR -> addAgents(verdict, situation, page, document);
           case UNKNOWN -> 0;
         };
@@ -90,7 +91,8 @@ public final class Explainer {
         .put("next_offset", next < total ? Long.valueOf(next) : null);
   }
 
-  private long addEvents(Verdict verdict, Page page, ArrayNode events) {
+  private long addEvents(Verdict verdict, Page page, ObjectNode document) {
+    ArrayNode events = document.putArray("events");
     Rule rule =
         page.allEvents() || verdict.rule() == Verdict.LIMITS
             ? null
@@ -109,7 +111,9 @@ public final class Explainer {
             last,
             line -> {
               ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
-              if (rule == null
+              if (ExpiredLine.matches(event)) {
+                document.withArray("expired").add(event);
+              } else if (rule == null
                   || !rule.raisesInquiries()
                   || emitsInside(event, rule, verdict.place())) {
                 events.addObject().put("squad", squad).set("event", event);
@@ -148,6 +152,11 @@ public final class Explainer {
     Predicate<Coverage> sealed = agent -> agent.sealedThroughMs() >= verdict.toMs();
     document.put("sealed", situation.agents().stream().filter(sealed).count());
     document.put("excused", situation.agents().stream().filter(sealed.negate()).count());
+    JsonNode expired = cluster.document("node").path("expired_through");
+    long lookbackMs = mission.rules().get(verdict.rule()).withinMs();
+    document.put(
+        "evidence_expired",
+        expired.isString() && Times.parse(expired.asString()) >= verdict.fromMs() - lookbackMs);
     Reasons reasons = new Reasons(rulebook, verdict);
     ArrayNode agents = document.putArray("agents");
     situation.agents().stream()

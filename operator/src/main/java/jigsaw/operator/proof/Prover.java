@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -40,7 +41,8 @@ public final class Prover {
     lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
     long window = mission.windowOf(verdict.fromMs());
     for (Map.Entry<Integer, Long> needed : neededSeqs(new Rulebook(mission), verdict).entrySet()) {
-      logThrough(cluster, needed.getKey(), window, needed.getValue()).forEach(lines);
+      logThrough(cluster, needed.getKey(), window, needed.getValue(), verdict.answer())
+          .forEach(lines);
     }
   }
 
@@ -63,20 +65,26 @@ public final class Prover {
   }
 
   /** The event that proves a stay may lie in a later window, and then needs a later marker. */
-  private static List<String> logThrough(ClusterClient cluster, int agent, long window, long seq) {
+  private static List<String> logThrough(
+      ClusterClient cluster, int agent, long window, long seq, Answer answer) {
     for (long ahead = 0; ; ahead = 2 * ahead + 1) {
       List<String> lines = cluster.signedLog(agent, window + ahead);
       List<Marker> markers = new ArrayList<>();
       int sealedLines = 0;
+      int firstLine = 0;
       for (int i = 0; i < lines.size(); i++) {
         int before = markers.size();
-        LogLines.read(lines.get(i), agent + 1, _ -> {}, markers::add);
+        List<Base> bases = new ArrayList<>();
+        LogLines.read(lines.get(i), agent + 1, _ -> {}, markers::add, bases::add);
+        bases.forEach(base -> markers.add(base.marker()));
+        // A Clear rests on one unbroken run of each log.
+        firstLine = bases.isEmpty() || answer != Answer.CLEAR ? firstLine : i;
         sealedLines = markers.size() > before ? i + 1 : sealedLines;
       }
       if (markers.isEmpty()
           || markers.getLast().lastSeq() >= seq
           || markers.getLast().window() < window + ahead) {
-        return lines.subList(0, sealedLines);
+        return lines.subList(firstLine, sealedLines);
       }
     }
   }

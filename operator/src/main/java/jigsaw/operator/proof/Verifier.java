@@ -16,17 +16,19 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.LogLines;
@@ -54,11 +56,19 @@ public final class Verifier implements EventSource {
   private final Set<Integer> agents = new TreeSet<>();
   private final Decider decider;
   private long events;
+  private int statedStarts;
 
   /** The bundle does not prove its claim. */
-  public static final class RejectedException extends RuntimeException {
+  public static class RejectedException extends RuntimeException {
     RejectedException(String message) {
       super(message);
+    }
+  }
+
+  /** The bundle's logs begin too late for its claim. */
+  public static final class ExpiredException extends RejectedException {
+    ExpiredException() {
+      super("evidence that it needs has expired");
     }
   }
 
@@ -66,9 +76,16 @@ public final class Verifier implements EventSource {
    * What a bundle proves.
    *
    * @param fingerprint of the mission that it rests on, with the keys and limits
+   * @param statedStarts how many logs begin from a position, and a freedom from blindness, that
+   *     nobody has signed
    */
   public record Proved(
-      Mission mission, Verdict verdict, String fingerprint, int agents, long events) {}
+      Mission mission,
+      Verdict verdict,
+      String fingerprint,
+      int agents,
+      long events,
+      int statedStarts) {}
 
   private Verifier(JsonNode header) {
     if (header.path("jigsaw_proof").asInt(0) != Prover.VERSION) {
@@ -92,7 +109,11 @@ public final class Verifier implements EventSource {
       verifier = new Verifier(Json.MAPPER.readTree(lines.hasNext() ? lines.next() : "{}"));
       for (number = 2; lines.hasNext(); number++) {
         LogLines.read(
-            lines.next(), verifier.mission.agents().size(), verifier::accept, verifier::accept);
+            lines.next(),
+            verifier.mission.agents().size(),
+            verifier::accept,
+            verifier::accept,
+            verifier::accept);
       }
     } catch (MalformedException | JacksonException | IllegalArgumentException e) {
       throw new RejectedException("line " + number + ": " + e.getMessage());
@@ -104,7 +125,8 @@ public final class Verifier implements EventSource {
         reached,
         fingerprint(verifier.mission, verifier.ring),
         verifier.agents.size(),
-        verifier.events);
+        verifier.events,
+        verifier.statedStarts);
   }
 
   public static String fingerprint(Mission mission, KeyRing ring) {
@@ -130,15 +152,46 @@ public final class Verifier implements EventSource {
     }
   }
 
-  private void accept(Marker marker) {
-    AgentSpec agent = mission.agents().get(marker.agent());
-    if (!ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable))) {
-      throw new MalformedException(agent.name() + " did not sign this marker");
+  /**
+   * Landmarks are not signed. A Violation does without them, and a Clear says that it rests on
+   * them.
+   */
+  private void accept(Base base) {
+    if (base.agent() >= mission.agents().size()) {
+      throw new MalformedException("its base is of no agent of the mission");
     }
+    requireSigned(base.marker());
+    boolean first = !agents.contains(base.agent());
+    SquadFold fold = foldOf(base.agent());
+    Coverage before = fold.coverage(base.agent());
+    if (!before.received().isEmpty()
+        || base.lastSeq() < before.sealedSeq()
+        || mission.endOf(base.marker().window()) < before.markedEndMs()
+        || (claim.answer() == Answer.CLEAR && !first)) {
+      throw new MalformedException("the log of " + nameOf(base.agent()) + " cannot skip to here");
+    }
+    if (claim.answer() == Answer.CLEAR) {
+      statedStarts++;
+      fold.skipTo(base);
+    } else if (!fold.hasPassed(base)) {
+      fold.skipTo(Base.bare(base.marker()));
+    }
+    decider.accept(0, outbox.take(Integer.MAX_VALUE));
+  }
+
+  private void requireSigned(Marker marker) {
+    if (!ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable))) {
+      throw new MalformedException(nameOf(marker.agent()) + " did not sign this marker");
+    }
+  }
+
+  private void accept(Marker marker) {
+    requireSigned(marker);
     SquadFold fold = foldOf(marker.agent());
     fold.fold(marker);
     if (fold.coverage(marker.agent()).markedEndMs() != mission.endOf(marker.window())) {
-      throw new MalformedException("the events of " + agent.name() + " do not match this marker");
+      throw new MalformedException(
+          "the events of " + nameOf(marker.agent()) + " do not match this marker");
     }
     decider.accept(0, outbox.take(Integer.MAX_VALUE));
   }
@@ -176,6 +229,10 @@ public final class Verifier implements EventSource {
             .findFirst()
             .orElseThrow(() -> new RejectedException("its logs give no verdict for that window"));
     Verdict ofWindow = reached.over(claim.fromMs(), claim.toMs(), reached.events());
+    if (reached.answer() != claim.answer()
+        && reached.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
+      throw new ExpiredException();
+    }
     if (reached.answer() != claim.answer()) {
       throw new RejectedException(
           "its logs give another answer: " + new VerdictText(mission).describe(ofWindow));

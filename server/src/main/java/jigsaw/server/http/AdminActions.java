@@ -23,6 +23,7 @@ final class AdminActions {
     actions.put("alerts-remove", of(Route::removing, "name"));
     MissionActions.addTo(actions);
     NodeActions.addTo(actions);
+    RetentionActions.addTo(actions);
     SecretActions.addTo(actions);
     return actions;
   }

@@ -5,10 +5,15 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.ExpiredLine;
 import jigsaw.files.Json;
 import jigsaw.files.LogLines;
 import jigsaw.files.TraceWriter;
@@ -16,16 +21,20 @@ import jigsaw.squad.EvidencePage;
 
 /** One agent's durable events, as trace lines. */
 final class EvidenceEndpoint {
+  private static final EvidencePage NO_MORE = new EvidencePage.Events(List.of());
+
   private final Mission mission;
   private final Selections selections;
   private final NodeServices.EvidencePages pages;
   private final NodeServices.MarkerPages markerPages;
+  private final IntFunction<CompletableFuture<Optional<Base>>> bases;
 
   EvidenceEndpoint(Mission mission, Selections selections, NodeServices services) {
     this.mission = mission;
     this.selections = selections;
     this.pages = services.evidence();
     this.markerPages = services.markers();
+    this.bases = services.bases();
   }
 
   void evidence(Context request, Reply reply) throws IOException {
@@ -41,16 +50,24 @@ final class EvidenceEndpoint {
       throw ApiException.badRequest("from_seq: events are numbered from 1");
     }
     long toSeq = parameters.parse("to_seq", Long::parseLong, Long.MAX_VALUE);
-    List<Event> events = page(agent, fromSeq, toSeq, reply);
-    TraceWriter trace = new TraceWriter(reply.stream(), mission);
     long records = 0;
-    while (!events.isEmpty()) {
-      for (Event event : events) {
-        trace.writeEvidence(agent, event);
+    EvidencePage page = page(agent, fromSeq, toSeq, reply);
+    TraceWriter trace = new TraceWriter(reply.stream(), mission);
+    while (!page.equals(NO_MORE)) {
+      long lastSeq = toSeq;
+      if (page instanceof EvidencePage.Expired(long first, long last)) {
+        reply.line(ExpiredLine.of(name, first, last));
+        records++;
+        lastSeq = last;
+      } else if (page instanceof EvidencePage.Events(List<Event> events)) {
+        for (Event event : events) {
+          trace.writeEvidence(agent, event);
+        }
+        trace.flush();
+        records += events.size();
+        lastSeq = events.getLast().seq();
       }
-      trace.flush();
-      records += events.size();
-      events = page(agent, events.getLast().seq() + 1, toSeq, reply);
+      page = page(agent, lastSeq + 1, toSeq, reply);
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
   }
@@ -64,6 +81,8 @@ final class EvidenceEndpoint {
     long window = parameters.parse("window", Long::parseLong, Long.MAX_VALUE);
     // Only a reconciled replica of the squad answers this, so the markers below are all there are.
     page(agent, 1, 1, reply);
+    Optional<Base> base =
+        reply.await(bases.apply(agent)).filter(own -> !own.expiredEvents().isEmpty());
     long records = 0;
     long sentSeq = 0;
     long nextWindow = 0;
@@ -72,9 +91,17 @@ final class EvidenceEndpoint {
         && (!markers.isEmpty()
             || markers.addAll(reply.await(markerPages.from(agent, nextWindow))))) {
       Marker marker = markers.removeFirst();
+      boolean skipped = false;
       while (sentSeq < marker.lastSeq()) {
-        List<Event> events = page(agent, sentSeq + 1, marker.lastSeq(), reply);
-        if (events.isEmpty() || events.getFirst().seq() != sentSeq + 1) {
+        EvidencePage page = page(agent, sentSeq + 1, marker.lastSeq(), reply);
+        if (page instanceof EvidencePage.Expired) {
+          skipped = true;
+          sentSeq = marker.lastSeq();
+          continue;
+        }
+        if (!(page instanceof EvidencePage.Events(List<Event> events))
+            || events.isEmpty()
+            || events.getFirst().seq() != sentSeq + 1) {
           reply.end(Json.MAPPER.createObjectNode().put("records", records));
           return;
         }
@@ -82,20 +109,30 @@ final class EvidenceEndpoint {
         records++;
         sentSeq = events.getLast().seq();
       }
-      reply.line(LogLines.of(marker));
-      records++;
+      Optional<Base> here = base.filter(own -> own.marker().window() == marker.window());
+      if (!skipped) {
+        reply.line(LogLines.of(marker));
+        records++;
+      }
+      if (skipped || here.isPresent()) {
+        reply.line(LogLines.of(here.orElse(Base.bare(marker))));
+        records++;
+      }
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
   }
 
-  private List<Event> page(int agent, long fromSeq, long toSeq, Reply reply) throws IOException {
+  private EvidencePage page(int agent, long fromSeq, long toSeq, Reply reply) throws IOException {
     if (fromSeq > toSeq) {
-      return List.of();
+      return NO_MORE;
     }
     return switch (reply.await(pages.from(agent, fromSeq))) {
       case EvidencePage.Events(List<Event> events) ->
-          events.stream().takeWhile(event -> event.seq() <= toSeq).toList();
+          new EvidencePage.Events(
+              events.stream().takeWhile(event -> event.seq() <= toSeq).toList());
+      case EvidencePage.Expired(long first, long last) ->
+          first > toSeq ? NO_MORE : new EvidencePage.Expired(first, Math.min(last, toSeq));
       case EvidencePage.Unavailable(String reason) -> throw ApiException.unavailable(reason);
     };
   }

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -10,6 +11,7 @@ import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.RetentionSetting;
 import jigsaw.squad.AgentStatus;
 import jigsaw.squad.Problem;
 import jigsaw.squad.SquadStatus;
@@ -52,6 +54,15 @@ final class NodeEndpoints {
       return;
     }
     document.put("disk_full", tier.diskFull());
+    OptionalLong keepMs = RetentionSetting.keepMs(services.administration().current());
+    document.put("retention", RetentionActions.describe(keepMs));
+    long expiredMs = services.expiredThroughMs().getAsLong();
+    if (expiredMs > 0) {
+      document.put("expired_through", Times.format(expiredMs));
+    }
+    if (keepMs.isPresent()) {
+      services.neededFromMs().get().ifPresent(ms -> document.put("needed_from", Times.format(ms)));
+    }
     document.put("disk_free_bytes", disk.freeBytes());
     disk.daysLeft().ifPresent(days -> document.put("days_left", Math.floor(days * 10) / 10));
     if (new Parameters(request, "clocks").parse("clocks", Boolean::parseBoolean, false)) {

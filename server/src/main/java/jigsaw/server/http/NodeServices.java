@@ -1,10 +1,15 @@
 package jigsaw.server.http;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Marker;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
@@ -21,6 +26,9 @@ public record NodeServices(
     Supplier<CompletableFuture<TierStatus>> squads,
     EvidencePages evidence,
     MarkerPages markers,
+    IntFunction<CompletableFuture<Optional<Base>>> bases,
+    Supplier<OptionalLong> neededFromMs,
+    LongSupplier expiredThroughMs,
     Supplier<List<String>> awaited,
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,

@@ -5,6 +5,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import jigsaw.consensus.GroupStatus;
@@ -55,6 +57,9 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> CompletableFuture.completedFuture(tier),
         this::evidence,
         (_, _) -> CompletableFuture.completedFuture(List.of()),
+        _ -> CompletableFuture.completedFuture(Optional.empty()),
+        OptionalLong::empty,
+        () -> 0,
         () -> awaited,
         List::of,
         () -> groups,

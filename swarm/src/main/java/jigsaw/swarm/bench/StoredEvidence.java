@@ -75,6 +75,7 @@ final class StoredEvidence {
               batch.events().forEach(event -> audit.stored(batch.agent(), event));
               nextSeq[0] = batch.lastSeq() + 1;
             },
+            _ -> {},
             _ -> {});
       }
     }

@@ -104,6 +104,11 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
+  public void skippedThrough(long timeMs) {
+    tallies.forgetEventsBefore(timeMs / 1000 + 1);
+  }
+
+  @Override
   public void forgetBefore(long timeMs, RangeSet owedSeconds) {
     long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
     // A backlog may still break any window that is not sealed, and reading it back stalls the

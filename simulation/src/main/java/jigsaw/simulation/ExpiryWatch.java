@@ -1,0 +1,260 @@
+package jigsaw.simulation;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Base;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.retain.Needs;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.server.Node;
+
+/** Watches what every node lets expire during a run with retention, and judges it at the end. */
+final class ExpiryWatch {
+  private static final long LOOK_EVERY_MS = 150;
+  private static final long PATIENCE_MS = 20_000;
+
+  private final Stage stage;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final long keepMs;
+
+  /** By agent, all that has been expired on any node at any time. */
+  private final Map<Integer, RangeSet> expired = new TreeMap<>();
+
+  ExpiryWatch(Stage stage, Cluster cluster, Faults faults, long keepMs) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.faults = faults;
+    this.keepMs = keepMs;
+    look();
+  }
+
+  private void look() {
+    for (int index = 0; index < cluster.size(); index++) {
+      Node node = cluster.node(index);
+      for (int agent = 0; node != null && agent < stage.logs().size(); agent++) {
+        cluster.whenDone(node.squads().base(agent), base -> base.ifPresent(this::see));
+      }
+    }
+    stage.world().after(LOOK_EVERY_MS, this::look);
+  }
+
+  private void see(Base base) {
+    RangeSet news = base.expiredEvents().minus(expiredOf(base.agent()));
+    expiredOf(base.agent()).addAll(news);
+    for (Copies.Item item : Copies.Item.all(base.agent(), news, new RangeSet())) {
+      stage.referee().note("event expires", item);
+      long ageMs = (stage.world().nowMicros() - stage.copies().firstMicros(item)) / 1000;
+      // Faults can hold up the sync of what has arrived, and make clocks wrong.
+      if (stage.copies().durableMicros(item) > stage.world().nowMicros()
+          || (ageMs < keepMs && stage.setup().severity() == Setup.Severity.NONE)) {
+        wrong(
+            "%s expires %d ms after it was %s"
+                .formatted(item, ageMs, stage.copies().describe(item)));
+      }
+    }
+    if (!base.keptEvents().isEmpty()) {
+      stage.referee().note("events are kept", base.agent());
+    }
+  }
+
+  /** Holds all that was ever shown against all that ever expired. */
+  void judge(Mission mission, List<Verdict> shown, List<Verdict> beforeImport) {
+    for (Verdict verdict : shown) {
+      for (EventRange range : verdict.events()) {
+        if (expiredOf(range.agent()).intersects(firstOwed(mission, verdict, range), range.last())) {
+          wrong(
+              "%s of agent %d expired, but see %s"
+                  .formatted(expiredOf(range.agent()), range.agent(), verdict));
+        }
+      }
+      if (verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
+        boolean added =
+            mission.rules().get(verdict.rule()).places().get(verdict.place()).span().edition() > 0;
+        stage
+            .referee()
+            .note(
+                added ? "an added place's past has expired" : "a lost window's past was skipped",
+                verdict);
+        if (!added && beforeImport.stream().noneMatch(earlier -> wasReserved(verdict, earlier))) {
+          wrong("expiry has cost a verdict: " + verdict);
+        }
+      }
+    }
+  }
+
+  /**
+   * A stay in a cell that a change adds may have begun, and partly expired, before there was a
+   * cell.
+   */
+  private long firstOwed(Mission mission, Verdict verdict, EventRange range) {
+    if (verdict.rule() == Verdict.LIMITS
+        || !mission.rules().get(verdict.rule()).type().equals("occupancy")) {
+      return range.first();
+    }
+    long sinceMs =
+        mission.rules().get(verdict.rule()).places().get(verdict.place()).span().fromMs();
+    return stage
+        .logs()
+        .get(range.agent())
+        .events()
+        .subMap(range.first(), true, range.last(), true)
+        .values()
+        .stream()
+        .filter(event -> event.timeMs() < sinceMs)
+        .mapToLong(Event::seq)
+        .max()
+        .orElse(range.first());
+  }
+
+  private static boolean wasReserved(Verdict verdict, Verdict earlier) {
+    return earlier.rule() == verdict.rule()
+        && earlier.place() == verdict.place()
+        && earlier.fromMs() < verdict.toMs()
+        && verdict.fromMs() < earlier.toMs()
+        && ChangeRun.isDeclaredLost(earlier);
+  }
+
+  /**
+   * Every replica gives every acknowledged event as it was sent or as expired, and the markers that
+   * seal it.
+   */
+  void readEveryReplica(Mission mission) {
+    Roster roster = new Roster(mission);
+    Set<List<Integer>> read = new HashSet<>();
+    stage.await(
+        Invariant.REDUNDANCY_RETURNS,
+        PATIENCE_MS,
+        () -> {
+          String unread = "";
+          for (int agent = 0; agent < stage.logs().size(); agent++) {
+            for (int node : cluster.placement().squadReplicas().get(roster.squadOf(agent))) {
+              List<Integer> pair = List.of(node, agent);
+              if (!read.contains(pair)) {
+                new EvidenceQuery(stage, cluster, node, agent, () -> checkMarkers(pair, read))
+                    .readFrom(1);
+                unread = "node %d does not give the evidence of agent %d".formatted(node, agent);
+              }
+            }
+          }
+          return unread;
+        });
+  }
+
+  private void checkMarkers(List<Integer> pair, Set<List<Integer>> read) {
+    Node node = cluster.node(pair.getFirst());
+    if (node != null) {
+      cluster.whenDone(
+          node.squads().base(pair.getLast()),
+          base ->
+              collectMarkers(
+                  node,
+                  pair.getLast(),
+                  0,
+                  new TreeSet<>(Set.of(0L)),
+                  seals -> {
+                    RangeSet kept = base.map(Base::keptEvents).orElseGet(RangeSet::new);
+                    if (IntStream.range(0, kept.rangeCount())
+                        .allMatch(
+                            i ->
+                                seals.contains(kept.first(i) - 1)
+                                    && seals.contains(kept.last(i)))) {
+                      read.add(pair);
+                    }
+                  }));
+    }
+  }
+
+  private void collectMarkers(
+      Node node, int agent, long fromWindow, Set<Long> seals, Consumer<Set<Long>> all) {
+    cluster.whenDone(
+        node.squads().markers(agent, fromWindow),
+        markers -> {
+          markers.forEach(marker -> seals.add(marker.lastSeq()));
+          if (markers.isEmpty()) {
+            all.accept(seals);
+          } else {
+            collectMarkers(node, agent, markers.getLast().window() + 1, seals, all);
+          }
+        });
+  }
+
+  /**
+   * Never deleting would be safe, so each replica must come to a base near what the shards need.
+   */
+  void awaitExpiry(Mission mission) {
+    if (faults.nodeClocksWereWrong()) {
+      return;
+    }
+    Roster roster = new Roster(mission);
+    Set<List<Integer>> done = new HashSet<>();
+    stage.await(
+        Invariant.EVIDENCE_EXPIRES,
+        PATIENCE_MS,
+        () -> {
+          String late = "";
+          for (int agent = 0; agent < stage.logs().size(); agent++) {
+            for (int index : cluster.placement().squadReplicas().get(roster.squadOf(agent))) {
+              List<Integer> pair = List.of(index, agent);
+              if (!done.contains(pair)) {
+                checkBase(
+                    mission,
+                    Objects.requireNonNull(cluster.node(index)),
+                    agent,
+                    () -> done.add(pair));
+                late = "node %d keeps too much of agent %d".formatted(index, agent);
+              }
+            }
+          }
+          return late;
+        });
+  }
+
+  private void checkBase(Mission mission, Node node, int agent, Runnable fine) {
+    var _ =
+        node.missionTier()
+            .needs()
+            .thenAcceptBoth(
+                node.squads().base(agent),
+                (shards, base) -> {
+                  Needs needs = new Needs();
+                  shards.forEach(shard -> needs.addAll(shard.needs()));
+                  long dueWindow =
+                      stage.logs().get(agent).markers().values().stream()
+                          .filter(marker -> mission.endOf(marker.window() + 2) <= needs.fromMs())
+                          .filter(marker -> marker.lastSeq() < needs.fromSeq(agent))
+                          .filter(
+                              marker ->
+                                  !mission
+                                      .service(agent)
+                                      .isOverBy(mission.startOf(marker.window())))
+                          .mapToLong(Marker::window)
+                          .max()
+                          .orElse(-1);
+                  if (base.map(own -> own.marker().window()).orElse(-1L) >= dueWindow) {
+                    fine.run();
+                  }
+                });
+  }
+
+  private RangeSet expiredOf(int agent) {
+    return expired.computeIfAbsent(agent, _ -> new RangeSet());
+  }
+
+  private void wrong(String what) {
+    stage.referee().broken(Invariant.ONLY_THE_UNNEEDED_EXPIRES, "%s", what);
+  }
+}

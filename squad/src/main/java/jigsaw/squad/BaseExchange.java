@@ -1,0 +1,77 @@
+package jigsaw.squad;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.log.Base;
+
+/** Keeps a squad's replicas on the same bases: the latest one that any of them has made. */
+final class BaseExchange {
+  private static final long RESEND_MS = 500;
+
+  private record Sent(int node, int agent) {}
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final Set<Sent> sentLately = new HashSet<>();
+  private long forgetAtMs = Long.MIN_VALUE;
+
+  BaseExchange(StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.channels = channels;
+  }
+
+  /**
+   * A peer that is behind is sent the base; one that is ahead is shown that this replica is behind.
+   */
+  void onSummary(Peer peer, PeerMessage.Summary summary) {
+    AgentReplica agent = replicas.sharedWith(peer, summary.agent());
+    if (agent == null || summary.baseVersion() == agent.baseVersion) {
+      return;
+    }
+    if (stripe.nowMs() >= forgetAtMs) {
+      sentLately.clear();
+      forgetAtMs = stripe.nowMs() + RESEND_MS;
+    }
+    if (sentLately.add(new Sent(peer.node, agent.index))) {
+      Base base = logs.store().base(agent.index);
+      if (base != null && summary.baseVersion() < agent.baseVersion) {
+        channels.send(peer, Priority.BULK, new PeerMessage.NewBase(base));
+      } else {
+        channels.send(peer, Priority.LIVE, PeerMessage.Summary.of(agent));
+      }
+    }
+  }
+
+  void onBase(Peer peer, Base base) {
+    if (replicas.sharedWith(peer, base.agent()) != null) {
+      logs.store().expiry().adopt(List.of(base), () -> {});
+    }
+  }
+
+  /**
+   * Follows bases that the store has adopted.
+   *
+   * @return whether it has dropped a squad whose fold needs what has expired, and so must start
+   *     anew
+   */
+  boolean follow(List<Base> adopted) {
+    boolean dropped = false;
+    for (Base base : adopted) {
+      AgentReplica agent = replicas.agent(base.agent());
+      if (agent != null && agent.squad.fold.hasPassed(base)) {
+        replicas.followStore(agent);
+        replicas.noteChange(agent);
+      } else if (agent != null) {
+        replicas.drop(agent.squad);
+        dropped = true;
+      }
+    }
+    stripe.count(Counters.Name.BASES_ADOPTED, adopted.size());
+    return dropped;
+  }
+}

@@ -1,0 +1,112 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.log.Base;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.retain.Cutter;
+import jigsaw.core.spec.Mission;
+import jigsaw.store.Expiry;
+
+/** One round of retention on one stripe: finds each agent's next base, and frees the space. */
+final class ExpiryRound {
+  /**
+   * The other replicas wait this much longer, so that as a rule only the speaker reads the logs.
+   */
+  private static final int DEPUTY_PATIENCE_DIVISOR = 8;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Expiry expiry;
+  private final Replicas replicas;
+  private final ExpiryTerms terms;
+  private final Consumer<Map<Integer, Long>> done;
+  private final Deque<AgentReplica> left = new ArrayDeque<>();
+  private final List<Base> found = new ArrayList<>();
+  private long agedForSpeaker;
+  private long agedForDeputy;
+
+  /** {@code done} is given, by agent, the last number of its base. */
+  ExpiryRound(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      ExpiryTerms terms,
+      Consumer<Map<Integer, Long>> done) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.expiry = logs.store().expiry();
+    this.replicas = replicas;
+    this.terms = terms;
+    this.done = done;
+  }
+
+  void start() {
+    expiry.closeGeneration();
+    replicas.squads().stream()
+        .filter(squad -> terms.squads().contains(squad.index))
+        .forEach(squad -> left.addAll(squad.agents));
+    long agedMs = terms.nowMs() - terms.keepMs();
+    expiry.findGenerationBefore(
+        agedMs - terms.keepMs() / DEPUTY_PATIENCE_DIVISOR,
+        generation -> agedForDeputy = generation);
+    expiry.findGenerationBefore(
+        agedMs,
+        generation -> {
+          agedForSpeaker = generation;
+          cutNext();
+        });
+  }
+
+  private void cutNext() {
+    AgentReplica agent = left.poll();
+    while (agent != null && !mayCut(agent)) {
+      agent = left.poll();
+    }
+    if (agent == null) {
+      expiry.adopt(found, () -> expiry.reclaim(terms.nowMs() - 2 * terms.keepMs(), this::finish));
+      return;
+    }
+    Mission mission = stripe.mission();
+    Coverage sealed = agent.squad.fold.coverage(agent.index);
+    Base present = logs.store().base(agent.index);
+    expiry.study(
+        agent.index,
+        agedGeneration(agent),
+        log -> Optional.ofNullable(Cutter.next(mission, sealed, present, log, terms.needs())),
+        next -> {
+          next.ifPresent(found::add);
+          cutNext();
+        });
+  }
+
+  /**
+   * A replica that is not reconciled may lack markers, or have a disk whose ages mean nothing yet.
+   */
+  private boolean mayCut(AgentReplica agent) {
+    return agent.squad.reconciled && !agent.squad.dropped && agedGeneration(agent) > 0;
+  }
+
+  private long agedGeneration(AgentReplica agent) {
+    return agent.squad.speaker ? agedForSpeaker : agedForDeputy;
+  }
+
+  private void finish() {
+    Map<Integer, Long> baseSeqs = new TreeMap<>();
+    for (SquadReplica squad : replicas.squads()) {
+      for (AgentReplica agent : squad.agents) {
+        Base base = logs.store().base(agent.index);
+        if (base != null) {
+          baseSeqs.put(agent.index, base.lastSeq());
+        }
+      }
+    }
+    done.accept(baseSeqs);
+  }
+}

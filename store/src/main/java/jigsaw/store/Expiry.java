@@ -1,0 +1,162 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import jigsaw.core.log.Base;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.retain.AgedLog;
+import jigsaw.host.Disk;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's part in retention. The store decides nothing: evidence expires when it is given a
+ * {@link Base}, and only expired evidence is ever deleted. Call it on the stripe's loop.
+ */
+public final class Expiry {
+  private final Loop loop;
+  private final DiskStore store;
+  private final Disk disk;
+  private final Upkeep upkeep;
+  private final Compactor compactor;
+  private final ByAgent<Holding> holdings;
+  private final Bases bases;
+  private volatile long throughMs;
+  private Consumer<List<Base>> listener = _ -> {};
+
+  /** Reads the bases, blocking, and marks what they let expire in the holdings. */
+  Expiry(
+      Loop loop,
+      DiskStore store,
+      Disk disk,
+      Upkeep upkeep,
+      Compactor compactor,
+      ByAgent<Holding> holdings) {
+    this.loop = loop;
+    this.store = store;
+    this.disk = disk;
+    this.upkeep = upkeep;
+    this.compactor = compactor;
+    this.holdings = holdings;
+    bases = new Bases(disk, loop, upkeep.worker(), this::apply);
+    apply(bases.all());
+  }
+
+  @Nullable Base base(int agent) {
+    return bases.of(agent);
+  }
+
+  /** The {@link Base#version} of the agent's base. */
+  public long version(int agent) {
+    return bases.versionOf(agent);
+  }
+
+  /** Nothing dated later has expired, and 0 says that nothing has. Any thread may call this. */
+  public long throughMs() {
+    return throughMs;
+  }
+
+  /** The numbers that count as held and cannot be read. Do not change the set. */
+  public RangeSet events(int agent) {
+    return holdings.get(agent).expired(Log.EVENTS);
+  }
+
+  /** The same for the windows of markers. */
+  public RangeSet windows(int agent) {
+    return holdings.get(agent).expired(Log.MARKERS);
+  }
+
+  /** Replaces the listener, which hears of bases in the task in which they begin to count. */
+  public void onAdopted(Consumer<List<Base>> newListener) {
+    listener = newListener;
+  }
+
+  /** Makes those that are later than the present ones durable, and then lets them count. */
+  public void adopt(List<Base> offered, Runnable done) {
+    offered.forEach(bases::adopt);
+    bases.save(done);
+  }
+
+  /** Ends the present generation, since evidence ages only in a segment. */
+  public void closeGeneration() {
+    store.closeGeneration();
+  }
+
+  /** Gives the loop the last generation all of which arrived before the time, or 0. */
+  public void findGenerationBefore(long timeMs, Consumer<Long> found) {
+    upkeep.call(() -> generationBefore(timeMs), found);
+  }
+
+  /** Runs the reader on the background worker, and gives the loop its result. */
+  public <T> void study(
+      int agent, long agedGeneration, Function<AgedLog, T> reader, Consumer<T> result) {
+    Base base = bases.of(agent);
+    upkeep.call(
+        () -> {
+          SegmentReader segments = new SegmentReader(disk);
+          T read =
+              reader.apply(
+                  new SegmentLog(agent, base, compactor.indexes(), segments, agedGeneration));
+          segments.close();
+          return read;
+        },
+        result);
+  }
+
+  /**
+   * Deletes the segments that are mostly expired. Call it again only after it is done.
+   *
+   * @param staleBeforeMs what arrived earlier and has still not expired may be moved, and then
+   *     counts as newly arrived
+   */
+  public void reclaim(long staleBeforeMs, Runnable done) {
+    List<Base> present = bases.all();
+    upkeep.call(
+        () ->
+            Salvage.plan(
+                present,
+                compactor.indexes(),
+                compactor.segments(),
+                generationBefore(staleBeforeMs)),
+        plan -> new Reclamation(loop, store, plan, emptied -> drop(emptied, plan, done)).step());
+  }
+
+  private void drop(RangeSet generations, Salvage.Plan plan, Runnable done) {
+    record Change(List<IndexFile> replaced, List<IndexFile> indexes) {}
+    upkeep.call(
+        () -> new Change(compactor.forget(generations), compactor.indexes()),
+        change -> {
+          store.readFrom(change.indexes, plan.damagedAgents());
+          upkeep.call(() -> compactor.delete(generations, change.replaced), _ -> done.run());
+        });
+  }
+
+  private void apply(List<Base> adopted) {
+    long latestMs = throughMs;
+    for (Base base : adopted) {
+      holdings.get(base.agent()).expire(base);
+      latestMs = Math.max(latestMs, base.throughMs());
+    }
+    throughMs = latestMs;
+    listener.accept(adopted);
+  }
+
+  /** A segment whose header is damaged counts as new. */
+  private long generationBefore(long timeMs) {
+    RangeSet present = compactor.segments();
+    SegmentReader segments = new SegmentReader(disk);
+    long before = 0;
+    for (long after = present.max() + 1; after - before > 1; ) {
+      long middle = (before + after) >>> 1;
+      long generation = present.nextPresent(middle);
+      if (generation < after && segments.arrivedThroughMs(generation) < timeMs) {
+        before = generation;
+      } else {
+        after = middle;
+      }
+    }
+    segments.close();
+    return before;
+  }
+}

@@ -32,6 +32,8 @@ public enum Invariant {
   ACTION_IS_LOGGED_OR_BLIND,
   /** A replica reports as received or sealed only what is synced on two machines. */
   COVERAGE_IS_DURABLE,
+  /** Coverage never leaves before the totals that it covers, or the vouch that stands for them. */
+  COVERAGE_FOLLOWS_STATE,
   /** A squad is complete for a verdict only by one replica's reports, never by a mix. */
   ONE_REPLICA_COMPLETES,
   /** A reported total is at most what the squad has durably emitted: nothing counts twice. */

@@ -17,9 +17,11 @@ import jigsaw.wire.report.ToShard;
 final class ReportTap {
   private final Stage stage;
   private final ReportedSeals seals;
+  private final ReportOrder order;
 
   ReportTap(Stage stage, ReportedSeals seals) {
     this.seals = seals;
+    this.order = new ReportOrder(stage);
     this.stage = stage;
   }
 
@@ -32,6 +34,7 @@ final class ReportTap {
       Report report = Report.read(stage.setup().rulebook(), new ByteReader(sent.report()));
       report.coverage().forEach(coverage -> check(from, coverage));
       report.outlines().forEach(outline -> check(from, outline));
+      order.see(from, Integer.parseInt(topic.substring("shard-in/".length())), sent, report);
       for (Fact fact : report.facts()) {
         if (fact instanceof SquadTotal total) {
           check(from, total);

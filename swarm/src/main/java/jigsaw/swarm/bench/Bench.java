@@ -28,6 +28,7 @@ import jigsaw.wire.Placement;
  * Plays a workload open-loop into a fresh cluster of node processes, and judges what came of it.
  */
 public final class Bench {
+  private static final long COUNT_AHEAD_MS = 2000;
   private static final long POLL_EVERY_MS = 500;
 
   /** Agents that are not all acknowledged this long after the end never will be. */
@@ -42,7 +43,7 @@ public final class Bench {
   private final Path acks;
   private final Testbed nodes;
 
-  private record Played(PlayReport report, Usage usage) {}
+  private record Played(PlayReport report, Usage usage, NodeCounters beforeLive) {}
 
   private Bench(
       BenchOptions options, long leadMs, ScratchCluster scratch, Consumer<String> progress) {
@@ -110,8 +111,12 @@ public final class Bench {
       Testbed.Faults faults = nodes.faults();
       problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
-      ReportedBytes reported = ReportedBytes.of(operator.counters());
-      progress.accept(reported.byKind());
+      NodeCounters counters = NodeCounters.read(operator.client());
+      ReportedBytes reported = ReportedBytes.between(played.beforeLive, counters);
+      progress.accept(
+          "into the mission tier with the lead-in, "
+              + ReportedBytes.between(NodeCounters.NONE, counters).byKind());
+      progress.accept("into the mission tier after it, " + reported.byKind());
       Inquest inquest = Inquest.hold(scenario, operator, acks, faults, options, progress);
       problems.addAll(inquest.problems());
       operator.close();
@@ -164,6 +169,7 @@ public final class Bench {
                   nodes.measure(
                       measuredFromMs,
                       Math.max(workload.endsMs(), measuredFromMs + BACK_DATED_SAMPLE_MS)));
+      Future<NodeCounters> beforeLive = threads.submit(() -> countersBeforeLive(operator));
       List<Future<Boolean>> chores = new ArrayList<>(List.of(threads.submit(() -> poll(operator))));
       if (nodes instanceof Nodes local) {
         for (NodeFault fault : options.faults()) {
@@ -175,7 +181,7 @@ public final class Bench {
                   }));
         }
       }
-      Played played = new Played(await(report), await(usage));
+      Played played = new Played(await(report), await(usage), await(beforeLive));
       for (Future<Boolean> chore : chores) {
         await(chore);
       }
@@ -183,6 +189,14 @@ public final class Bench {
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  private NodeCounters countersBeforeLive(Operator operator) throws InterruptedException {
+    if (options.backDated()) {
+      return NodeCounters.NONE;
+    }
+    Clock.sleepUntil(workload.liveFromMs() - COUNT_AHEAD_MS);
+    return NodeCounters.read(operator.client());
   }
 
   /** Polls the place of the latest planted task, where an older state would most likely show. */

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -126,16 +125,6 @@ public final class Operator implements AutoCloseable {
       }
       Thread.sleep(4 * RETRY_MS);
     }
-  }
-
-  /** The counters of the nodes' status, summed over them. A node counts from its last start. */
-  Map<String, Double> counters() {
-    Map<String, Double> sums = new TreeMap<>();
-    for (JsonNode node : client.status().path("nodes")) {
-      node.path("counters")
-          .forEachEntry((name, value) -> sums.merge(name, value.asDouble(0), Double::sum));
-    }
-    return sums;
   }
 
   @Override

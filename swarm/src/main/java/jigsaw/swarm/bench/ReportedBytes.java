@@ -1,17 +1,16 @@
 package jigsaw.swarm.bench;
 
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
 
 /** What went into the mission tier, each as a share of the bytes from agents. */
 record ReportedBytes(
     double share, double urgent, double coverage, double testimony, double resent) {
-  static ReportedBytes of(Map<String, Double> counters) {
+  static ReportedBytes between(NodeCounters before, NodeCounters after) {
     Function<String, Double> shareOf =
         kind ->
-            counters.getOrDefault(kind + "bytes_to_mission_tier", 0.0)
-                / counters.getOrDefault("bytes_from_agents", 0.0);
+            after.since(before, kind + "bytes_to_mission_tier")
+                / after.since(before, "bytes_from_agents");
     return new ReportedBytes(
         shareOf.apply(""),
         shareOf.apply("urgent_"),
@@ -23,7 +22,8 @@ record ReportedBytes(
   String byKind() {
     return String.format(
         Locale.ROOT,
-        "into the mission tier, %% of agents' bytes: urgent reports %.2f, batches %.2f, coverage %.2f, testimony %.2f, resent %.2f",
+        "%.2f%% of the agents' bytes: urgent reports %.2f, batches %.2f, coverage %.2f, testimony %.2f, resent %.2f",
+        100 * share,
         100 * urgent,
         100 * (share - urgent - coverage - testimony - resent),
         100 * coverage,

@@ -62,7 +62,12 @@ public final class ClusterFolder extends SettingsFolder {
     List<SettingsFolder> folders = new ArrayList<>();
     for (Placement.Node node : placement.nodes()) {
       folders.add(
-          NodeFolder.create(cluster.pathOf(node), node, authority, mission.agents().size()));
+          NodeFolder.create(
+              cluster.pathOf(node),
+              node,
+              authority,
+              mission.agents().size(),
+              placement.nodes().size()));
     }
     folders.add(cluster);
     String adminToken = OperatorTokens.newToken() + "\n";
@@ -176,7 +181,9 @@ public final class ClusterFolder extends SettingsFolder {
     Placement latest = ClusterClient.connect(this, revision).placement();
     remember(latest);
     Placement.Node node = latest.nodes().get(latest.indexOf(name));
-    NodeFolder folder = NodeFolder.create(pathOf(node), node, authority, mission().agents().size());
+    NodeFolder folder =
+        NodeFolder.create(
+            pathOf(node), node, authority, mission().agents().size(), placement().nodes().size());
     for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));
     }

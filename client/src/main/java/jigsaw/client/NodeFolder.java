@@ -32,8 +32,10 @@ public final class NodeFolder extends SettingsFolder {
 
   private static final int LEAST_HEAP_MIB = 1280;
 
-  /** A node knows the whole roster and its coverage, and the collector needs room beyond that. */
-  private static final int AGENTS_PER_HEAP_MIB = 10;
+  // A node knows the whole roster, and holds its share of the agents. Both include the collector's
+  // room.
+  private static final int KNOWN_AGENTS_PER_HEAP_MIB = 80;
+  private static final int HELD_AGENTS_PER_HEAP_MIB = 9;
 
   private static final String DEFAULT_JVM_OPTIONS =
       """
@@ -80,7 +82,8 @@ public final class NodeFolder extends SettingsFolder {
     return folder;
   }
 
-  static NodeFolder create(Path path, Placement.Node node, Authority authority, int agents) {
+  static NodeFolder create(
+      Path path, Placement.Node node, Authority authority, int agents, int nodes) {
     NodeFolder folder = new NodeFolder(path);
     NodeIdentity identity = authority.issue(node.name(), node.host());
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
@@ -98,7 +101,10 @@ public final class NodeFolder extends SettingsFolder {
       # To reach a peer at another address than the placement's: dial.n2=HOST:PORT
       """
             .formatted(FORMAT, node.name(), local ? node.host() : "0.0.0.0"));
-    int heapMib = Math.max(LEAST_HEAP_MIB, agents / AGENTS_PER_HEAP_MIB);
+    int held = 3 * agents / nodes;
+    int heapMib =
+        Math.max(
+            LEAST_HEAP_MIB, agents / KNOWN_AGENTS_PER_HEAP_MIB + held / HELD_AGENTS_PER_HEAP_MIB);
     folder.write(
         JVM_OPTIONS,
         DEFAULT_JVM_OPTIONS

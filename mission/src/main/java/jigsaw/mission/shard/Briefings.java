@@ -3,10 +3,13 @@ package jigsaw.mission.shard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
+import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
 
 /** What a leader tells the squads unasked: that it leads, its hot places and its inquiries. */
@@ -35,6 +38,9 @@ final class Briefings {
   private Map<Inquiry, Asked> asked = new HashMap<>();
   private HotPlaces hot = HotPlaces.NONE;
   private RangeSet nearSquads = new RangeSet();
+  private Set<Source> everyStripe = Set.of();
+  private Set<Source> nearStripes = Set.of();
+  private long placementVersion = -1;
   private long regularHintNanos;
   private long refreshAtNanos;
 
@@ -49,23 +55,37 @@ final class Briefings {
   /** Sends what is new or due again. */
   void update(long nowNanos) {
     boolean refresh = nowNanos - refreshAtNanos >= 0;
-    if (refresh) {
-      refreshAtNanos = nowNanos + REFRESH_NANOS;
-      stripes.sendToAll(leader);
-    }
-    ask(nowNanos);
-    HotPlaces nowHot = state.decider().hotPlaces();
     boolean regular = refresh || nowNanos - regularHintNanos >= HINT_REFRESH_NANOS;
     if (regular) {
       regularHintNanos = nowNanos;
-      nearSquads = state.decider().nearSquads();
+      findStripes();
     }
+    if (refresh) {
+      refreshAtNanos = nowNanos + REFRESH_NANOS;
+      stripes.send(everyStripe, leader);
+    }
+    ask(nowNanos);
+    HotPlaces nowHot = state.decider().hotPlaces();
     if (regular || !nowHot.equals(hot)) {
       hot = nowHot;
       ByteWriter out = new ByteWriter();
       hot.write(out);
-      stripes.sendToAll(
+      stripes.send(
+          regular ? everyStripe : nearStripes,
           new FromShard.Hot(leader.shard(), missionVersion(), out.toBytes(), nearSquads));
+    }
+  }
+
+  /** In a large fleet that takes too long to do for each message. */
+  private void findStripes() {
+    Placement placement = stripes.placement().get();
+    RangeSet near = state.decider().nearSquads();
+    if (placement.version() != placementVersion || !near.equals(nearSquads)) {
+      placementVersion = placement.version();
+      nearSquads = near;
+      int squads = placement.squadReplicas().size();
+      everyStripe = stripes.holding(IntStream.range(0, squads));
+      nearStripes = stripes.holding(IntStream.range(0, squads).filter(near::contains));
     }
   }
 
@@ -105,8 +125,8 @@ final class Briefings {
   private void send(Inquiry inquiry, boolean everyReplica) {
     ByteWriter out = new ByteWriter();
     inquiry.write(out);
-    stripes.sendToReplicas(
-        inquiry.squads(),
+    stripes.send(
+        stripes.holding(inquiry.squads().stream().mapToInt(squad -> squad)),
         new FromShard.Ask(leader.shard(), missionVersion(), everyReplica, out.toBytes()));
   }
 }

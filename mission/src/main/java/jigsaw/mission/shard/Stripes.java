@@ -1,6 +1,5 @@
 package jigsaw.mission.shard;
 
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -15,16 +14,16 @@ record Stripes(Peers peers, Supplier<Placement> placement) {
     peers.send(to.node(), FromShard.topic(to.stripe()), message.toBytes());
   }
 
-  void sendToAll(FromShard message) {
-    sendToReplicas(
-        IntStream.range(0, placement.get().squadReplicas().size()).boxed().toList(), message);
+  void send(Set<Source> to, FromShard message) {
+    byte[] bytes = message.toBytes();
+    to.forEach(each -> peers.send(each.node(), FromShard.topic(each.stripe()), bytes));
   }
 
-  /** Sends once to each stripe that holds a replica of any of the squads. */
-  void sendToReplicas(List<Integer> squads, FromShard message) {
+  /** The stripes that hold a replica of any of the squads. */
+  Set<Source> holding(IntStream squads) {
     Placement now = placement.get();
     Set<Source> sources = new TreeSet<>();
-    for (int squad : squads) {
+    for (int squad : squads.toArray()) {
       // The shard's log can bring a new squad before this node has heard where it is.
       if (squad < now.squadReplicas().size()) {
         now.squadReplicas()
@@ -32,7 +31,6 @@ record Stripes(Peers peers, Supplier<Placement> placement) {
             .forEach(node -> sources.add(new Source(node, now.stripeOf(squad))));
       }
     }
-    byte[] bytes = message.toBytes();
-    sources.forEach(to -> peers.send(to.node(), FromShard.topic(to.stripe()), bytes));
+    return sources;
   }
 }

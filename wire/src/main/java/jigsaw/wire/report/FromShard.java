@@ -53,8 +53,8 @@ public sealed interface FromShard {
       implements FromShard {}
 
   /**
-   * This shard's hot places, in place of its earlier ones. Sent on each change and ten times a
-   * second.
+   * This shard's hot places, in place of its earlier ones. Sent to the near squads on each change,
+   * and to all ten times a second.
    *
    * @param places the bytes of core's HotPlaces
    * @param nearSquads those of which it needs each agent's coverage, and not only an outline

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start-up gate. An old disk looks like a good one, so after every start a member hears from
- * all the other voters, and takes the best of the logs and the highest term, before it runs Raft.
+ * all the other members, and takes the best of the logs and the highest term, before it runs Raft.
  *
- * <p>The voters are those at the end of the best log heard. A member that missed a replacement thus
- * learns from the survivors whom else to ask, and that it need not wait for the dead.
+ * <p>The members are those at the end of the best log heard. A member that missed a replacement
+ * thus learns from the survivors whom else to ask, and that it need not wait for the dead.
  */
 final class Gate {
   private final Channel channel;
@@ -87,19 +87,19 @@ final class Gate {
   }
 
   /**
-   * The voters that have not answered. A group is founded only if its founders and its placed
-   * members all hold nothing, and agree on who those are.
+   * The members that have not answered. One without a vote may have got it since, and committed
+   * entries with this member alone. A group is founded only if its founders and its placed members
+   * all hold nothing, and agree on who those are.
    */
   List<Integer> awaited() {
     Summary best = best();
-    return (best.holdsNothing() ? best.members().all() : voters())
-        .stream()
-            .filter(
-                node -> {
-                  Summary answer = answers.get(node);
-                  return answer == null || (best.holdsNothing() && !answer.equals(best));
-                })
-            .toList();
+    return best.members().all().stream()
+        .filter(
+            node -> {
+              Summary answer = answers.get(node);
+              return answer == null || (best.holdsNothing() && !answer.equals(best));
+            })
+        .toList();
   }
 
   String waitingFor() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import jigsaw.host.Peers;
+import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
@@ -185,6 +186,34 @@ class GroupTest {
     world().runFor(2_000);
     assertThat(cluster.on(3).count).isEqualTo(20);
     assertThat(cluster.group(0).status().voters()).containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void anOldDiskWaitsForANewcomerThatMayHaveGotItsVoteSince() {
+    cluster = new SimCluster(1, 20);
+    int forgetful = settle();
+    int lagging = (forgetful + 1) % 3;
+    assertThat(cluster.commit(30)).isTrue();
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    cluster.place(List.of(forgetful, lagging, 3));
+    cluster.addMachine();
+    world().runFor(2_000);
+    Drive.Image beforeTheVote = world().machine(forgetful).disk().image();
+
+    // The two voters are cut apart just as the newcomer is ready, so it decides its own vote.
+    world().network().dropIf((from, to, topic, message) -> false);
+    assertThat(world().runUntil(() -> cluster.group(3).serving(), 1_000)).isTrue();
+    world().network().isolate(lagging);
+    assertThat(cluster.commit(5)).isTrue();
+
+    world().machine(3).pause();
+    world().machine(forgetful).disk().restore(beforeTheVote);
+    world().network().heal();
+    world().machine(forgetful).restart();
+    assertThat(cluster.commit(1)).isFalse();
+
+    world().machine(3).resume();
+    assertThat(cluster.commit(1)).isTrue();
   }
 
   @Test

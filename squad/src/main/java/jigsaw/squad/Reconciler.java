@@ -26,7 +26,8 @@ final class Reconciler {
     final SquadReplica squad;
     final List<Peer> unanswered;
     final Map<AgentReplica, Holdings> awaited = new LinkedHashMap<>();
-    final long deadlineMs;
+    final boolean wholeSquad;
+    long deadlineMs;
     final Consumer<Boolean> passed;
     boolean heardReconciledPeer;
     boolean placementConfirmed;
@@ -35,6 +36,7 @@ final class Reconciler {
     Barrier(SquadReplica squad, List<AgentReplica> agents, long ms, Consumer<Boolean> passed) {
       this.squad = squad;
       this.unanswered = new ArrayList<>(squad.peers);
+      this.wholeSquad = agents.equals(squad.agents);
       this.deadlineMs = ms;
       this.passed = passed;
       agents.forEach(agent -> awaited.put(agent, Holdings.none()));
@@ -119,6 +121,7 @@ final class Reconciler {
   void onRollCall(Peer peer, PeerMessage.RollCall call) {
     List<PeerMessage.Summary> answer = new ArrayList<>();
     boolean reconciled = true;
+    int squadSize = 0;
     for (int index : call.agents()) {
       AgentReplica agent = replicas.sharedWith(peer, index);
       if (agent == null || !agent.isConfirmed()) {
@@ -126,12 +129,19 @@ final class Reconciler {
       }
       answer.add(PeerMessage.Summary.of(agent));
       reconciled &= agent.squad.reconciled;
+      squadSize = agent.squad.agents.size();
     }
-    channels.send(peer, Priority.LIVE, new PeerMessage.Roll(call.id(), reconciled, answer));
+    channels.send(
+        peer, Priority.LIVE, new PeerMessage.Roll(call.id(), reconciled, squadSize, answer));
   }
 
   void onRoll(Peer peer, PeerMessage.Roll roll) {
     Barrier barrier = barriers.get(roll.id());
+    if (barrier != null && barrier.wholeSquad && roll.squadSize() > barrier.awaited.size()) {
+      // An empty or old disk also forgets agents that joined. It starts afresh until it knows them.
+      barrier.deadlineMs = Math.min(barrier.deadlineMs, stripe.nowMs() + REPEAT_MS);
+      return;
+    }
     if (barrier == null || !barrier.unanswered.remove(peer)) {
       return;
     }

@@ -53,6 +53,16 @@ class RepairTest {
   }
 
   @Test
+  void aReplicaIsNotReconciledWhileItKnowsFewerAgentsThanItsPeers() {
+    cluster.node(2).disk().wipe();
+    cluster.restartWithoutLastAgent(2);
+    world.runFor(1500);
+    assertThat(cluster.status(2).squads())
+        .extracting(SquadStatus::reconciled)
+        .containsExactly(true, false);
+  }
+
+  @Test
   void anOldDiskAnswersNoQueryUntilItHasHeardBothPeers() {
     cluster.store(0, log.slice(1, 10_000));
     world.runFor(6000);

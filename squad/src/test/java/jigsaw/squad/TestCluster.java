@@ -51,6 +51,7 @@ final class TestCluster {
   final Rulebook rulebook;
   final StandInShard shard;
   private final Map<Integer, SquadTier> tiers = new HashMap<>();
+  private Rulebook known;
   private final Machine robots;
   private final Loop robotLoop;
   private Placement placement = placement(1, List.of(0, 1, 2));
@@ -58,6 +59,7 @@ final class TestCluster {
   TestCluster(long seed) {
     world = new World(seed);
     rulebook = new Rulebook(mission());
+    known = rulebook;
     for (int node = 0; node <= SPARE; node++) {
       int index = node;
       world.addMachine().boot(host -> tiers.put(index, start(host)));
@@ -68,13 +70,33 @@ final class TestCluster {
     world.runFor(500);
   }
 
+  /** As after the loss of its disk, if the last agent has joined since the mission began. */
+  void restartWithoutLastAgent(int node) {
+    Mission mission = rulebook.mission();
+    Rulebook before =
+        new Rulebook(
+            new Mission(
+                MISSION,
+                1,
+                mission.startsMs(),
+                mission.endsMs(),
+                WINDOW_MS,
+                mission.positionErrorM(),
+                mission.agents().subList(0, AGENTS - 1),
+                mission.areas(),
+                mission.rules()));
+    known = before;
+    node(node).restart();
+    known = rulebook;
+  }
+
   private SquadTier start(SimHost host) {
     SquadTier tier =
         new SquadTier(
             host,
             host.peers(),
             answer -> answer.accept(placement.version()),
-            rulebook,
+            known,
             placement,
             StoreSettings.DEFAULT);
     host.acceptByFirstFrame(tier::loopFor, tier::accept);

@@ -20,6 +20,7 @@ const CAUSES = {
   declared_lost: "declared lost",
   expired: "expired",
   future_dated: "clock ahead",
+  flooding: "flooding",
   bad_signature: "bad signature",
   other_mission: "another mission",
 };

@@ -42,6 +42,7 @@ final class AgentReplica {
   /** Whether the peers have yet to hear of a change. */
   boolean summaryDue;
 
+  final Quota quota = new Quota();
   long lastHeardMs;
   long clockOffsetMs;
   final Map<Problem.Cause, Problem> problems = new TreeMap<>();

@@ -138,7 +138,7 @@ final class Intake {
       underWayBytes += bytes;
       int entries = 0;
       try {
-        for (FromAgent message : FromAgent.decodeJoined(session.agent.index, frames)) {
+        for (FromAgent message : withinQuota(FromAgent.decodeJoined(session.agent.index, frames))) {
           if (message instanceof FromAgent.Events events) {
             urgent |= events.urgent();
             pressing =
@@ -157,6 +157,25 @@ final class Intake {
       }
       finished(true);
       return entries;
+    }
+
+    /** All of them, or none if they have events beyond the agent's quota. */
+    private List<FromAgent> withinQuota(List<FromAgent> messages) {
+      long spanMs = 0;
+      boolean anyEvents = false;
+      for (FromAgent message : messages) {
+        if (message instanceof FromAgent.Events events) {
+          anyEvents = true;
+          spanMs += events.batch().last().timeMs() - events.batch().first().timeMs();
+        }
+      }
+      if (!anyEvents || session.agent.quota.take(bytes, spanMs, stripe.nowMs())) {
+        return messages;
+      }
+      String detail = "it records more than " + Quota.BYTES_PER_MS + " kB a second";
+      noteProblem(Problem.Cause.FLOODING, detail);
+      session.refuse(ToAgent.Refused.Cause.BUSY, detail);
+      return List.of();
     }
 
     private void takeEvents(EventBatch batch) {

@@ -9,6 +9,7 @@ public record Problem(Cause cause, String detail, long atMs) {
     WRONG_DIGEST,
     FUTURE_DATED,
     CONFLICT,
-    MALFORMED
+    MALFORMED,
+    FLOODING
   }
 }

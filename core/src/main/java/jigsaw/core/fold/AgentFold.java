@@ -311,6 +311,9 @@ final class AgentFold {
       sealer.accept(event);
       if (counts(event)) {
         limits.accept(event);
+        if (event.timeMs() >= leavesMs) {
+          whereabouts.announceStayUntil(event.timeMs());
+        }
         whereabouts.accept(event);
         reportIfBehindMarker(event);
       } else {
@@ -324,7 +327,7 @@ final class AgentFold {
       reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
     }
     if (event.timeMs() < sealer.markedEndMs() || event.timeMs() >= leavesMs) {
-      Retelling.announce(rulebook, agent, event, sealer.markedEndMs(), sink);
+      whereabouts.announceRuledOut(event, sealer.markedEndMs());
     }
   }
 

@@ -48,7 +48,8 @@ final class Retelling {
   }
 
   /** Tells the shards of an event that lies behind its agent's marker or after its service. */
-  static void announce(Rulebook rulebook, int agent, Event event, long markedEndMs, FoldSink sink) {
+  static void announce(
+      Rulebook rulebook, int agent, Event event, long staysUntilMs, FoldSink sink) {
     if (!event.hasFix()) {
       return;
     }
@@ -58,7 +59,7 @@ final class Retelling {
       rule.newFolder(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
           .fold(new EventBatch(agent, List.of(event)), null, null);
       if (!facts.isEmpty()) {
-        long throughMs = Math.max(event.timeMs(), rule.countsPresence() ? markedEndMs : 0);
+        long throughMs = Math.max(event.timeMs(), rule.countsPresence() ? staysUntilMs : 0);
         sink.doubt(
             new Doubt(
                 rule.index(), agent, event.seq(), Doubt.RULED_OUT, event.timeMs(), throughMs, fix));

@@ -22,6 +22,7 @@ final class Whereabouts {
   private final Rulebook rulebook;
   private final int agent;
   private final FoldSink sink;
+  private @Nullable DoubtLimit limit;
   private @Nullable Event lastFix;
 
   /** The event since which the position has been unknown, or null while it is known. */
@@ -97,8 +98,36 @@ final class Whereabouts {
     Missing.Cause cause =
         since.type() == EventType.BLIND ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
     long throughMs = Math.max(since.timeMs(), untilMs - 1);
-    sink.doubt(
-        new Doubt(rule.index(), agent, since.seq(), cause, since.timeMs(), throughMs, anchor()));
+    Doubt admitted =
+        limit()
+            .admit(
+                new Doubt(
+                    rule.index(), agent, since.seq(), cause, since.timeMs(), throughMs, anchor()));
+    if (admitted != null) {
+      sink.doubt(admitted);
+    }
+  }
+
+  /** Tells the shards of a ruled-out event, whose stay lasted at least until that time. */
+  void announceRuledOut(Event event, long staysUntilMs) {
+    if (limit()
+        .admitsRuledOut(rulebook.mission().windowOf(Math.max(event.timeMs(), staysUntilMs)))) {
+      Retelling.announce(rulebook, agent, event, staysUntilMs, sink);
+    }
+  }
+
+  /** No marker of a retired agent proves its stays, so its next event can prove a long one. */
+  void announceStayUntil(long untilMs) {
+    if (lastFix != null) {
+      announceRuledOut(lastFix, untilMs);
+    }
+  }
+
+  private DoubtLimit limit() {
+    if (limit == null) {
+      limit = new DoubtLimit(rulebook.rules().size());
+    }
+    return limit;
   }
 
   void write(ByteWriter out) {

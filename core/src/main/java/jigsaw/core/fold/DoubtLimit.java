@@ -1,0 +1,66 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.report.Doubt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the doubts of one agent, since a shard holds each against all its places. No sound agent
+ * comes near these bounds. They are not saved: after a restart they only let a few more through.
+ */
+final class DoubtLimit {
+  private static final int MOST_EACH_SECOND = 100;
+  private static final int MOST_RULED_OUT_EACH_WINDOW = 1000;
+
+  private final @Nullable Doubt[] coverByRule;
+  private long second;
+  private int inSecond;
+  private long window;
+  private int ruledOutInWindow;
+
+  DoubtLimit(int ruleCount) {
+    coverByRule = new Doubt[ruleCount];
+  }
+
+  /**
+   * The doubt, or beyond the bound one that lasts to the second's end, whose reach holds that of
+   * the later ones. Null if an earlier one covers it so.
+   */
+  @Nullable Doubt admit(Doubt doubt) {
+    if (doubt.fromMs() / 1000 > second) {
+      second = doubt.fromMs() / 1000;
+      inSecond = 0;
+    }
+    if (inSecond < MOST_EACH_SECOND) {
+      inSecond++;
+      return doubt;
+    }
+    Doubt cover = coverByRule[doubt.rule()];
+    if (cover != null
+        && cover.fromMs() <= doubt.fromMs()
+        && doubt.throughMs() <= cover.throughMs()) {
+      return null;
+    }
+    long throughMs = doubt.throughMs() / 1000 * 1000 + 999;
+    cover =
+        new Doubt(
+            doubt.rule(),
+            doubt.agent(),
+            doubt.seq(),
+            doubt.cause(),
+            doubt.fromMs(),
+            throughMs,
+            doubt.anchor());
+    coverByRule[doubt.rule()] = cover;
+    return cover;
+  }
+
+  /** Whether one more ruled-out event may cost a retrial, with the log at that window. */
+  boolean admitsRuledOut(long reachedWindow) {
+    if (reachedWindow > window) {
+      window = reachedWindow;
+      ruledOutInWindow = 0;
+    }
+    ruledOutInWindow = Math.min(ruledOutInWindow + 1, MOST_RULED_OUT_EACH_WINDOW + 1);
+    return ruledOutInWindow <= MOST_RULED_OUT_EACH_WINDOW;
+  }
+}

@@ -495,6 +495,13 @@ public final class Decider {
     hints.anyMayBeHot();
   }
 
+  /** After an entry of release 0.1.0, so that members agree whichever of its snapshots they had. */
+  public void keepOnlyWhatVersionOneSaved() {
+    for (int i = 0; i < dockets.size(); i++) {
+      toChange(i).forgetSettledRecords();
+    }
+  }
+
   private void advanceTo(long nowMs) {
     now = Calendar.at(mission, nowMs);
     coverage.lookAheadTo(mission.startOf(now.foreseen()));

@@ -47,6 +47,9 @@ final class Docket {
   /** Violations that are not settled yet, or are reserved, by first window. */
   private final NavigableMap<Long, Proof> violations = new TreeMap<>();
 
+  /** The agents that the records of reserved windows name as declared lost. */
+  private RangeSet namedAsLost = new RangeSet();
+
   private @Nullable Blockers prepared;
   private @Nullable Retrial retrial;
   private long settledTo;
@@ -271,23 +274,41 @@ final class Docket {
     retrial = null;
     // Facts keep coming for a place that has ended.
     findings.forgetBefore(settledTo >= endWindow ? window : Math.min(window, settledTo));
-    lost.forgetBefore(findings.keptFrom(), findings.reserved());
+    lost.forgetBefore(findings.keptFrom(), findings.reserved(), findings::abandon);
   }
 
-  /** Settles anew the reserved windows for which no lost agent's evidence is missing any more. */
+  /** Settles anew the reserved windows for which a lost agent's evidence has been found. */
   void review(List<Verdict> out) {
     RangeSet reserved = findings.reserved();
+    RangeSet found = namedAsLost.minus(stillLost());
     for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
       Losses losses = coverage.losses(rule, place, from);
       long to = Math.min(reserved.nextAbsent(from), Math.min(losses.to(), nextChange(from)));
       // A window whose total is reached waits for its proof, and is settled when that comes.
       long unproved = proofAt(from) == null ? findings.nextBroken(from) : Long.MAX_VALUE;
       to = Math.min(to, Math.max(unproved, from + 1));
-      if (losses.missing().isEmpty() && unproved > from) {
+      if ((losses.missing().isEmpty() || !found.isEmpty()) && unproved > from) {
         conclude(from, to, losses, out);
       }
       from = reserved.nextPresent(to);
     }
+    namedAsLost = namedAsLost.minus(found);
+  }
+
+  void forgetSettledRecords() {
+    findings.abandon(0, settledTo);
+    namedAsLost.remove(0, Integer.MAX_VALUE);
+  }
+
+  private RangeSet stillLost() {
+    RangeSet agents = new RangeSet();
+    RangeSet reserved = findings.reserved();
+    for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
+      Losses losses = coverage.losses(rule, place, from);
+      losses.missing().forEach(gap -> agents.add(gap.agent(), gap.agent()));
+      from = reserved.nextPresent(Math.min(reserved.nextAbsent(from), losses.to()));
+    }
+    return agents;
   }
 
   private void settle(Calendar now, List<Verdict> out) {
@@ -314,7 +335,11 @@ final class Docket {
       findings.reserved().remove(from, to - 1);
     } else {
       findings.reserved().add(from, to - 1);
+      losses.missing().forEach(gap -> namedAsLost.add(gap.agent(), gap.agent()));
       missing = Stream.concat(missing.stream(), losses.missing().stream()).toList();
+    }
+    if (proof == null && losses.missing().isEmpty()) {
+      findings.noteUnbroken(from, to);
     }
     if (proof != null) {
       Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
@@ -325,7 +350,7 @@ final class Docket {
       }
     } else if (missing.isEmpty()) {
       out.add(Verdict.clear(about, false));
-      findings.noteClear(from, to);
+
     } else {
       out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
     }
@@ -426,6 +451,7 @@ final class Docket {
     findings.write(
         out.varint(settledTo).varint(announcedTo).list(violations.values(), Proof::write));
     lost.write(out);
+    namedAsLost.write(out);
     out.bool(retrial != null);
     if (retrial != null) {
       retrial.write(out);
@@ -441,8 +467,11 @@ final class Docket {
     in.list(Proof::read).forEach(proof -> violations.put(proof.from(), proof));
     findings.restore(in, version);
     lost.restore(in);
-    if (version > 1 && in.bool()) {
-      openRetrial().restore(in);
+    if (version > 1) {
+      namedAsLost = RangeSet.read(in);
+      if (in.bool()) {
+        openRetrial().restore(in);
+      }
     }
   }
 }

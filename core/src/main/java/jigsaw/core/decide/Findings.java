@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
 final class Findings {
-  private static final int REMEMBERED_CLEAR_RUNS = 64;
+  private static final int REMEMBERED_RUNS = 64;
 
   private final Rule rule;
   private final Mission mission;
@@ -41,8 +41,8 @@ final class Findings {
   /** Settled windows that a lost agent's spool could still decide, and whose state is kept. */
   private final RangeSet reserved = new RangeSet();
 
-  /** The latest windows that stand as Clear. A fact of any age may prove one wrong. */
-  private final RangeSet clear = new RangeSet();
+  /** The latest windows that were settled as not broken. A fact of any age may yet break one. */
+  private final RangeSet unbroken = new RangeSet();
 
   private long keptFrom;
 
@@ -77,7 +77,7 @@ final class Findings {
             changed.add(Math.max(keptFrom, mission.windowOf(fromMs)), mission.windowOf(throughMs));
             if (fromMs < mission.startOf(keptFrom)) {
               changed.addAll(
-                  clear.within(
+                  unbroken.within(
                       mission.windowOf(fromMs), Math.min(keptFrom, mission.windowOf(throughMs))));
             }
             if (!reserved.isEmpty()) {
@@ -95,11 +95,16 @@ final class Findings {
     }
   }
 
-  void noteClear(long from, long to) {
-    clear.add(from, to - 1);
-    if (clear.rangeCount() > REMEMBERED_CLEAR_RUNS) {
-      clear.remove(0, clear.last(0));
+  void noteUnbroken(long from, long to) {
+    unbroken.add(from, to - 1);
+    if (unbroken.rangeCount() > REMEMBERED_RUNS) {
+      unbroken.remove(0, unbroken.last(0));
     }
+  }
+
+  /** Those windows, once dropped, are never judged again. */
+  void abandon(long from, long to) {
+    unbroken.remove(from, to - 1);
   }
 
   /** The live set. */
@@ -146,7 +151,7 @@ final class Findings {
       PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
       if (finding != null) {
         broken.add(window, window);
-        clear.remove(window, window);
+        unbroken.remove(window, window);
         switch (finding) {
           case PlaceState.Proved(List<EventRange> events) -> proved.put(window, events);
           case PlaceState.Counted(Inquiry inquiry) ->
@@ -210,7 +215,7 @@ final class Findings {
     changed.write(out);
     broken.write(out);
     reserved.write(out);
-    clear.write(out);
+    unbroken.write(out);
     out.list(gatherings.values(), Gathering::write);
   }
 
@@ -221,7 +226,7 @@ final class Findings {
     broken.addAll(RangeSet.read(in));
     reserved.addAll(RangeSet.read(in));
     if (version > 1) {
-      clear.addAll(RangeSet.read(in));
+      unbroken.addAll(RangeSet.read(in));
     }
     in.list(Gathering::read)
         .forEach(gathering -> gatherings.put(gathering.inquiry().window(), gathering));

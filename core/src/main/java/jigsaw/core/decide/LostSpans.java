@@ -2,6 +2,7 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -9,6 +10,8 @@ import jigsaw.core.verdict.Missing;
 
 /** The windows of one place that lost evidence blocks. */
 final class LostSpans {
+  private static final int REMEMBERED = 16;
+
   /** Blocks the windows {@code [from, to)}. */
   private record Span(long from, long to, Missing missing) {}
 
@@ -65,8 +68,15 @@ final class LostSpans {
     return next;
   }
 
-  void forgetBefore(long window, RangeSet kept) {
-    spans.removeIf(span -> span.to() <= window && !kept.intersects(span.from(), span.to() - 1));
+  /** The latest few stay, since a piece that comes late may still break their windows. */
+  void forgetBefore(long window, RangeSet kept, BiConsumer<Long, Long> forgotten) {
+    for (int i = spans.size() - 1 - REMEMBERED; i >= 0; i--) {
+      Span span = spans.get(i);
+      if (span.to() <= window && !kept.intersects(span.from(), span.to() - 1)) {
+        spans.remove(i);
+        forgotten.accept(span.from(), span.to());
+      }
+    }
   }
 
   void write(ByteWriter out) {

@@ -10,6 +10,7 @@ import jigsaw.wire.report.StreamPosition;
 
 /** One entry of a shard's log: its input since the last one, then a decision at this time. */
 record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
+  static final int FIRST_FORMAT = 1;
   private static final int FORMAT = 2;
 
   /**
@@ -51,7 +52,7 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
           in.varint(),
           StreamPosition.read(in),
           number,
-          format == 1 ? Report.readFirstVersion(rules, in) : Report.read(rules, in));
+          format == FIRST_FORMAT ? Report.readFirstVersion(rules, in) : Report.read(rules, in));
     }
   }
 

@@ -151,6 +151,9 @@ public final class ShardMember implements StateMachine {
       queries.onApplied();
     } else {
       state.apply(Entry.read(state.edition().rules(), entry), queries::onApplied);
+      if (entry[0] == Entry.FIRST_FORMAT) {
+        state.decider().keepOnlyWhatVersionOneSaved();
+      }
     }
   }
 

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Statement;
 import jigsaw.core.log.Event;
@@ -28,13 +30,16 @@ import org.jspecify.annotations.Nullable;
 final class ChangeHearing {
   private record Cell(int rule, int place, long window) {}
 
-  private record Reference(Mission mission, Oracle oracle) {}
+  /** {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. */
+  private record Reference(Mission mission, Oracle oracle, Oracle delivered) {}
 
   private final Stage stage;
   private final Mission mission;
+  private final Set<Integer> wiped;
   private final Map<Long, Reference> references = new HashMap<>();
 
-  ChangeHearing(Stage stage, Mission mission) {
+  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped) {
+    this.wiped = wiped;
     this.stage = stage;
     this.mission = mission;
   }
@@ -80,7 +85,7 @@ final class ChangeHearing {
             && mission.rules().get(cell.rule).type().equals("collection");
     // ExpiryWatch checks where this cause may appear.
     excused |= verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
-    if (verdict.answer() == Answer.UNKNOWN && isBroken(cell) && !excused) {
+    if (verdict.answer() == Answer.UNKNOWN && isBroken(cell, Reference::delivered) && !excused) {
       stage.referee().broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
     }
     if (placeOf(cell).span().edition() > 0) {
@@ -96,18 +101,19 @@ final class ChangeHearing {
     }
     if (last == null || !placeOf(cell).span().holds(mission.startOf(cell.window))) {
       stage.referee().broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
-    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell)) {
+    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell, Reference::oracle)) {
       stage.referee().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
-    } else if (verdict.answer() == Answer.CLEAR && isBroken(cell) && !last.contradicted()) {
+    } else if (verdict.answer() == Answer.CLEAR
+        && isBroken(cell, Reference::oracle)
+        && !last.contradicted()) {
       stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
     }
   }
 
-  private boolean isBroken(Cell cell) {
+  private boolean isBroken(Cell cell, Function<Reference, Oracle> by) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
-    return reference
-        .oracle
+    return by.apply(reference)
         .broken(there.rule, there.place)
         .get((int) (cell.window - mission.firstWindow()));
   }
@@ -162,16 +168,21 @@ final class ChangeHearing {
             firstRows,
             mission.areas(),
             Statement.rulesAt(mission, sinceMs));
-    return new Reference(stated, new Oracle(truth(stated)));
+    return new Reference(stated, new Oracle(truth(stated, false)), new Oracle(truth(stated, true)));
   }
 
   /** Events count after their agent has left, too, but nothing else proves its presence then. */
-  private Trace truth(Mission stated) {
+  private Trace truth(Mission stated, boolean onlyDelivered) {
     Trace truth = new Trace(stated);
     for (int agent = 0; agent < stated.agents().size(); agent++) {
       Service service = mission.service(agent);
-      long goneMs = service.leavesMs();
-      for (Event event : stage.logs().get(agent).events().values()) {
+      SentLog log = stage.logs().get(agent);
+      boolean cutShort = onlyDelivered && wiped.contains(agent);
+      long goneMs = cutShort ? service.joinsMs() : service.leavesMs();
+      for (Event event :
+          log.events()
+              .headMap(cutShort ? log.acknowledged().nextAbsent(1) : Long.MAX_VALUE)
+              .values()) {
         if (event.timeMs() >= service.joinsMs()) {
           goneMs = Math.max(goneMs, event.timeMs());
           truth.add(

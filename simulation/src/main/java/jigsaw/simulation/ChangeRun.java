@@ -1,10 +1,11 @@
 package jigsaw.simulation;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -18,27 +19,25 @@ import jigsaw.host.sim.World;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
 import jigsaw.mission.control.Administration;
-import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.MissionChanges;
-import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
-import jigsaw.mission.control.RefusedChangeException;
 import jigsaw.mission.control.RetentionSetting;
-import jigsaw.server.Node;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One seed's run of a mission that changes during a storm: rules, places and the roster are amended
- * twice, agents join, and one is lost, given up, and found again. With retention the storm lasts
+ * twice, agents join, and one is lost, given up, and found again. In some runs an agent retires or
+ * is enrolled again, a key changes, or a node is added or drained. With retention the storm lasts
  * longer, so that it meets expired evidence.
  */
 final class ChangeRun {
   private static final long LENGTH_MS = 30_000;
   private static final long EXPIRING_EXTRA_MS = 20_000;
   private static final long PATIENCE_MS = 20_000;
-  private static final long RETRY_MS = 300;
+  private static final long LARGEST_CLOCK_STEP_MS = 2000;
+
   private static final long FOR_GOOD_MS = 3_600_000;
 
   private final Stage stage;
@@ -47,14 +46,17 @@ final class ChangeRun {
   private final Cluster cluster;
   private final Faults faults;
   private final List<Robot> robots = new ArrayList<>();
+  private final Set<Integer> wiped = new HashSet<>();
   private final FeedReader reader;
   private final Poller poller;
+  private final Orders orders;
+  private final NodeOrders nodeOrders;
+  private final KeyOrders keyOrders;
   private final Robot lost;
   private final long jammedMs;
   private final long lostMs;
   private Mission latest;
   private @Nullable ExpiryWatch expiry;
-  private int ordersOpen;
 
   private final long extraMs;
 
@@ -64,13 +66,16 @@ final class ChangeRun {
     random = new Random(world.random().nextLong());
     stage = Stage.of(world, lengthened(Setup.draw(random), random, LENGTH_MS + extraMs));
     latest = stage.mission();
-    cluster = new Cluster(stage);
+    cluster = new Cluster(stage, Cluster.MOST_SPARES);
+    orders = new Orders(stage, cluster, this::learn);
+    nodeOrders = new NodeOrders(stage, cluster, orders);
     lostMs = latest.endOf(latest.windowOf(World.START_MS + random.nextLong(3000, 14_000)));
     jammedMs = random.nextLong(World.START_MS, lostMs);
-    lost = new Robot(stageOfLost(), 0);
+    lost = new Robot(stageUntil(0, lostMs, jammedMs), 0);
     for (int agent = 1; agent < stage.setup().agentCount(); agent++) {
-      robots.add(new Robot(stage, agent));
+      robots.add(agent == 2 && random.nextBoolean() ? retiring(agent) : new Robot(stage, agent));
     }
+    keyOrders = new KeyOrders(stage, cluster, orders, robots.getFirst());
     faults = new Faults(stage, cluster, new Supervisor(stage));
     Shown shown = new Shown(stage);
     reader = new FeedReader(stage, cluster, shown, false);
@@ -98,14 +103,38 @@ final class ChangeRun {
     return drawn.with(mission, actions, drawn.placement());
   }
 
+  /** It may stop as it is told to, or work on. */
+  private Robot retiring(int agent) {
+    long retiresMs = latest.endOf(latest.windowOf(World.START_MS + random.nextInt(3000, 20_000)));
+    boolean stops = random.nextBoolean();
+    String name = latest.agents().get(agent).name();
+    orders.after(
+        retiresMs - world.wallMs() + random.nextInt(-3000, 3000),
+        () ->
+            orders.give(
+                "retire",
+                MissionChanges.end(name, retiresMs, false),
+                _ -> stage.referee().note(stops ? "retires" : "retires and works on", name)));
+    return new Robot(stops ? stageUntil(agent, retiresMs, retiresMs) : stage, agent);
+  }
+
   private Simulation.Result run() {
     await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
     Storm storm = new Storm(stage, cluster, robots, faults);
     storm.begin();
     query();
     at(jammedMs, () -> lost.machine().radio().jam());
-    at(lostMs + random.nextInt(5000), () -> order("lose", lose(), () -> {}));
-    at(World.START_MS + random.nextInt(7000 + (int) extraMs), () -> amend(2));
+    orders.after(
+        lostMs - world.wallMs() + random.nextInt(5000), () -> orders.give("lose", lose(), _ -> {}));
+    orders.after(random.nextInt(7000 + (int) extraMs), () -> amend(2));
+    if (random.nextInt(3) == 0) {
+      nodeOrders.begin();
+    }
+    switch (random.nextInt(4)) {
+      case 0, 1 -> keyOrders.begin();
+      case 2 -> orders.after(random.nextInt(12_000), () -> enrolAgain(robots.getFirst()));
+      default -> {}
+    }
     if (extraMs > 0) {
       setRetention();
     }
@@ -122,11 +151,11 @@ final class ChangeRun {
   private void setRetention() {
     long keepMs = Setup.oneOf(random, 1000, 1000, 3000, 8000);
     expiry = new ExpiryWatch(stage, cluster, faults, keepMs);
-    order(
+    orders.give(
         "retention",
         (current, _) ->
             new Outcome(RetentionSetting.with(current, OptionalLong.of(keepMs)), List.of()),
-        () -> {});
+        _ -> {});
     // It hears no acknowledgement until what it keeps sending has expired.
     if (!robots.isEmpty() && random.nextBoolean()) {
       faults.deafen(robots.getFirst().machine(), EXPIRING_EXTRA_MS);
@@ -135,23 +164,28 @@ final class ChangeRun {
 
   private void finish() {
     world.runFor(Math.max(0, latest.endsMs() - world.wallMs()));
-    await(Invariant.NOTHING_IS_DROPPED, () -> ordersOpen > 0 ? "an order is open" : "");
-    await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
+    await(Invariant.NOTHING_IS_DROPPED, orders::awaited);
+    for (int drained : nodeOrders.awaitDrained(PATIENCE_MS)) {
+      stage.referee().note("node drained", drained);
+      faults.losePower(cluster.machine(drained), FOR_GOOD_MS);
+    }
+    EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
+    keyOrders.meetThief(PATIENCE_MS);
     if (stage.setup().severity() != Setup.Severity.NONE && random.nextBoolean()) {
       faults.losePower(cluster.machine(random.nextInt(cluster.size())), FOR_GOOD_MS);
     }
     List<Verdict> beforeImport = settle(verdict -> !verdict.settled());
-    if (beforeImport.stream().anyMatch(ChangeRun::isDeclaredLost)) {
+    if (beforeImport.stream().anyMatch(this::awaitsLostRobot)) {
       stage.referee().note("declared lost", "");
     }
     lost.machine().radio().up();
     robots.add(lost);
-    List<Verdict> finals = settle(verdict -> !verdict.settled() || isDeclaredLost(verdict));
+    List<Verdict> finals = settle(verdict -> !verdict.settled() || awaitsLostRobot(verdict));
     cluster
         .configuration()
         .audit()
         .forEach(entry -> stage.referee().note("audit: " + entry.order().action(), entry));
-    ChangeHearing hearing = new ChangeHearing(stage, latest);
+    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);
     hearing.judgeFinal(finals);
@@ -159,7 +193,7 @@ final class ChangeRun {
       faults.mend();
       await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
       expiry.awaitExpiry(latest);
-      expiry.readEveryReplica(latest);
+      expiry.readEveryReplica();
       expiry.judge(
           latest,
           Stream.concat(reader.seen().stream().map(seen -> seen.verdict()), finals.stream())
@@ -180,57 +214,43 @@ final class ChangeRun {
     Runnable next =
         () -> {
           if (timesLeft > 1) {
-            world.after(random.nextInt(3000), () -> amend(timesLeft - 1));
+            orders.after(random.nextInt(3000), () -> amend(timesLeft - 1));
           }
         };
-    order(
+    orders.give(
         "apply " + timesLeft,
         MissionChanges.apply(stated, fromMs),
-        () -> {
-          if (latest.history().latestFromMs() >= fromMs) {
+        committed -> {
+          if (committed) {
             next.run();
           } else {
-            order(
-                "apply soon " + timesLeft, MissionChanges.apply(stated, MissionChanges.SOON), next);
+            orders.give(
+                "apply soon " + timesLeft,
+                MissionChanges.apply(stated, MissionChanges.SOON),
+                _ -> next.run());
           }
         });
   }
 
-  /** Puts the order to one node after another, until it is committed or refused. */
-  private void order(String id, Administration.Change change, Runnable then) {
-    ordersOpen++;
-    put(new Order(id, "the simulation", "change", "a test"), change, new ArrayList<>(), then);
-  }
-
-  private void put(
-      Order order,
-      Administration.Change change,
-      List<CompletableFuture<AuditEntry>> tries,
-      Runnable then) {
-    if (tries.stream().anyMatch(ChangeRun::isAnswered)) {
-      learn();
-      stage
-          .referee()
-          .note(
-              tries.stream().anyMatch(t -> t.isDone() && !t.isCompletedExceptionally())
-                  ? "change"
-                  : "change refused",
-              order.id());
-      then.run();
-      ordersOpen--;
-      return;
-    }
-    Node node = cluster.anyNode();
-    if (node != null) {
-      tries.add(node.administration().commit(order, change));
-    }
-    world.after(RETRY_MS, () -> put(order, change, tries, then));
-  }
-
-  private static boolean isAnswered(CompletableFuture<AuditEntry> attempt) {
-    return attempt.isDone()
-        && (!attempt.isCompletedExceptionally()
-            || attempt.exceptionNow() instanceof RefusedChangeException);
+  /** The robot's spool is wiped, and it comes back with a new log and key. */
+  private void enrolAgain(Robot robot) {
+    robot.scrap();
+    wiped.add(robot.index());
+    String name = latest.agents().get(robot.index()).name();
+    orders.give(
+        "enrol again",
+        MissionChanges.enrolAgain(
+            name, Setup.NEW_LOG_KEY.publicBase64(), null, MissionChanges.SOON),
+        committed -> {
+          if (committed) {
+            stage.referee().note("enrolled again", name);
+          } else {
+            orders.give(
+                "give up",
+                MissionChanges.end(name, world.wallMs() + LARGEST_CLOCK_STEP_MS, true),
+                _ -> {});
+          }
+        });
   }
 
   /** Takes the latest mission that any node knows, and starts the robots that it adds. */
@@ -239,26 +259,26 @@ final class ChangeRun {
     latest = known.mission();
     for (int agent = stage.logs().size(); agent < latest.agents().size(); agent++) {
       stage.logs().add(new SentLog(agent, latest, world, stage.referee(), stage.copies()));
-      robots.add(new Robot(stageFor(latest, known.placement()), agent));
+      robots.add(new Robot(stageFor(latest, known.placement(), agent), agent));
       stage.referee().note("agent joins", agent);
     }
   }
 
   /** An operator would not declare an agent gone before the end of an off that it had delivered. */
-  private Stage stageOfLost() {
-    Mission mission = latest.endingAt(lostMs);
+  private Stage stageUntil(int agent, long goneMs, long heardUntilMs) {
+    Mission mission = latest.endingAt(goneMs);
     Trace actions = new Trace(mission);
-    for (Event action : stage.setup().actions().log(0).events()) {
-      boolean heardOff = action.type() == EventType.OFF && action.timeMs() <= jammedMs;
-      if (action.timeMs() < lostMs) {
+    for (Event action : stage.setup().actions().log(agent).events()) {
+      boolean heardOff = action.type() == EventType.OFF && action.timeMs() <= heardUntilMs;
+      if (action.timeMs() < goneMs) {
         actions.add(
-            0,
+            agent,
             heardOff
                 ? Event.off(
                     action.timeMs(),
                     action.latE7(),
                     action.lonE7(),
-                    Math.min(action.value(), lostMs))
+                    Math.min(action.value(), goneMs))
                 : action);
       }
     }
@@ -270,8 +290,8 @@ final class ChangeRun {
   }
 
   /** A stage on which each robot acts only from its joining to this mission's end. */
-  private Stage stageFor(Mission mission, Placement placement) {
-    long joinsMs = mission.countsFromMs(mission.agents().size() - 1);
+  private Stage stageFor(Mission mission, Placement placement, int agent) {
+    long joinsMs = mission.countsFromMs(agent);
     Mission part =
         new Mission(
             mission.name(),
@@ -316,6 +336,11 @@ final class ChangeRun {
 
   static boolean isDeclaredLost(Verdict verdict) {
     return verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
+  }
+
+  private boolean awaitsLostRobot(Verdict verdict) {
+    return verdict.missing().stream()
+        .anyMatch(gap -> gap.agent() == lost.index() && gap.cause() == Missing.Cause.DECLARED_LOST);
   }
 
   private void query() {

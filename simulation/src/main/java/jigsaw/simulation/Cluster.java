@@ -23,13 +23,21 @@ import org.jspecify.annotations.Nullable;
 /** The nodes: the production assembly on simulated machines. */
 final class Cluster {
   static final long ID = 0x51;
+  static final int MOST_SPARES = 1;
 
   private final Stage stage;
   private final @Nullable Node[] nodes;
+  private int size;
 
   Cluster(Stage stage) {
+    this(stage, 0);
+  }
+
+  /** The spares' machines run nothing until {@link #startSpare}. */
+  Cluster(Stage stage, int spares) {
     this.stage = stage;
-    nodes = new Node[stage.setup().nodeCount()];
+    size = stage.setup().nodeCount();
+    nodes = new Node[size + spares];
     for (int index = 0; index < nodes.length; index++) {
       JournalTap tap = new JournalTap(stage, index);
       stage.world().addMachine().boot(host -> boot(host, tap));
@@ -37,7 +45,11 @@ final class Cluster {
   }
 
   int size() {
-    return nodes.length;
+    return size;
+  }
+
+  void startSpare() {
+    machine(size++).restart();
   }
 
   Machine machine(int index) {
@@ -51,9 +63,9 @@ final class Cluster {
 
   /** A node that is running, for an operator who is refused by the others at once. */
   @Nullable Node anyNode() {
-    int first = stage.random().nextInt(nodes.length);
-    return IntStream.range(0, nodes.length)
-        .mapToObj(i -> node((first + i) % nodes.length))
+    int first = stage.random().nextInt(size);
+    return IntStream.range(0, size)
+        .mapToObj(i -> node((first + i) % size))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -68,10 +80,10 @@ final class Cluster {
         .orElseThrow();
   }
 
-  /** How many placements have come about without a change of the mission. */
   long replacements() {
-    Configuration known = configuration();
-    return known.placement().version() - 1 - known.mission().edition();
+    return configuration().audit().stream()
+        .filter(entry -> entry.order().action().equals("node-replace"))
+        .count();
   }
 
   /** The latest that any node has known. */
@@ -88,7 +100,7 @@ final class Cluster {
    */
   String awaited() {
     Placement placement = placement();
-    for (int index = 0; index < nodes.length; index++) {
+    for (int index = 0; index < size; index++) {
       String awaited = awaitedAt(index, placement);
       if (!awaited.isEmpty()) {
         return "node " + index + " " + awaited;
@@ -103,7 +115,7 @@ final class Cluster {
       return;
     }
     CompletableFuture<Boolean> reconciled = CompletableFuture.completedFuture(true);
-    for (int index = 0; index < nodes.length; index++) {
+    for (int index = 0; index < size; index++) {
       reconciled =
           reconciled.thenCombine(
               Objects.requireNonNull(node(index)).squads().status(),
@@ -158,6 +170,9 @@ final class Cluster {
   }
 
   private void boot(SimHost host, JournalTap tap) {
+    if (host.machine().node() >= size) {
+      return;
+    }
     Setup setup = stage.setup();
     Node node =
         new Node(

@@ -1,8 +1,12 @@
 package jigsaw.simulation;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Roster;
 import jigsaw.server.Node;
 import jigsaw.squad.EvidencePage;
 
@@ -23,6 +27,43 @@ final class EvidenceQuery {
     this.agent = agent;
     this.complete = complete;
     owed = stage.logs().get(agent).acknowledged().copy();
+  }
+
+  /** Runs until each replica has given all of its agents' evidence. */
+  static void readEveryReplica(Stage stage, Cluster cluster, long patienceMs) {
+    readEveryReplica(stage, cluster, patienceMs, (_, fine) -> fine.run());
+  }
+
+  /** {@code alsoCheck} then gets the node and the agent, and what to run if it is content too. */
+  static void readEveryReplica(
+      Stage stage,
+      Cluster cluster,
+      long patienceMs,
+      BiConsumer<List<Integer>, Runnable> alsoCheck) {
+    Set<List<Integer>> read = new HashSet<>();
+    Roster roster = new Roster(cluster.configuration().mission());
+    stage.await(
+        Invariant.REDUNDANCY_RETURNS,
+        patienceMs,
+        () -> {
+          String unread = "";
+          for (int agent = 0; agent < stage.logs().size(); agent++) {
+            for (int node : cluster.placement().squadReplicas().get(roster.squadOf(agent))) {
+              List<Integer> pair = List.of(node, agent);
+              if (!read.contains(pair)) {
+                new EvidenceQuery(
+                        stage,
+                        cluster,
+                        node,
+                        agent,
+                        () -> alsoCheck.accept(pair, () -> read.add(pair)))
+                    .readFrom(1);
+                unread = "node " + node + " does not give the evidence of agent " + agent;
+              }
+            }
+          }
+          return unread;
+        });
   }
 
   void readFrom(long fromSeq) {

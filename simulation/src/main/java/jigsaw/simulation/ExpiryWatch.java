@@ -132,29 +132,11 @@ final class ExpiryWatch {
    * Every replica gives every acknowledged event as it was sent or as expired, and the markers that
    * seal it.
    */
-  void readEveryReplica(Mission mission) {
-    Roster roster = new Roster(mission);
-    Set<List<Integer>> read = new HashSet<>();
-    stage.await(
-        Invariant.REDUNDANCY_RETURNS,
-        PATIENCE_MS,
-        () -> {
-          String unread = "";
-          for (int agent = 0; agent < stage.logs().size(); agent++) {
-            for (int node : cluster.placement().squadReplicas().get(roster.squadOf(agent))) {
-              List<Integer> pair = List.of(node, agent);
-              if (!read.contains(pair)) {
-                new EvidenceQuery(stage, cluster, node, agent, () -> checkMarkers(pair, read))
-                    .readFrom(1);
-                unread = "node %d does not give the evidence of agent %d".formatted(node, agent);
-              }
-            }
-          }
-          return unread;
-        });
+  void readEveryReplica() {
+    EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS, this::checkMarkers);
   }
 
-  private void checkMarkers(List<Integer> pair, Set<List<Integer>> read) {
+  private void checkMarkers(List<Integer> pair, Runnable fine) {
     Node node = cluster.node(pair.getFirst());
     if (node != null) {
       cluster.whenDone(
@@ -172,7 +154,7 @@ final class ExpiryWatch {
                             i ->
                                 seals.contains(kept.first(i) - 1)
                                     && seals.contains(kept.last(i)))) {
-                      read.add(pair);
+                      fine.run();
                     }
                   }));
     }

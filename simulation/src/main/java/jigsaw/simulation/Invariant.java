@@ -42,6 +42,8 @@ public enum Invariant {
   ACKNOWLEDGED_REPORT_IS_KEPT,
   /** Other content for a stored number is never acknowledged, and raises {@code limits}. */
   SECOND_ACCOUNT_IS_REFUSED,
+  /** No node takes a link that is signed with a key which it knows to be revoked. */
+  REVOKED_KEY_OPENS_NOTHING,
   /** A query shows each verdict or says that it is unavailable, and rolls up no false Clear. */
   UNAVAILABLE_IS_NOT_ABSENT,
   /** Evidence expires only when it is old enough, and never if a verdict names or awaits it. */

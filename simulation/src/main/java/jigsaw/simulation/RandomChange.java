@@ -1,8 +1,10 @@
 package jigsaw.simulation;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import jigsaw.core.change.Statement;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
@@ -36,7 +38,10 @@ final class RandomChange {
               drawn.kinds()));
     }
     List<AgentSpec> agents = new ArrayList<>();
-    current.agents().forEach(agent -> agents.add(changed(agent, agent.name(), random)));
+    Set<String> listed = new HashSet<>();
+    current.agents().stream()
+        .filter(agent -> listed.add(agent.name()))
+        .forEach(agent -> agents.add(changed(agent, agent.name(), random)));
     if (random.nextBoolean()) {
       AgentSpec drawn = RandomMission.of(random).agents().getFirst();
       agents.add(

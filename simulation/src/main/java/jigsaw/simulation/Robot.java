@@ -19,6 +19,7 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
+import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that acts by its own clock, and records that through the agent library when it can. */
@@ -37,6 +38,9 @@ final class Robot implements GroupListener {
   private final List<Event> done = new ArrayList<>();
 
   private @Nullable Agent agent;
+  private SigningKey key;
+  private boolean keyMayBeRevoked;
+  private boolean scrapped;
   private boolean clockWentBack;
 
   /** Its events are large and its spool is small, so it runs out of credit and of room. */
@@ -45,6 +49,7 @@ final class Robot implements GroupListener {
   Robot(Stage stage, int index) {
     this.stage = stage;
     this.index = index;
+    key = stage.setup().keyOf(index);
     bulky = stage.random().nextInt(16) == 0;
     toDo = new ArrayDeque<>(stage.setup().actions().log(index).events());
     machine = stage.world().addMachine();
@@ -59,6 +64,23 @@ final class Robot implements GroupListener {
     return machine;
   }
 
+  /** Until it has another key. */
+  void expectRejections() {
+    keyMayBeRevoked = true;
+  }
+
+  void restartWith(SigningKey next) {
+    key = next;
+    keyMayBeRevoked = false;
+    machine.kill();
+  }
+
+  /** It stops for good, and its spool is gone. */
+  void scrap() {
+    scrapped = true;
+    machine.kill();
+  }
+
   void stepClock(long byMs) {
     clockWentBack |= byMs < 0;
     machine.stepClock(byMs);
@@ -68,11 +90,12 @@ final class Robot implements GroupListener {
   boolean finished() {
     Mission mission = stage.mission();
     SentLog log = stage.logs().get(index);
-    return machine.up()
-        && agent != null
-        && toDo.isEmpty()
-        && log.markers().containsKey(mission.lastWindow())
-        && agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0;
+    return scrapped
+        || (machine.up()
+            && agent != null
+            && toDo.isEmpty()
+            && log.markers().containsKey(mission.lastWindow())
+            && agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0);
   }
 
   @Override
@@ -80,7 +103,7 @@ final class Robot implements GroupListener {
     stage.referee().note("agent " + trouble.kind(), trouble.message());
     if (trouble.kind() == Trouble.Kind.FAILED) {
       machine.kill();
-    } else if (trouble.kind() == Trouble.Kind.REJECTED) {
+    } else if (trouble.kind() == Trouble.Kind.REJECTED && !keyMayBeRevoked) {
       stage.referee().broken(Invariant.NOTHING_IS_DROPPED, "%s", trouble.message());
     }
   }
@@ -128,6 +151,9 @@ final class Robot implements GroupListener {
 
   private void boot(SimHost host) {
     agent = null;
+    if (scrapped) {
+      return;
+    }
     Setup setup = stage.setup();
     Loop loop = host.newLoop("robot");
     Dialer dialer = stage.logs().get(index).tap(host.dialer());
@@ -142,7 +168,7 @@ final class Robot implements GroupListener {
                 bulky ? SMALL_SPOOL : AgentSettings.DEFAULT,
                 loop::wallMs,
                 setup.mission().endsMs()),
-            List.of(new Member(index, Setup.key(index), dialer)),
+            List.of(new Member(index, key, dialer)),
             this);
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
       done.add(unrecorded(toDo.removeFirst()));

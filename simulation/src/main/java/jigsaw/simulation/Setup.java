@@ -38,7 +38,10 @@ record Setup(
   }
 
   private static final List<SigningKey> KEYS =
-      IntStream.range(0, 8).mapToObj(Setup::newKey).toList();
+      IntStream.range(0, 16).mapToObj(Setup::newKey).toList();
+
+  static final SigningKey REPLACEMENT_KEY = KEYS.get(KEYS.size() - 2);
+  static final SigningKey NEW_LOG_KEY = KEYS.getLast();
 
   static Setup draw(Random random) {
     Mission bare = RandomMission.of(random, random.nextInt(16) == 0 ? 20_000 : 6000);
@@ -65,6 +68,12 @@ record Setup(
 
   static SigningKey key(int agent) {
     return KEYS.get(agent);
+  }
+
+  /** The private half of the agent's roster key. */
+  SigningKey keyOf(int agent) {
+    String listed = mission().agents().get(agent).key();
+    return KEYS.stream().filter(key -> key.publicBase64().equals(listed)).findFirst().orElseThrow();
   }
 
   Mission mission() {

@@ -1,7 +1,6 @@
 package jigsaw.simulation;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +88,7 @@ public final class Simulation {
       stage.referee().note("two machines lost at once", "");
       return result();
     }
-    readEveryReplica();
+    EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
     faults.mend();
     long promptFromMs =
         stage.setup().severity() == Setup.Severity.ANYTHING ? world.wallMs() : servingMs;
@@ -97,7 +96,7 @@ public final class Simulation {
     faults.mend();
     settle(robots);
     await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
-    readEveryReplica();
+    EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
     List<Verdict> finals = settle(robots);
     awaitReaders();
     robots.forEach(Robot::checkActions);
@@ -211,27 +210,6 @@ public final class Simulation {
           return progress.awaited();
         });
     return progress.verdicts();
-  }
-
-  private void readEveryReplica() {
-    Set<List<Integer>> read = new HashSet<>();
-    await(
-        Invariant.REDUNDANCY_RETURNS,
-        () -> {
-          String unread = "";
-          for (Robot robot : robots) {
-            int squad = stage.setup().rulebook().roster().squadOf(robot.index());
-            for (int node : cluster.placement().squadReplicas().get(squad)) {
-              List<Integer> pair = List.of(node, robot.index());
-              if (!read.contains(pair)) {
-                new EvidenceQuery(stage, cluster, node, robot.index(), () -> read.add(pair))
-                    .readFrom(1);
-                unread = "node " + node + " does not give the evidence of agent " + robot.index();
-              }
-            }
-          }
-          return unread;
-        });
   }
 
   private void awaitReaders() {

@@ -23,7 +23,7 @@ record Stage(World world, Setup setup, Referee referee, Copies copies, List<Sent
   static Stage of(World world, Setup setup) {
     world.onlyRecordFailures();
     Referee referee = new Referee(world);
-    Copies copies = new Copies(setup.mission(), setup.nodeCount());
+    Copies copies = new Copies(setup.mission(), setup.nodeCount() + Cluster.MOST_SPARES);
     List<SentLog> logs =
         IntStream.range(0, setup.agentCount())
             .mapToObj(agent -> new SentLog(agent, setup.mission(), world, referee, copies))

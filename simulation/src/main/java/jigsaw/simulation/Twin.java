@@ -16,11 +16,16 @@ final class Twin implements GroupListener {
   private final Stage stage;
   private final int agent;
   private boolean rejected;
+  private boolean refused;
 
   Twin(Stage stage, int agent, Placement placement) {
     this.stage = stage;
     this.agent = agent;
     stage.world().addMachine().boot(host -> boot(host, placement));
+  }
+
+  boolean wasRefused() {
+    return refused;
   }
 
   boolean wasRejected() {
@@ -36,6 +41,7 @@ final class Twin implements GroupListener {
 
   @Override
   public void trouble(Trouble trouble) {
+    refused |= trouble.kind() == Trouble.Kind.REFUSED;
     rejected |= trouble.kind() == Trouble.Kind.REJECTED;
   }
 

@@ -24,12 +24,13 @@ class SimulationTest {
 
   @Test
   void missionsThatChangeDuringAStormAreJudgedRight() throws InterruptedException {
-    Sweep sweep = new Sweep(ChangeRun::run, 1, 12, 3);
+    Sweep sweep = new Sweep(ChangeRun::run, 1, 24, 3);
     sweep.run(2);
 
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.reached())
         .contains("change", "change refused", "agent joins", "declared lost")
+        .contains("node added", "node drained", "key rotated", "thief refused", "retires")
         .contains("added place ends clear", "added place ends violation");
   }
 

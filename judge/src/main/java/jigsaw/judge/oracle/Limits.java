@@ -130,7 +130,14 @@ public final class Limits {
             .filter(Event::hasFix)
             .map(Markers::lastFixOf);
     return Stream.concat(Stream.ofNullable(agent.start()), fixes)
-        .anyMatch(fix -> site.metresFrom(fix.latE7(), fix.lonE7()) > under(reachM(fix, collect)));
+        .anyMatch(fix -> gapM(fix, site) > under(reachM(fix, collect)));
+  }
+
+  /** Reach is cut to the area, so an agent that is outside must first get back to it. */
+  private double gapM(Fix fix, Shape site) {
+    double toAreaM =
+        area == null ? 0 : area.metresFrom(fix.latE7(), fix.lonE7()) - mission.positionErrorM();
+    return Math.max(site.metresFrom(fix.latE7(), fix.lonE7()), toAreaM + agent.sensorRangeM());
   }
 
   private double reachM(Fix fix, Event collect) {

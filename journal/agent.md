@@ -5,10 +5,18 @@ are upper bounds. The options were weighed on paper, and only the chosen ones we
 
 ## Urgent events, or one interval
 
-A fixed interval was built as [an experiment](../experiments/fixed-interval/README.md). With 750 agents, urgent sending
-had median waits of 8 to 14 ms and 18.2 radio bytes an event. An interval of 250 ms had 60 to 222 ms and 22.3 bytes, for the
-same CPU. One of 20 ms took 43.7 bytes and 21% more CPU, and its generator fell seconds behind, so it gave no waits. The
-lossy runs were too short of CPU to count. Urgent sending stays.
+A fixed interval was built as [an experiment](../experiments/fixed-interval/README.md). With 6,000 agents and a node killed, two
+runs of each on an otherwise idle machine ([every figure](../experiments/README.md#every-run)):
+
+| | urgent | 250 ms | urgent, lossy | 250 ms, lossy |
+|---|---|---|---|---|
+| median wait for a breach, worst rule, ms | 22; 12 | 211; 202 | 68; 61 | 227; 202 |
+| p99 of the worst rule, ms | 100; 47 | 278; 368 | 254; 306 | 395; 384 |
+| CPU of the cluster, cores | 5.63; 5.28 | 5.90; 5.78 | 5.49; 5.19 | 5.91; 5.86 |
+| radio for each event, bytes | 22.8; 22.6 | 28.5; 28.0 | 22.7; 22.1 | 28.2; 27.9 |
+
+An interval of 20 ms, about the longest that could meet the target, took 8.5 cores and 59 to 66 bytes, and failed promise 4
+in all four runs: 16 cores could not carry it and its generator. Urgent sending stays.
 
 ## The spool
 

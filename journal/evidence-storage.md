@@ -35,7 +35,18 @@ mission of weeks needs retention, or a summary in each index.
 **RocksDB** was built as [an experiment](../experiments/rocksdb-evidence/README.md), with one record for each batch and
 this store's group commit. On 18 million events it took 1.52 µs of CPU an event against 0.55, and 74 µs against 8.5 to
 read the latest events. It was expected to lose on disk too, and won: 6.1 bytes against 7.7, because it compresses. So
-compressing the blocks is worth trying if disk ever matters. In a cluster of 1,500 agents the two used the same CPU.
+compressing the blocks is worth trying if disk ever matters.
+
+With 6,000 agents and a node killed, two runs of each ([every figure](../experiments/README.md#every-run)):
+
+| | journal | RocksDB | journal, lossy | RocksDB, lossy |
+|---|---|---|---|---|
+| median wait for a breach, worst rule, ms | 22; 12 | 13; 12 | 68; 61 | 69; 64 |
+| CPU of the cluster, cores | 5.63; 5.28 | 5.67; 5.53 | 5.49; 5.19 | 5.82; 5.80 |
+| disk for each event and copy after 60 s, bytes | 15.2; 14.7 | 14.9; 15.1 | 14.9; 14.8 | 15.0; 14.7 |
+| peak memory of a node, MiB | 1,675; 1,673 | 1,802; 1,836 | 1,697; 1,694 | 1,807; 1,849 |
+
+The journal's first run shared its cores with the host's other tenants. It stays for CPU, memory and the simulation.
 
 ## What failed
 

@@ -9,17 +9,19 @@ back empty or old. A Raft log for each group of squads is the other candidate; i
 
 ## Against Raft
 
-One 60 s run each at the standard load, with a node killed, and both passed by the judge:
+Two 60 s runs of each side and preset, with 6,000 agents and a node killed, all passed by the judge
+([every figure](../experiments/README.md#every-run)):
 
-| | leaderless | Raft |
-|---|---|---|
-| median wait for a breach, by rule, ms | 8.4 to 11.8 | 8.8 to 12.7 |
-| p99 of the worst rule, ms | 84 | 98 |
-| CPU of the cluster, cores | 5.18 | 5.46 |
+| | leaderless | Raft | leaderless, lossy | Raft, lossy |
+|---|---|---|---|---|
+| median wait for a breach, worst rule, ms | 22; 12 | 20; 11 | 68; 61 | 72; 61 |
+| p99 of the worst rule, ms | 100; 47 | 196; 56 | 254; 306 | 292; 314 |
+| worst wait after the kill, ms | 280; 213 | 275; 391 | 357; 338 | 508; 284 |
+| CPU of the cluster, cores | 5.63; 5.28 | 5.89; 5.57 | 5.49; 5.19 | 5.72; 5.48 |
 
-Raft was expected to cost clearly more, and did not. It syncs once where this design syncs twice in a
-row, which may offset its hop to the leader. The killed node led no evidence group, and the lossy runs
-were too short of CPU to rank the two. So leaderless stays for availability and not for speed: behind
+Raft was expected to cost clearly more, and cost 5%. It syncs once where this design syncs twice in a
+row, which may offset its hop to the leader. On lossy links the agents' own resends decide the tail.
+So leaderless stays for availability and not for speed: behind
 the start-up gate, a Raft member that restarts while another is down takes no evidence.
 
 ## Choices

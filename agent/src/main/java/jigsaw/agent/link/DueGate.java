@@ -37,6 +37,9 @@ final class DueGate {
   /** The batch's first events, as far as they are due; null if none is. */
   @Nullable EventBatch duePart(EventBatch batch) {
     long dueThroughMs = dueThroughMs();
+    if (dueThroughMs == Long.MAX_VALUE) {
+      return batch;
+    }
     int count = batch.events().size();
     while (count > 0 && batch.events().get(count - 1).timeMs() > dueThroughMs) {
       count--;

@@ -1,6 +1,5 @@
 package jigsaw.agent.spool;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -122,17 +121,7 @@ public final class AgentLog {
 
   /** Unacknowledged events from {@code fromSeq} on: at least one, and about {@code maxBytes}. */
   public EventBatch read(long fromSeq, long throughSeq, long maxBytes) {
-    List<Event> events = new ArrayList<>();
-    long bytes = 0;
-    for (long seq = fromSeq; seq <= throughSeq && (events.isEmpty() || bytes < maxBytes); ) {
-      Chunk chunk = held.holding(seq);
-      long through = Math.min(throughSeq, chunk.lastSeq());
-      int from = (int) (seq - chunk.firstSeq());
-      events.addAll(chunk.events().subList(from, (int) (through - chunk.firstSeq() + 1)));
-      bytes += chunk.bytes().length * (through - seq + 1) / chunk.count();
-      seq = through + 1;
-    }
-    return new EventBatch(agent, events);
+    return held.read(agent, fromSeq, throughSeq, maxBytes);
   }
 
   /** Where the held events from that time on begin, or up to a window sooner. */
@@ -168,7 +157,7 @@ public final class AgentLog {
     int start = record.size();
     EventCodec.write(event, last(), record);
     held.add(event, record.array(), start, record.size() - start);
-    chain.add(event);
+    chain.add(event, record.array(), start, record.size() - start);
     last = event;
     boolean hasUntil = event.type() == EventType.BLIND || event.type() == EventType.OFF;
     vouchedMs = Math.max(event.timeMs(), hasUntil ? event.value() : 0);

@@ -24,6 +24,20 @@ record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
     return events;
   }
 
+  /** Appends some events, the first relative to {@code previous}, and returns the last's base. */
+  Event copy(long fromSeq, long throughSeq, Event previous, ByteWriter out) {
+    if (fromSeq < firstSeq || throughSeq < fromSeq) {
+      throw new IllegalStateException("event " + fromSeq + " is not held");
+    }
+    ByteReader in = new ByteReader(bytes);
+    Event first = EventCodec.read(fromSeq, EventCodec.skip(fromSeq - firstSeq, in), in);
+    EventCodec.write(first, previous, out);
+    int start = in.position();
+    Event last = EventCodec.skip(throughSeq - fromSeq, first, in);
+    out.raw(bytes, start, in.position() - start);
+    return last;
+  }
+
   void write(ByteWriter out) {
     out.varint(firstSeq).varint(count).varint(lastTimeMs).blob(bytes);
   }

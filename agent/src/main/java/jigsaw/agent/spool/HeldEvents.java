@@ -1,13 +1,11 @@
 package jigsaw.agent.spool;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.RangeSet;
 
@@ -15,7 +13,7 @@ import jigsaw.core.log.RangeSet;
 final class HeldEvents {
   private static final int CHUNK_BYTES = 512;
 
-  private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+  private final List<Chunk> chunks = new ArrayList<>();
   private final ByteWriter tail = new ByteWriter();
   private Event tailLast = EventCodec.ORIGIN;
   private int tailCount;
@@ -36,7 +34,7 @@ final class HeldEvents {
   }
 
   void add(Chunk chunk) {
-    chunks.put(chunk.firstSeq(), chunk);
+    chunks.add(chunk);
     chunkBytes += chunk.bytes().length;
   }
 
@@ -46,44 +44,67 @@ final class HeldEvents {
 
   /** All that is held, in order. Later changes do not affect the result. */
   List<Chunk> chunks() {
-    List<Chunk> all = new ArrayList<>(chunks.values());
+    List<Chunk> all = new ArrayList<>(chunks);
     if (tailCount > 0) {
       all.add(tailChunk());
     }
     return all;
   }
 
-  /** The chunk with this event, which must be held. */
-  Chunk holding(long seq) {
-    return tailCount > 0 && seq > tailLast.seq() - tailCount
-        ? tailChunk()
-        : Objects.requireNonNull(chunks.floorEntry(seq)).getValue();
+  /** Held events from {@code fromSeq} on, at least one and about {@code maxBytes}, as a copy. */
+  EventBatch read(int agent, long fromSeq, long throughSeq, long maxBytes) {
+    ByteWriter out = new ByteWriter((int) Math.min(CHUNK_BYTES, 16 * (throughSeq - fromSeq + 2)));
+    Event previous = EventCodec.ORIGIN;
+    long seq = fromSeq;
+    int index = firstWhere(chunk -> chunk.lastSeq() >= fromSeq);
+    while (seq <= throughSeq && (seq == fromSeq || out.size() < maxBytes)) {
+      Chunk chunk = index < chunks.size() ? chunks.get(index++) : tailChunk();
+      long through = Math.min(throughSeq, chunk.lastSeq());
+      previous = chunk.copy(seq, through, previous, out);
+      seq = through + 1;
+    }
+    return EventBatch.ofEncoded(agent, fromSeq, (int) (seq - fromSeq), out.toBytes());
   }
 
   /** The first number of the newest chunks that hold events from that time on. */
   long firstSeqSince(long timeMs) {
-    long firstSeq = tailCount > 0 ? tailLast.seq() - tailCount + 1 : Long.MAX_VALUE;
-    for (Chunk chunk : chunks.descendingMap().values()) {
-      if (chunk.lastTimeMs() < timeMs) {
-        break;
-      }
-      firstSeq = chunk.firstSeq();
+    int index = firstWhere(chunk -> chunk.lastTimeMs() >= timeMs);
+    if (index < chunks.size()) {
+      return chunks.get(index).firstSeq();
     }
-    return firstSeq;
+    return tailCount > 0 ? tailLast.seq() - tailCount + 1 : Long.MAX_VALUE;
   }
 
   /** Drops the chunks that touch {@code [first, last]} and lie wholly in the set. */
   void release(long first, long last, RangeSet done) {
-    Long start = chunks.floorKey(first);
-    Iterator<Chunk> candidates =
-        chunks.subMap(start == null ? first : start, true, last, true).values().iterator();
-    while (candidates.hasNext()) {
-      Chunk chunk = candidates.next();
+    List<Chunk> touched =
+        chunks.subList(
+            firstWhere(chunk -> chunk.lastSeq() >= first),
+            firstWhere(chunk -> chunk.firstSeq() > last));
+    int kept = 0;
+    for (Chunk chunk : touched) {
       if (done.containsAll(chunk.firstSeq(), chunk.lastSeq())) {
         chunkBytes -= chunk.bytes().length;
-        candidates.remove();
+      } else {
+        touched.set(kept++, chunk);
       }
     }
+    touched.subList(kept, touched.size()).clear();
+  }
+
+  /** The index from which the test holds of every chunk. */
+  private int firstWhere(Predicate<Chunk> test) {
+    int low = 0;
+    int high = chunks.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(chunks.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 
   void closeTail() {

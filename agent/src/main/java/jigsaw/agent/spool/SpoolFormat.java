@@ -13,10 +13,8 @@ import jigsaw.core.spec.Mission;
 
 /** What a spool's snapshots and log records hold. */
 final class SpoolFormat {
+  /** Version 1 has the same snapshots, and only the first two kinds of record. */
   private static final int VERSION = 2;
-
-  /** Its snapshots are the same, and its logs have only the first two kinds of record. */
-  private static final int RELEASED_VERSION = 1;
 
   private static final int MARKER = 0;
   private static final int WHOLE_EVENT = 1;
@@ -41,10 +39,7 @@ final class SpoolFormat {
   }
 
   static void restore(Mission mission, List<AgentLog> logs, ByteReader in) {
-    int version = in.u8();
-    if (version != VERSION && version != RELEASED_VERSION) {
-      throw new MalformedException("the spool has version " + version + ", not " + VERSION);
-    }
+    in.versionUpTo(VERSION, "the spool");
     String identity = in.text();
     if (!identity.equals(identity(mission))) {
       throw new MalformedException("it belongs to " + identity + ", not " + identity(mission));

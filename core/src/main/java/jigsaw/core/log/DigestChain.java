@@ -45,6 +45,20 @@ public final class DigestChain {
       open = true;
     }
     EventCodec.write(event, previous, unhashed);
+    added(event);
+  }
+
+  /** The same for an event that is also at hand as bytes, relative to the one added before it. */
+  public void add(Event event, byte[] encoded, int offset, int length) {
+    if (continues(event)) {
+      unhashed.raw(encoded, offset, length);
+      added(event);
+    } else {
+      add(event);
+    }
+  }
+
+  private void added(Event event) {
     previous = event;
     if (unhashed.size() >= FLUSH_BYTES) {
       flush();

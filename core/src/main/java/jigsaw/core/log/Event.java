@@ -57,7 +57,9 @@ public record Event(
   }
 
   public Event stamped(long newSeq, long newTimeMs) {
-    return new Event(newSeq, newTimeMs, type, latE7, lonE7, value, label, site, extra);
+    return newSeq == seq && newTimeMs == timeMs
+        ? this
+        : new Event(newSeq, newTimeMs, type, latE7, lonE7, value, label, site, extra);
   }
 
   /** Why this event cannot be recorded, or null if it can. */

@@ -10,6 +10,11 @@ public record EventBatch(int agent, List<Event> events) {
   /** The highest number of any event. It leaves room for arithmetic. */
   static final long MAX_SEQ = 1L << 56;
 
+  /** From sound bytes as {@link #write} gives them after the count. It is for one thread. */
+  public static EventBatch ofEncoded(int agent, long firstSeq, int count, byte[] encoded) {
+    return new EventBatch(agent, new EncodedEvents(firstSeq, count, encoded));
+  }
+
   public Event first() {
     return events.getFirst();
   }
@@ -19,11 +24,11 @@ public record EventBatch(int agent, List<Event> events) {
   }
 
   public long firstSeq() {
-    return first().seq();
+    return events instanceof EncodedEvents encoded ? encoded.firstSeq() : first().seq();
   }
 
   public long lastSeq() {
-    return last().seq();
+    return firstSeq() + events.size() - 1;
   }
 
   /** The events with these numbers, both included, which must lie within the batch. */
@@ -40,6 +45,8 @@ public record EventBatch(int agent, List<Event> events) {
     out.varint(firstSeq()).varint(events.size());
     if (events instanceof DecodedEvents decoded) {
       out.raw(decoded.encoded());
+    } else if (events instanceof EncodedEvents encoded) {
+      out.raw(encoded.encoded());
     } else {
       writeRun(0, EventCodec.ORIGIN, Integer.MAX_VALUE, out);
     }

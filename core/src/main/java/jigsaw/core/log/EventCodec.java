@@ -36,9 +36,14 @@ public final class EventCodec {
    * sound, and returns what the next event is relative to.
    */
   public static Event skip(long count, ByteReader in) {
-    long timeMs = 0;
-    long latE7 = 0;
-    long lonE7 = 0;
+    return skip(count, ORIGIN, in);
+  }
+
+  /** The same from within a run. */
+  public static Event skip(long count, Event previous, ByteReader in) {
+    long timeMs = previous.timeMs();
+    long latE7 = previous.latE7();
+    long lonE7 = previous.lonE7();
     for (long left = count; left > 0; left--) {
       int head = in.u8();
       timeMs += in.signed();

@@ -50,11 +50,11 @@ final class Crew implements AutoCloseable {
     this.progress = progress;
   }
 
-  PlayReport play() throws IOException, InterruptedException {
+  PlayReport play(boolean dense) throws IOException, InterruptedException {
     for (int process = 0; process < run.layout().processes() && !outcome.isDone(); process++) {
       starting.acquire();
       Process worker =
-          new ProcessBuilder(WorkerCommand.of(run, process))
+          new ProcessBuilder(WorkerCommand.of(run, process, dense))
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       workers.add(worker);

@@ -102,7 +102,7 @@ public final class Swarm {
                   "A trace has been played into this cluster before. Events that it already has"
                       + " count once; other events under the same numbers are rejected.");
         }
-        return crew.play();
+        return crew.play(workload != null && workload.burstMs() > 1);
       }
     } catch (IOException e) {
       throw InputException.of(cluster.path().toString(), e);

@@ -31,17 +31,30 @@ final class WorkerCommand {
           "-Xms256m",
           "-XX:MetaspaceSize=128m",
           "-XX:CICompilerCount=2");
+
+  /** Bursts are late by design, so throughput matters and a short pause does not. */
+  private static final List<String> DENSE =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=4",
+          "-Xms1500m",
+          "-Xmn1g",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:+UseTransparentHugePages",
+          "-XX:MetaspaceSize=128m");
+
   private static final List<String> SMALL =
       List.of("-XX:+UseSerialGC", "-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
   private WorkerCommand() {}
 
-  static List<String> of(Run run, int process) {
+  static List<String> of(Run run, int process, boolean dense) {
     Layout layout = run.layout();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON);
-    command.addAll(layout.agents() / layout.processes() >= BUSY_AGENTS ? BUSY : SMALL);
+    command.addAll(
+        layout.agents() / layout.processes() < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
     // Each process plans the whole fleet, whichever part of it is played here.
     command.add(
         "-XX:SoftMaxHeapSize="

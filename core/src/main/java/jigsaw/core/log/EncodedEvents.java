@@ -1,0 +1,45 @@
+package jigsaw.core.log;
+
+import java.util.AbstractList;
+import java.util.RandomAccess;
+import jigsaw.core.bytes.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/** Events that are known to be sound, and are decoded only if something looks at them. */
+final class EncodedEvents extends AbstractList<Event> implements RandomAccess {
+  private final long firstSeq;
+  private final int count;
+  private final byte[] encoded;
+  private Event @Nullable [] events;
+
+  EncodedEvents(long firstSeq, int count, byte[] encoded) {
+    this.firstSeq = firstSeq;
+    this.count = count;
+    this.encoded = encoded;
+  }
+
+  long firstSeq() {
+    return firstSeq;
+  }
+
+  byte[] encoded() {
+    return encoded;
+  }
+
+  @Override
+  public Event get(int index) {
+    if (events == null) {
+      events = new Event[count];
+      ByteReader in = new ByteReader(encoded);
+      for (int i = 0; i < count; i++) {
+        events[i] = EventCodec.read(firstSeq + i, i == 0 ? EventCodec.ORIGIN : events[i - 1], in);
+      }
+    }
+    return events[index];
+  }
+
+  @Override
+  public int size() {
+    return count;
+  }
+}

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.EventColumns;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class SegmentReader {
   private static final int SCRUB_PIECE_BYTES = 256 << 10;
 
   private final Disk disk;
+  private final EventColumns columns = new EventColumns();
   private final LinkedHashMap<Long, DiskFile> open = new LinkedHashMap<>(32, 0.75f, true);
 
   SegmentReader(Disk disk) {
@@ -25,13 +27,16 @@ final class SegmentReader {
   @Nullable ByteReader payload(int agent, StoredBlock block) {
     ByteReader in = Checksums.read(file(block.generation()), block.offset(), block.length());
     try {
+      if (in == null || in.varint() != agent) {
+        return null;
+      }
+      int form = in.u8();
+      boolean inColumns = form == SegmentWriter.COLUMNS;
       boolean named =
-          in != null
-              && in.varint() == agent
-              && in.u8() == block.log().ordinal()
+          (inColumns ? Log.EVENTS.ordinal() : form) == block.log().ordinal()
               && in.varint() == block.first()
               && in.count() == in.remaining();
-      return named ? in : null;
+      return !named ? null : inColumns ? columns.unpack(in) : in;
     } catch (MalformedException e) {
       return null;
     }
@@ -64,7 +69,8 @@ final class SegmentReader {
     if (in == null) {
       return Long.MAX_VALUE;
     }
-    in.version(SegmentWriter.FORMAT, "a segment");
+    // Every version so far has the same header.
+    in.index(SegmentWriter.FORMAT + 1);
     long fromMs = in.int64();
     // The clock may have stepped back meanwhile.
     return Math.max(fromMs, in.int64());

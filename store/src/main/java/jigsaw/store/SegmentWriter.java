@@ -3,6 +3,7 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.EventColumns;
 import jigsaw.host.DiskFile;
 
 /**
@@ -10,7 +11,12 @@ import jigsaw.host.DiskFile;
  * arrived, each agent's sealed blocks, and a checksum of the whole file for the scrub.
  */
 final class SegmentWriter {
-  static final int FORMAT = 1;
+  /** Version 1 is the same without {@link #COLUMNS}. */
+  static final int FORMAT = 2;
+
+  /** Stands in place of the log in a block of events that are packed. */
+  static final int COLUMNS = 2;
+
   static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Checksums.BYTES;
 
   /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
@@ -19,6 +25,8 @@ final class SegmentWriter {
   private final DiskFile file;
   private final long generation;
   private final ByteWriter piece = new ByteWriter();
+  private final EventColumns columns = new EventColumns();
+  private final ByteWriter packed = new ByteWriter();
   private final CRC32C whole = new CRC32C();
   private long written;
 
@@ -35,8 +43,10 @@ final class SegmentWriter {
       writePiece();
     }
     int start = piece.size();
-    ByteWriter payload = block.payload();
-    piece.varint(agent).choice(block.log()).varint(block.first()).varint(payload.size());
+    boolean inColumns = block.log() == Log.EVENTS && packsSmaller(block.payload());
+    ByteWriter payload = inColumns ? packed : block.payload();
+    piece.varint(agent).u8(inColumns ? COLUMNS : block.log().ordinal());
+    piece.varint(block.first()).varint(payload.size());
     Checksums.seal(piece.raw(payload.array(), 0, payload.size()), start);
     return new StoredBlock(
         block.log(),
@@ -54,6 +64,12 @@ final class SegmentWriter {
     whole.update(piece.array(), 0, piece.size());
     piece.int32((int) whole.getValue());
     writePiece();
+  }
+
+  private boolean packsSmaller(ByteWriter rows) {
+    packed.clear();
+    columns.pack(rows.array(), rows.size(), packed);
+    return packed.size() < rows.size();
   }
 
   private void writePiece() {

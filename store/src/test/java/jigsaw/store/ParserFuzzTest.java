@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.Marker;
 import jigsaw.host.sim.ParserFuzzer;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,16 @@ class ParserFuzzTest {
             previous = EventCodec.read(seq, previous, in);
           }
         });
+  }
+
+  @Test
+  void packedBlocks() {
+    OpenBlock block = new OpenBlock(Log.EVENTS, 1);
+    block.add(Logs.batch(0, 1, 80), 0);
+    EventColumns columns = new EventColumns();
+    ByteWriter packed = new ByteWriter();
+    columns.pack(block.payload().array(), block.payload().size(), packed);
+    ParserFuzzer.fuzz(List.of(packed.toBytes()), bytes -> columns.unpack(new ByteReader(bytes)));
   }
 
   /** Recovery writes again what it reads. */

@@ -57,7 +57,7 @@ class StoreModelTest {
   }
 
   @Test
-  void anEventTakesUnderSixteenBytesWithItsMarkers() {
+  void anEventTakesUnderFourBytesWithItsMarkers() {
     StoreRig rig = new StoreRig(1, 128 << 10);
     for (long window = 0; window < 20; window++) {
       rig.fill(20, window * 200 + 1, window * 200 + 200);
@@ -68,7 +68,7 @@ class StoreModelTest {
     rig.sync();
     rig.machine.restart();
 
-    assertThat(rig.machine.disk().usedBytes()).isBetween(4L * 20 * 4_000, 16L * 20 * 4_000);
+    assertThat(rig.machine.disk().usedBytes()).isBetween(2L * 20 * 4_000, 4L * 20 * 4_000);
   }
 
   @Test

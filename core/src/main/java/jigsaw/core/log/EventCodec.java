@@ -11,8 +11,8 @@ public final class EventCodec {
 
   private static final EventType[] TYPES = EventType.values();
   private static final int TYPE_MASK = 7;
-  private static final int HAS_VALUE = 8;
-  private static final int HAS_TEXT = 16;
+  static final int HAS_VALUE = 8;
+  static final int HAS_TEXT = 16;
 
   private EventCodec() {}
 
@@ -52,11 +52,15 @@ public final class EventCodec {
       if ((head & HAS_VALUE) != 0) {
         in.varint();
       }
-      for (int texts = (head & HAS_TEXT) != 0 ? 3 : 0; texts > 0; texts--) {
-        in.skipBlob();
-      }
+      skipTexts(head, in);
     }
     return Event.position(timeMs, (int) latE7, (int) lonE7);
+  }
+
+  static void skipTexts(int head, ByteReader in) {
+    for (int texts = (head & HAS_TEXT) != 0 ? 3 : 0; texts > 0; texts--) {
+      in.skipBlob();
+    }
   }
 
   public static Event read(long seq, Event previous, ByteReader in) {

@@ -10,6 +10,8 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.RangeSet;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,30 @@ class EncodingTest {
       assertThat(RangeSet.read(new ByteReader(out.toBytes())))
           .isEqualTo(rebuilt)
           .hasSameHashCodeAs(set);
+    }
+  }
+
+  @Test
+  void columnsGiveBackTheirRowsAtEveryWidth() {
+    EventColumns columns = new EventColumns();
+    for (int bits = 0; bits < 64; bits++) {
+      ByteWriter rows = new ByteWriter();
+      Event previous = EventCodec.ORIGIN;
+      for (int left = random.nextInt(1, 200); left > 0; left--) {
+        long number = random.nextLong() >> (63 - bits);
+        Event event =
+            switch (random.nextInt(3)) {
+              case 0 -> Event.position(number, (int) number, 5);
+              case 1 -> Event.emit(7, 1, (int) number, number & Long.MAX_VALUE);
+              default -> Event.collect(7, 1, 5, "imagery", "site-" + random.nextInt(bits + 1));
+            };
+        EventCodec.write(event, previous, rows);
+        previous = event;
+      }
+      ByteWriter packed = new ByteWriter();
+      columns.pack(rows.array(), rows.size(), packed);
+      ByteReader unpacked = columns.unpack(new ByteReader(packed.toBytes()));
+      assertThat(unpacked.raw(unpacked.remaining())).isEqualTo(rows.toBytes());
     }
   }
 

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,7 +98,8 @@ class DishonestAgentsTest {
       if (agent.index % Posts.CREW > 0 || post == Post.HONEST || post == Post.JUMPED_INTO) {
         if (!agent.equals(suspect(Post.JUMPED_INTO)) && post == Post.JUMPED_INTO) {
           Event sighting = agent.collectAt(post.ordinal(), mission.startOf(last));
-          untilAnswered(agent, () -> agent.send(sighting), () -> agent.ackedEvents().contains(1));
+          agent.untilAnswered(
+              agent.index % 3, () -> agent.send(sighting), () -> agent.ackedEvents().contains(1));
         }
         mark(agent, last);
       }
@@ -268,33 +267,16 @@ class DishonestAgentsTest {
   }
 
   private void store(ScriptedAgent agent, Event event) {
-    untilAnswered(agent, () -> agent.send(event), () -> agent.ackedEvents().contains(event.seq()));
+    agent.untilAnswered(
+        agent.index % 3, () -> agent.send(event), () -> agent.ackedEvents().contains(event.seq()));
   }
 
   private void mark(ScriptedAgent agent, long window) {
-    untilAnswered(agent, () -> agent.mark(window), () -> agent.ackedWindows().contains(window));
-  }
-
-  /** A node that is starting or busy may send an agent away, and then it calls again. */
-  private static void untilAnswered(ScriptedAgent agent, Runnable send, BooleanSupplier answered) {
-    for (int call = 0; call < 100 && !answered.getAsBoolean(); call++) {
-      LockSupport.parkNanos(Duration.ofMillis(call * 10L).toNanos());
-      agent.connect(agent.index % 3);
-      send.run();
-      await(() -> answered.getAsBoolean() || !agent.isLinked());
-    }
-    assertThat(answered.getAsBoolean()).as("%s is answered", agent.name).isTrue();
+    agent.untilAnswered(
+        agent.index % 3, () -> agent.mark(window), () -> agent.ackedWindows().contains(window));
   }
 
   private static void expect(ScriptedAgent agent, Enum<?> cause) {
-    await(() -> agent.complaints().contains(cause));
-  }
-
-  private static void await(BooleanSupplier condition) {
-    Instant deadline = Instant.now().plusSeconds(60);
-    while (!condition.getAsBoolean()) {
-      assertThat(Instant.now()).isBefore(deadline);
-      LockSupport.parkNanos(1_000_000);
-    }
+    ScriptedAgent.await(() -> agent.complaints().contains(cause));
   }
 }

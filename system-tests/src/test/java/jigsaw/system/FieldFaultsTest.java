@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -116,6 +117,32 @@ class FieldFaultsTest {
     assertThat(cluster.verdict(Posts.CROWDING, 0, then).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(cluster.verdict(Posts.CROWDING, 0, last).answer()).isEqualTo(Answer.UNKNOWN);
     assertThat(cluster.evidence(0, fourth.index)).containsExactly(buffered, left, live);
+  }
+
+  @Test
+  void aShownPositionNeverJumpsBack() {
+    List<Event> backlog =
+        List.of(
+            fourth.positionAt(0, startsMs + 1000), fourth.positionAt(0, world.wallMs() - 300_000));
+    Event live =
+        fourth.record(
+            Event.position(cluster.mission.startOf(last), Posts.outsideLatE7(0), Posts.LON_E7));
+    List<Runnable> deliveries =
+        List.of(
+            () -> fourth.send(live),
+            () -> fourth.mark(last),
+            () -> fourth.send(backlog.getLast()),
+            () -> fourth.send(backlog.getFirst()),
+            () -> fourth.mark(first));
+    List<Long> shownMs = new ArrayList<>();
+    for (Runnable delivery : deliveries) {
+      delivery.run();
+      world.runFor(2000);
+      cluster.await(cluster.queries(1).situation()).agents().stream()
+          .filter(agent -> agent.agent() == fourth.index)
+          .forEach(agent -> shownMs.add(Objects.requireNonNull(agent.anchor()).timeMs()));
+    }
+    assertThat(shownMs).isSorted().startsWith(startsMs).endsWith(live.timeMs());
   }
 
   @Test

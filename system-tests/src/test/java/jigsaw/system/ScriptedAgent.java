@@ -1,11 +1,17 @@
 package jigsaw.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
@@ -127,6 +133,25 @@ final class ScriptedAgent {
   private synchronized void send(Lane lane, FromAgent message) {
     line.unsent.get(lane.ordinal()).add(message.encode());
     loop.execute(line::flush);
+  }
+
+  /** On real time. A node that is starting or busy may send it away, and then it calls again. */
+  void untilAnswered(int node, Runnable send, BooleanSupplier answered) {
+    for (int call = 0; call < 100 && !answered.getAsBoolean(); call++) {
+      LockSupport.parkNanos(Duration.ofMillis(call * 10L).toNanos());
+      connect(node);
+      send.run();
+      await(() -> answered.getAsBoolean() || !isLinked());
+    }
+    assertThat(answered.getAsBoolean()).as("%s is answered", name).isTrue();
+  }
+
+  static void await(BooleanSupplier condition) {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(Instant.now()).isBefore(deadline);
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   synchronized boolean isLinked() {

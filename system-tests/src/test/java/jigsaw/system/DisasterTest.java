@@ -1,0 +1,187 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import jigsaw.client.LocalCluster;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Dialer;
+import jigsaw.host.Loop;
+import jigsaw.net.NettyHost;
+import jigsaw.net.TlsDialer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What three node processes say after more is lost than the promises allow for. One Violation is
+ * safe before the loss, and one is only on what is lost. scripts/fault-runs.sh runs it.
+ */
+@EnabledIfSystemProperty(named = "allFaults", matches = "true")
+class DisasterTest {
+  private static final int SAFE = 0;
+  private static final int LOST = 1;
+  private static final int QUIET = 2;
+
+  private final long first = System.currentTimeMillis() / Posts.WINDOW_MS - 6;
+  private final Mission mission = Posts.mission(3, first * Posts.WINDOW_MS, Mission.NO_END);
+  private final List<ScriptedAgent> agents = new ArrayList<>();
+
+  @TempDir private Path temp;
+  private Path dir;
+  private LocalCluster cluster;
+  private NettyHost host;
+
+  @BeforeEach
+  void decideTheFirstWindow() throws Exception {
+    dir = temp.resolve("cluster");
+    cluster = LocalCluster.create(dir, mission, 3, 0);
+    host = new NettyHost(temp, Throwable::printStackTrace);
+    cluster.up();
+    Dialer dialer = new TlsDialer(cluster.folder().trust(), cluster.folder().placement().nodes());
+    Loop loop = host.newLoop("agents");
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      agents.add(new ScriptedAgent(mission, agent, dialer, loop));
+    }
+    breakBudget(SAFE, first);
+    awaitAnswers(first, "violation", "clear", "clear");
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.down();
+    host.close();
+  }
+
+  @Test
+  void twoDisksAreLostWhileTheThirdIsBehind() throws Exception {
+    cluster.kill(2);
+    decideTheSecondWindow();
+    cluster.kill(0);
+    cluster.kill(1);
+    discardData(0);
+    discardData(1);
+    checkAftermath();
+  }
+
+  @Test
+  void twoDisksAreLostWhileTheThirdIsUpToDate() throws Exception {
+    decideTheSecondWindow();
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
+    for (int node = 0; node < 2; node++) {
+      cluster.kill(node);
+      discardData(node);
+    }
+    cluster.up();
+    awaitAnswers(first + 1, "violation", "violation", "clear");
+    assertThat(evidenceOf(LOST)).hasSize(1);
+  }
+
+  @Test
+  void everyNodeIsRestoredFromABackup() throws Exception {
+    Path backup = temp.resolve("backup");
+    Jigsaw.succeed("cluster", "backup", backup, "--cluster", dir, "--reason", "a test");
+    decideTheSecondWindow();
+    cluster.down();
+    for (int node = 0; node < 3; node++) {
+      discardData(node);
+      String name = "n" + (node + 1);
+      Jigsaw.succeed("cluster", "restore", backup.resolve(name), dir.resolve("nodes/" + name));
+    }
+    checkAftermath();
+  }
+
+  private void decideTheSecondWindow() throws Exception {
+    breakBudget(LOST, first + 1);
+    awaitAnswers(first + 1, "violation", "violation", "clear");
+  }
+
+  private void checkAftermath() throws Exception {
+    cluster.up();
+    markAll(first + 2);
+    awaitAnswers(first, "violation", "clear", "clear");
+    awaitAnswers(first + 1, "violation", "unknown", "clear");
+    assertThat(evidenceOf(SAFE)).hasSize(1);
+    assertThat(evidenceOf(LOST)).isEmpty();
+    JsonNode reopened = zones(first + 1).get(key(LOST, first + 1));
+    assertThat(reopened).isNotNull();
+    assertThat(reopened.get("missing").findValuesAsString("agent"))
+        .containsOnly(leaderOf(LOST).name);
+  }
+
+  private ScriptedAgent leaderOf(int post) {
+    return agents.get(Posts.CREW * post);
+  }
+
+  private void breakBudget(int post, long window) {
+    ScriptedAgent agent = leaderOf(post);
+    Event emission = agent.emitAt(post, mission.startOf(window), 100);
+    agent.untilAnswered(0, () -> agent.send(emission), () -> agent.ackedEvents().contains(1));
+    markAll(window);
+  }
+
+  private void markAll(long window) {
+    for (ScriptedAgent agent : agents) {
+      agent.untilAnswered(0, () -> agent.mark(window), () -> agent.ackedWindows().contains(window));
+    }
+  }
+
+  private void discardData(int node) throws IOException {
+    Files.move(cluster.folder().node(node).data(), temp.resolve("lost-" + node));
+  }
+
+  private List<String> evidenceOf(int post) throws Exception {
+    return Jigsaw.succeed("evidence", "--cluster", dir, "--json", "--agent", leaderOf(post).name)
+        .lines()
+        .toList();
+  }
+
+  private void awaitAnswers(long window, String... byPost) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!answers(window).equals(List.of(byPost)) && Instant.now().isBefore(deadline)) {
+      Thread.sleep(200);
+    }
+    assertThat(answers(window)).containsExactly(byPost);
+  }
+
+  private List<String> answers(long window) throws Exception {
+    Map<Windows.Key, JsonNode> zones = zones(window);
+    return Stream.of(SAFE, LOST, QUIET)
+        .map(post -> zones.get(key(post, window)))
+        .map(record -> record == null ? "none" : record.get("answer").asString())
+        .toList();
+  }
+
+  private Map<Windows.Key, JsonNode> zones(long throughWindow) throws Exception {
+    String lines =
+        Jigsaw.run(
+                "verdicts",
+                "--cluster",
+                dir,
+                "--json",
+                "--rule",
+                "radio",
+                "--to",
+                mission.endOf(throughWindow))
+            .out();
+    return Windows.of(lines, Duration.ofMillis(Posts.WINDOW_MS));
+  }
+
+  private Windows.Key key(int post, long window) {
+    return new Windows.Key(
+        "radio", Posts.place(post), Instant.ofEpochMilli(mission.startOf(window)));
+  }
+}

@@ -24,7 +24,7 @@ class SimulationTest {
 
   @Test
   void missionsThatChangeDuringAStormAreJudgedRight() throws InterruptedException {
-    Sweep sweep = new Sweep(ChangeRun::run, 1, 24, 3);
+    Sweep sweep = new Sweep(ChangeRun::run, 1, 32, 3);
     sweep.run(2);
 
     assertThat(sweep.failures()).isEmpty();

@@ -29,6 +29,7 @@ final class ClusterNodeCommands {
   private ClusterNodeCommands() {}
 
   private static void revoke(OrderOptions order, String name) {
+    order.shun(name);
     order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
   }
 

@@ -33,11 +33,18 @@ final class OrderOptions {
   @Option(names = "--json", description = "Print the audit entry as JSON.")
   private boolean json;
 
+  private String shunned = "";
+
   ClusterFolder folder() {
     if (!dryRun && reason.isBlank()) {
       throw new InputException("--reason", 0, "say why, for the audit log");
     }
     return cluster.folder();
+  }
+
+  /** Orders go to other nodes than this one from now on. */
+  void shun(String node) {
+    shunned = node;
   }
 
   boolean json() {
@@ -71,7 +78,7 @@ final class OrderOptions {
 
   /** Sends the order, prints what it changed, and returns that. */
   ObjectNode send(String action, ObjectNode fields) {
-    AdminClient client = new AdminClient(folder());
+    AdminClient client = new AdminClient(folder(), shunned);
     ObjectNode answer =
         dryRun ? client.dryRun(action, fields) : client.commit(action, fields, who, reason);
     try (Output out = new Output()) {

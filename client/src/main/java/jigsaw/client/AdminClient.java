@@ -16,9 +16,19 @@ public final class AdminClient {
   private final Failover failover;
 
   public AdminClient(ClusterFolder folder) {
+    this(folder, "");
+  }
+
+  /** One that puts nothing to the named node, whose word that an order counts is worth nothing. */
+  public AdminClient(ClusterFolder folder, String shunned) {
     Placement placement = ClusterClient.connect(folder).placement();
     requests =
-        new NodeRequests(placement.nodes(), folder.trust().sslContext(), folder.adminToken());
+        new NodeRequests(
+            placement.nodes().stream()
+                .map(node -> node.name().equals(shunned) ? node.revoked() : node)
+                .toList(),
+            folder.trust().sslContext(),
+            folder.adminToken());
     failover = new Failover(requests);
   }
 

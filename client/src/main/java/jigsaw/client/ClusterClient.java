@@ -74,7 +74,8 @@ public final class ClusterClient {
     if (!Polling.until(
         Duration.ofSeconds(10),
         () -> {
-          client[0] = client[0].refreshed();
+          // Afresh, so as not to stay with a node that is cut off.
+          client[0] = connect(folder);
           return client[0].state.revision() >= revision;
         })) {
       throw new UnreachableException("the node that answers does not know revision " + revision);

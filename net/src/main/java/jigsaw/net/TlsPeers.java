@@ -64,6 +64,7 @@ public final class TlsPeers implements Peers {
             MAX_MESSAGE_BYTES,
             this::admit);
     include(nodes);
+    shutOutRevoked(nodes);
     peers.get(self).inbox.admit(incarnation, 1);
   }
 
@@ -78,7 +79,7 @@ public final class TlsPeers implements Peers {
     dialFrom(0);
   }
 
-  /** Takes in the nodes that a newer placement has added, and shuts out those that it revokes. */
+  /** Takes in the nodes that a newer placement has added. */
   public synchronized void include(List<Placement.Node> nodes) {
     int known = peers.size();
     for (int index = known; index < nodes.size(); index++) {
@@ -90,16 +91,23 @@ public final class TlsPeers implements Peers {
               terms,
               topic -> new PeerHello(self, incarnation, topic),
               pulseLoop);
+      if (node.isRevoked()) {
+        route.stop();
+      }
       peers.add(new Peer(node.name(), route, new PeerInbox(index, listeners)));
     }
+    if (open) {
+      dialFrom(known);
+    }
+  }
+
+  /** Closes both ways to each of these nodes that is revoked, for good. They must be included. */
+  public void shutOutRevoked(List<Placement.Node> nodes) {
     for (int index = 0; index < nodes.size(); index++) {
       if (nodes.get(index).isRevoked() && index != self) {
         peers.get(index).route.stop();
         peers.get(index).inbox.shut();
       }
-    }
-    if (open) {
-      dialFrom(known);
     }
   }
 

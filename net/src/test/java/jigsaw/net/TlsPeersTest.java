@@ -146,7 +146,7 @@ class TlsPeersTest {
     Running thief = start(1);
     await(() -> a.peers.reaches(1) && thief.peers.reaches(0));
 
-    a.peers.include(List.of(nodes.get(0), nodes.get(1).revoked()));
+    a.peers.shutOutRevoked(List.of(nodes.get(0), nodes.get(1).revoked()));
 
     assertThat(a.peers.send(1, "live", new byte[1])).isFalse();
     await(() -> !thief.peers.reaches(0));

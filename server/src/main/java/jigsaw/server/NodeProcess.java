@@ -32,6 +32,9 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long WATCH_MICROS = 200_000;
 
+  /** A revoked node is heard for this long, so that an honest one learns of it and stops. */
+  private static final long FAREWELL_MICROS = 500_000;
+
   private final NodeFolder folder;
   private final Placement.Node self;
   private final IdentityWatch identity;
@@ -90,7 +93,7 @@ public final class NodeProcess {
 
   private void serve() throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
-    node.control().subscribe(watcher, latest -> peers.include(latest.placement().nodes()));
+    node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
     node.control().subscribe(watcher, this::keepOutsideData);
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
@@ -105,6 +108,11 @@ public final class NodeProcess {
       revoked.await();
     }
     throw revocation();
+  }
+
+  private void followNodes(Loop watcher, List<Placement.Node> nodes) {
+    peers.include(nodes);
+    watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(nodes));
   }
 
   /** After data/ is emptied, the node must still know its peers and refuse old tokens. */

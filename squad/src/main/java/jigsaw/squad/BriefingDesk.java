@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * bounded here: a question that comes too soon gets no answer, and the agent asks again.
  */
 final class BriefingDesk {
-  private static final int PAGE_BYTES = 8 << 10;
+  private static final int PAGE_BYTES = 2 << 10;
   private static final int KEPT_BRIEFINGS = 4;
   private static final long LEAST_MS_BETWEEN_PAGES = 20;
   private static final long LEAST_MS_BETWEEN_ENCODINGS = 100;

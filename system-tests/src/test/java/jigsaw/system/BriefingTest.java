@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -50,7 +51,11 @@ class BriefingTest {
     List<RuleSpec> rules = new ArrayList<>(first.rules());
     List<PlaceSpec> cells = new ArrayList<>();
     for (int cell = 0; cell < 300; cell++) {
-      cells.add(new PlaceSpec("cell-" + cell, first.areas().getFirst().shape(), 9));
+      cells.add(
+          new PlaceSpec(
+              "cell-" + Long.toHexString(new Random(cell).nextLong()),
+              first.areas().getFirst().shape(),
+              9));
     }
     rules.set(Posts.CROWDING, rules.get(Posts.CROWDING).withPlaces(cells));
     apply(stated(roster, rules));

@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BriefingFetch {
   /** A change applies at least 3 s after it is made, and a fleet need not ask all at once. */
-  private static final long SPREAD_MS = 1500;
+  private static final long SPREAD_MS = 3000;
 
-  private static final long PAGE_PAUSE_MS = 50;
+  /** A page then takes half of a 64 kbit/s radio. */
+  private static final long PAGE_PAUSE_MS = 500;
+
   private static final long RETRY_MS = 2000;
   private static final int MAX_BYTES = 8 << 20;
 
@@ -29,6 +31,7 @@ final class BriefingFetch {
   private ByteWriter received = new ByteWriter(0);
   private int edition;
   private int comingEdition;
+  private int comingFromNode;
   private long announcedVersion;
   private long answeredVersion;
 
@@ -53,11 +56,14 @@ final class BriefingFetch {
     }
   }
 
-  void heard(ToAgent.Page page) {
+  /** Two nodes may compress a briefing differently, so their pages are never mixed. */
+  void heard(int node, ToAgent.Page page) {
     if (!page.ask().equals(question())) {
       return;
     }
-    boolean continues = received.size() == 0 || page.edition() == comingEdition;
+    boolean continues =
+        received.size() == 0 || (page.edition() == comingEdition && node == comingFromNode);
+    comingFromNode = node;
     comingEdition = page.edition();
     if (!continues || received.size() > MAX_BYTES) {
       received = new ByteWriter(0);

@@ -296,7 +296,7 @@ public final class Uplink {
         case ToAgent.Nudge nudge -> failover.suspect(nudge.node());
         case ToAgent.Welcome _ -> flights.resume();
         case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
-        case ToAgent.Page page -> briefing.heard(page);
+        case ToAgent.Page page -> briefing.heard(session.node, page);
         case ToAgent.Hint _, ToAgent.Pong _ -> {}
       }
       review();

@@ -2,7 +2,9 @@ package jigsaw.agent.spool;
 
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
@@ -22,6 +24,8 @@ public final class Tidings {
 
   private final Disk disk;
   private final Loop worker;
+  private final Placement enrolled;
+  private final AtomicReference<byte @Nullable []> unwritten = new AtomicReference<>();
   private final Map<Integer, ToAgent.Moved> bySquad = new TreeMap<>();
   private int missionVersion;
   private long endsMs;
@@ -29,6 +33,7 @@ public final class Tidings {
   public Tidings(Disk disk, Loop worker, Mission mission, Placement placement) {
     this.disk = disk;
     this.worker = worker;
+    enrolled = placement;
     missionVersion = mission.version();
     endsMs = mission.endsMs();
     byte[] file = disk.readAll(FILE);
@@ -59,8 +64,11 @@ public final class Tidings {
   }
 
   public void keep(int squad, ToAgent.Moved moved) {
-    ToAgent.Moved before = bySquad.put(squad, moved);
-    if (before == null || !before.replicas().equals(moved.replicas())) {
+    ToAgent.Moved before = bySquad.get(squad);
+    if (!(before != null ? before : ToAgent.Moved.of(enrolled, squad))
+        .replicas()
+        .equals(moved.replicas())) {
+      bySquad.put(squad, moved);
       store();
     }
   }
@@ -74,15 +82,17 @@ public final class Tidings {
   }
 
   private void store() {
-    byte[] content = Blocks.frame(encode()).array();
-    worker.execute(
-        () -> {
-          try {
-            disk.replace(FILE, content);
-          } catch (UncheckedIOException _) {
-            // The spool shares this disk and reports it. A restart hears the tidings again.
-          }
-        });
+    if (unwritten.getAndSet(Blocks.frame(encode()).array()) == null) {
+      worker.execute(this::write);
+    }
+  }
+
+  private void write() {
+    try {
+      disk.replace(FILE, Objects.requireNonNull(unwritten.getAndSet(null)));
+    } catch (UncheckedIOException _) {
+      // The spool shares this disk and reports it. A restart hears the tidings again.
+    }
   }
 
   private byte[] encode() {

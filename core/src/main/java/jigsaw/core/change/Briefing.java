@@ -1,10 +1,16 @@
 package jigsaw.core.change;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -24,6 +30,7 @@ import jigsaw.core.spec.Span;
  */
 public final class Briefing {
   private static final int VERSION = 1;
+  private static final int MAX_INFLATED_BYTES = 8 << 20;
 
   private Briefing() {}
 
@@ -43,7 +50,7 @@ public final class Briefing {
               .toList(),
           (place, out) -> out.varint(place).varint(places.get(place).span().toMs()));
     }
-    byte[] news = MissionCodec.encode(with(latest, List.of(), List.of(), added, Map.of()));
+    byte[] news = deflated(with(latest, List.of(), List.of(), added, Map.of()));
     return new ByteWriter().u8(VERSION).blob(news).raw(ended.toBytes()).toBytes();
   }
 
@@ -56,8 +63,7 @@ public final class Briefing {
         .allMatch(earlier -> earlier.untilMs() < sinceMs || sameLimits(earlier.spec(), row))) {
       return new byte[0];
     }
-    return MissionCodec.encode(
-        with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, service)));
+    return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, service)));
   }
 
   /**
@@ -68,7 +74,7 @@ public final class Briefing {
   public static Mission apply(Mission known, int agent, byte[] briefing) {
     ByteReader in = new ByteReader(briefing);
     in.version(VERSION, "the briefing");
-    Mission news = MissionCodec.decode(in.blob());
+    Mission news = inflated(in.blob());
     List<RuleSpec> rules = new ArrayList<>();
     for (RuleSpec rule : news.rules()) {
       boolean isKnown = rules.size() < known.rules().size();
@@ -86,7 +92,7 @@ public final class Briefing {
     if (in.remaining() == 0) {
       return with(news, known.agents(), known.areas(), rules, known.history().services());
     }
-    Mission own = MissionCodec.decode(in.raw(in.remaining()));
+    Mission own = inflated(in.raw(in.remaining()));
     if (own.agents().size() != 1) {
       throw new MalformedException("a briefing has " + own.agents().size() + " roster rows");
     }
@@ -95,6 +101,23 @@ public final class Briefing {
     Map<Integer, Service> services = new HashMap<>(known.history().services());
     services.put(agent, own.service(0));
     return with(news, agents, own.areas(), rules, services);
+  }
+
+  private static byte[] deflated(Mission part) {
+    try (InputStream in =
+        new DeflaterInputStream(new ByteArrayInputStream(MissionCodec.encode(part)))) {
+      return in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Mission inflated(byte[] part) {
+    try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(part))) {
+      return MissionCodec.decode(in.readNBytes(MAX_INFLATED_BYTES));
+    } catch (IOException e) {
+      throw new MalformedException("a briefing cannot be inflated: " + e.getMessage());
+    }
   }
 
   private static boolean sameLimits(AgentSpec one, AgentSpec other) {

@@ -166,8 +166,7 @@ public sealed interface ToAgent {
   }
 
   /**
-   * Answers an Ask with the next bytes of a briefing. All nodes give the same bytes for the same
-   * two editions.
+   * Answers an Ask with the next bytes of a briefing.
    *
    * @param edition the one that the briefing leads to
    */

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 final class Unsynced<C> {
   private static final class Pending<C> {
     final C change;
-    final long madeAtMicros;
+    long madeAtMicros;
     long durableAtMicros = Long.MAX_VALUE;
 
     Pending(C change, long madeAtMicros) {
@@ -51,7 +51,12 @@ final class Unsynced<C> {
   List<C> interrupt() {
     settle(world.nowMicros());
     pending.removeIf(p -> p.madeAtMicros > world.nowMicros());
-    pending.forEach(p -> p.durableAtMicros = Long.MAX_VALUE);
+    for (Pending<C> p : pending) {
+      p.durableAtMicros = Long.MAX_VALUE;
+      // A task that ran ahead may fail, and the next process start before that time. Its syncs
+      // cover it.
+      p.madeAtMicros = Math.min(p.madeAtMicros, world.stepMicros());
+    }
     return pending.stream().map(p -> p.change).toList();
   }
 

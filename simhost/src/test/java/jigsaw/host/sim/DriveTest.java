@@ -99,6 +99,31 @@ class DriveTest {
   }
 
   @Test
+  void aSyncCoversWhatAFailedProcessDidWhileItRanAhead() {
+    for (int round = 0; round < 20; round++) {
+      String name = "f" + round;
+      machine.disk().holdSyncs(500);
+      machine.disk().leaveFree(0);
+      machine
+          .host()
+          .newWorker("w")
+          .execute(
+              () -> {
+                disk().syncFolder();
+                disk().open(name).write(0, ByteBuffer.wrap(NEW));
+              });
+      world.runFor(10);
+      machine.disk().mend();
+      machine.restart();
+      disk().open(name).sync();
+      disk().syncFolder();
+      world.runFor(10);
+      machine.restart();
+      assertThat(disk().list()).contains(name);
+    }
+  }
+
+  @Test
   void aDiskComesBackOldDamagedOrEmpty() {
     disk().replace("f", OLD);
     Drive.Image backup = machine.disk().image();

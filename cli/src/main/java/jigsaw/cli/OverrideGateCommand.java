@@ -1,8 +1,12 @@
 package jigsaw.cli;
 
 import java.util.concurrent.Callable;
+import jigsaw.client.AdminClient;
 import jigsaw.client.GateClient;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
 import jigsaw.files.InputException;
+import jigsaw.files.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +30,9 @@ final class OverrideGateCommand implements Callable<Integer> {
 
   @Option(names = "--accept-loss", description = "End the waits.")
   private boolean acceptLoss;
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the audit log.")
+  private String reason = "an awaited node is gone";
 
   @Override
   public Integer call() {
@@ -51,7 +58,22 @@ final class OverrideGateCommand implements Callable<Integer> {
         client.override(node).forEach(outcome -> out.text(node + ": " + outcome));
       }
     }
+    putOnRecord();
     return 0;
+  }
+
+  /** Only afterwards, as the control group may be one that waited. */
+  private void putOnRecord() {
+    try {
+      new AdminClient(cluster.folder())
+          .commit(
+              "gate-override",
+              Json.MAPPER.createObjectNode(),
+              System.getProperty("user.name"),
+              reason);
+    } catch (UnreachableException | RefusedException e) {
+      System.err.println("The override is not in the audit log: " + e.getMessage());
+    }
   }
 
   private static void refuseIfAwaitedRuns(GateClient.Survey survey) {

@@ -62,6 +62,10 @@ public final class AdminClient {
 
   private ObjectNode post(String action, ObjectNode body) {
     String target = NodeRequests.target("admin/" + action);
-    return failover.ask(List.of(), node -> requests.post(node, target, body));
+    return failover.ask(
+        List.of(),
+        node ->
+            requests.post(
+                node, target, body.put("now", Long.toString(System.currentTimeMillis()))));
   }
 }

@@ -16,7 +16,7 @@ final class AdminActions {
   static Map<String, AdminEndpoints.Action> all() {
     Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
     // These only go on record.
-    for (String name : List.of("note", "restart")) {
+    for (String name : List.of("note", "restart", "gate-override")) {
       actions.put(name, of(_ -> (current, _) -> new Outcome(current, List.of())));
     }
     actions.put("alerts-add", of(Route::adding, Route.FIELDS.toArray(String[]::new)));

@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
@@ -23,7 +24,14 @@ import tools.jackson.databind.node.ObjectNode;
 final class AdminEndpoints {
   private static final int MAX_TEXT_CHARS = 500;
   private static final int MAX_AUDITED_CHANGES = 40;
-  static final List<String> COMMON_FIELDS = List.of("id", "who", "reason", "dry_run");
+  static final List<String> COMMON_FIELDS = List.of("id", "who", "reason", "dry_run", "now");
+  private static final long MAX_CLOCK_GAP_MS = 5000;
+
+  /**
+   * These count from this node's clock unless they name a time, and Clears may come to rest on it.
+   */
+  private static final Set<String> TIMED =
+      Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
 
   private final Administration administration;
 
@@ -73,6 +81,9 @@ final class AdminEndpoints {
         JsonNode body =
             bodyOf(
                 request, Stream.concat(action.fields().stream(), COMMON_FIELDS.stream()).toList());
+        if (TIMED.contains(name) && !body.has("from") && body.has("now")) {
+          requireSameClock(Times.parse(text(body, "now")));
+        }
         Administration.Change change = action.read(body);
         reply.document(
             body.path("dry_run").asBoolean(false)
@@ -82,6 +93,15 @@ final class AdminEndpoints {
         throw ApiException.badRequest(String.valueOf(e.getMessage()));
       }
     };
+  }
+
+  private static void requireSameClock(long sendersMs) {
+    long gapMs = System.currentTimeMillis() - sendersMs;
+    if (Math.abs(gapMs) > MAX_CLOCK_GAP_MS) {
+      throw ApiException.unavailable(
+          "its clock is %d s %s yours; set the wrong one right"
+              .formatted(Math.abs(gapMs) / 1000, gapMs > 0 ? "ahead of" : "behind"));
+    }
   }
 
   /** An order whose body says only who gives it and why. */

@@ -136,6 +136,36 @@ class HttpApiTest {
     }
   }
 
+  @Test
+  void anOrderThatCountsFromTheNodesClockIsRefusedIfTheSendersDiffers(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      String token = cluster.folder.adminToken();
+      String body = "{\"agent\":\"%s\",\"dry_run\":true,\"now\":%d%s}";
+      String agent = ScriptedCluster.MISSION.agents().getFirst().name();
+      long tomorrowMs = System.currentTimeMillis() + 86_400_000;
+
+      HttpResponse<String> refused =
+          send(cluster, "POST", "admin/agent-retire", token, body.formatted(agent, tomorrowMs, ""));
+      assertThat(refused.statusCode()).isEqualTo(503);
+      assertThat(refused.body()).contains("s behind yours");
+      String dated = body.formatted(agent, tomorrowMs, ",\"from\":" + tomorrowMs);
+      assertThat(send(cluster, "POST", "admin/agent-retire", token, dated).body())
+          .contains("retired from");
+    }
+  }
+
+  @Test
+  void aBackupNeedsTheAdminTokenAndAReason(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      assertThat(send(cluster, "POST", "backup", cluster.folder.readToken(), "{}").statusCode())
+          .isEqualTo(403);
+      assertThat(
+              send(cluster, "POST", "backup", cluster.folder.adminToken(), "{\"who\":\"me\"}")
+                  .body())
+          .contains("'reason' is needed");
+    }
+  }
+
   private static void assertFails(ScriptedCluster cluster, String target, int status, String says) {
     HttpResponse<String> answer = send(cluster, "GET", target, cluster.folder.readToken());
     assertThat(answer.statusCode()).as(target).isEqualTo(status);
@@ -144,11 +174,16 @@ class HttpApiTest {
 
   private static HttpResponse<String> send(
       ScriptedCluster cluster, String method, String target, String token) {
+    return send(cluster, method, target, token, "");
+  }
+
+  private static HttpResponse<String> send(
+      ScriptedCluster cluster, String method, String target, String token, String body) {
     Placement.Node node = cluster.folder.placement().nodes().getFirst();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(
                 URI.create("https://" + node.host() + ":" + node.httpPort() + "/v1/" + target))
-            .method(method, HttpRequest.BodyPublishers.noBody());
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }

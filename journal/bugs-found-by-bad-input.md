@@ -38,5 +38,5 @@ now needs the stamp to be lost as well, and the cluster still answers that with 
 
 ## Not fixed
 
-An agent has no quota, so a flood of valid events costs disk and shard time in proportion. See
+A flood of valid events is [bounded by a quota](flooding.md). See
 [security](../docs/security.md).

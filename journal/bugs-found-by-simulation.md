@@ -21,10 +21,16 @@ the bugs are also staged by hand where the table names a test.
 | 11 | 1061846, 1071003 | `ACKNOWLEDGED_SURVIVES` | A misread: nothing was lost. Two replicas missed the replacement of one of them, while the third and the newcomer acknowledged events. One took the other's roll as enough, and said that the log ended | One peer's roll counts only once the control leader has confirmed the placement, by a linearizable read | `RepairTest`, `ControlTest` |
 | 12 | 2072809 | `NOTHING_IS_DROPPED` | Unknown was right, but named the wrong agent: no evidence was lost and no healthy stream stalled. A cut-off replica's stale view lacked agent 0, and excused the jammed agent 3 by an older fix. The other two views lacked only agent 3. The tie went to the stale view, so the verdict waited for an agent that had been heard in full | Blockers come from the view that names the fewest agents already heard, and only then the fewest in all. The seed passes on `b94792c` with the fix added | the seed only |
 | 13 | 2103664, with changes | `UNAVAILABLE_IS_NOT_ABSENT` | Bug 5 again, for added places. A node whose clock was a day behind named only the mission's first window as unavailable, so an unreachable shard's places that began later were left out | Each place is named for at least its own first window | the seed, in `SimulationTest` |
-| 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | **Open.** The Violation is true of the logs: three robots were in a cell for two. One had been added and then retired from the same window by a roster that left it out, and drove on. The rules count events dated after a retirement; the check's oracle drops them. In a scratch copy whose oracle keeps that agent in service, the seed passes | None, and the seed still fails. Those events are how a wrong Clear gets contradicted, so the system keeps them. The check is unchanged | none |
-| 15 | 2109202, with changes | `CLEAR_IS_COMPLETE` | **Open, in the check.** The Clear is true. The agent's sealed fix was 12.7 m from the cell, 1.5 s before the window's end, at 2 m/s with 4 m of position error, so it blocked nothing. It then gave a fix at 10.0 m and lost its fix. Reach from that later fix, with the error allowed anew and 5 m of outward rounding, touches the window's last 112 ms; from the earlier one it begins 296 ms after. Both bounds are sound. `ChangeHearing` takes its doubts from a `Checker` that has the whole window at once, and so has only the looser one | None. The check should allow a Clear that an earlier sealed fix justifies. The seed fails on `b94792c` | none |
-| 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | **Open, in the check.** The event was on two disks. Node 1 lost power in mid-compaction, and its disk held the event at the restart, before node 2 synced it. `JournalTap.noteRecoverable` looks for such copies only among the first roster's agents, and this agent had joined later | None. That loop should cover `stage.logs()`. With only that changed, in a scratch copy of `b94792c`, the seed passes. | none |
-| 17 | 2001985, 2059539 | `REDUNDANCY_RETURNS` | A shard removed a voter while its other members were still fetching their ledgers, or had a wiped or damaged one. The only whole ledger was then on the removed node, which nobody asked | After a fetch goes unanswered, each retry also asks one more node of the cluster, in turn. Still open: a removed node that has restarted since does not answer, and a removal does not wait for the others' ledgers | the seeds only |
+| 14 | 2102034, with changes | `VIOLATION_IS_PROVED` | A false alarm. The Violation is true of the logs: three robots were in a cell for two. One had been retired and drove on. The contract counts such events for every rule, and the check's oracle dropped them | The oracle counts them, so a Clear that they break must now be contradicted too | `SimulationTest`, by runs that retire an agent |
+| 15 | 2109202, 3010542, with changes | `CLEAR_IS_COMPLETE` | A false alarm. In the first, the agent's sealed fix was 12.7 m from the cell, 1.5 s before the window's end, at 2 m/s with 4 m of position error, so it blocked nothing. It then gave a fix at 10.0 m and lost its fix. Reach from that later fix, with the error allowed anew and 5 m of outward rounding, touches the window's last 112 ms. Both bounds are sound, and the check knew only the looser one, which it took from the product's own `Checker` | The check asks the oracle which losses must block, as the plain runs do | none |
+| 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | A false alarm. Node 1 lost power in mid-compaction, and its disk held the event at the restart. `JournalTap` looked for such copies only among the first roster's agents | It covers agents that joined. The seeds of 14 to 16 pass on `b9b778a` with only the checks changed | none |
+| 17 | 2001985, 2059539 | `REDUNDANCY_RETURNS` | A shard removed a voter while its other members were still fetching their ledgers, or had a wiped or damaged one. The only whole ledger was then on the removed node, which nobody asked | After a fetch goes unanswered, each retry also asks one more node of the cluster, in turn. A former member answers also after a restart. A voter is removed, and a newcomer gets its vote, only once the ledgers that stay are whole | `GroupTest`, `MissionTierTest` |
+| 18 | 3090599, with changes | `VERDICT_IS_FINAL` | **A settled verdict was open again.** The gate waited only for voters. Of two voters and a newcomer, one voter and the newcomer can commit its vote and go on. That voter came back with an older disk, heard only the other, and the two decided anew. The seed was not traced step by step: this schedule was worked out from it, and staged it changes a committed entry | The gate waits for members without a vote too. The seed passes on `8ef1543` with only that | `GroupTest` |
+| 19 | 4000147, with changes | `ACKNOWLEDGED_SURVIVES` | **Acknowledged events were lost**, with one disk lost at a time. An emptied node starts from the mission's first version, reconciled the agents that it knew, and counted as filled. The next disk went before it had fetched the log of an agent that had joined since | A peer's roll says how large the squad is, and a replica that knows fewer agents starts again | `RepairTest` |
+| 20 | 4000004, and 69 more of 400, with changes | `NOTHING_IS_DROPPED` | With two agents declared lost, records went on naming the one whose spool had been found, until the other's was | They are given again without it | `SimulationTest` |
+| 21 | 4000768, with changes | `VIOLATION_IS_PROMPT` | A retired agent worked on, and its next event proved a stay in a window whose state was dropped. That window was Unknown for lost evidence, and stayed so | [Late pieces](late-pieces.md) reach such windows too | the seed's kind, in sweeps |
+| 22 | 3002239, 3061999 | `VIOLATION_IS_PROVED` | False alarms. A `collect` without a fix was beyond reach of an earlier fix than the last one named, and in the second seed of an agent that was too far outside its area to get back. The oracle knew neither | It accepts both, and demands neither | none |
+| 23 | 3142264 | `ACKNOWLEDGED_SURVIVES` | A fault of the simulated disk. A process failed after a held sync, and left a file whose creation was dated in the future, which no sync of the next process covered | Such changes date from the failure | `DriveTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The
@@ -34,6 +40,10 @@ For 11, the old and new placements have disjoint majorities, so either reads or 
 the newcomer from counting as a copy until both others know of it would stop a squad that has lost two nodes. So reads
 pay: with a peer down, the end of a log needs a control leader. On `5d13aa7` both seeds pass with the fix, though it
 shifts their schedules; without it, and with that one answer let through, every replica later gives all the events.
+
+Seeds 1087504, 1096311 and 1097677 were traced on `5d13aa7` in the same way. In each, the node that answered had
+placement 1 while 2 was in force, and the first event that it left out was synced on the newcomer and one other replica.
+With its answers let through, each seed passes, and every replica gives all the events at the end.
 
 ## What remains
 
@@ -83,9 +93,10 @@ All 23 are caught. The seed is the lowest that failed. *Early* is a build from b
 |---|---|---|---|
 | `84f054f` | 0 to 4,999 | all pass | 12 hours |
 | `a5e29cf` | 5,000 to 24,999 | one fails: bug 7. It passes on that build with the fix added | 50 hours |
-| `5d13aa7` | 1,000,000 to 1,099,999 | nine fail: bugs 8 to 11. Seeds 1087504, 1096311 and 1097677 show bug 11's symptom, and were not traced | 248 hours |
+| `5d13aa7` | 1,000,000 to 1,099,999 | nine fail: bugs 8 to 11. Seeds 1087504, 1096311 and 1097677 are bug 11 too | 248 hours |
 | `b94792c` | 2,000,000 to 2,099,999 | three fail, all in progress and none in safety: 2001985, 2059539, 2072809 | 244 hours |
 | `b94792c`, `--changes 1` | 2,100,000 to 2,109,999 | four fail: 2102034, 2103664, 2109202, 2109245 | 85 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.
+A second profile, at 71 ms a seed on busy cores, was as flat.

@@ -42,9 +42,3 @@ The record now names its window.
 A mission change fences every shard; a key change decides nothing, so it lives beside the mission in the configuration.
 A key is limited twice: until when it opens links, and up to which window it signs. A proof's fingerprint covers the key
 history, or a forger could add a key of their own.
-
-## Evidence does not expire
-
-Deleting old segments is easy, and would be unsafe. A replica that lost its disk, and a place that a change adds, fold
-each log from stored events; a proof needs a log from number 1; and a segment mixes events that a Violation names with
-all others. Expiry first needs checkpoints that pass between replicas, and a copy of the named events.

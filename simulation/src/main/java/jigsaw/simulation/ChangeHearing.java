@@ -155,7 +155,7 @@ final class ChangeHearing {
   private Reference reference(long sinceMs) {
     List<AgentSpec> firstRows =
         IntStream.range(0, mission.agents().size())
-            .mapToObj(agent -> mission.career(agent).at(0))
+            .mapToObj(agent -> mission.career(agent).at(mission.countsFromMs(agent)))
             .toList();
     Mission stated =
         new Mission(

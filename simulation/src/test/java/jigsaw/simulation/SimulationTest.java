@@ -35,6 +35,15 @@ class SimulationTest {
   }
 
   @Test
+  void evidenceExpiresDuringAStormAndNothingNeededGoes() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::runExpiring, 1, 6, 3);
+    sweep.run(2);
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("event expires", "events are kept", "evidence read as expired", "empty disk");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     Simulation.Result first = Simulation.run(7);
 

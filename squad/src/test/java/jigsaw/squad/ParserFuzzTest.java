@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -109,6 +110,7 @@ class ParserFuzzTest {
     new PeerMessage.RollCall(1, List.of(0, 1)).write(out);
     new PeerMessage.Roll(1, true, 1, List.of(new PeerMessage.Summary(0, held, some, 7))).write(out);
     new PeerMessage.Proof(marker).write(out);
+    new PeerMessage.NewBase(Base.bare(cluster.firstMarker(0, batch.events()))).write(out);
     ParserFuzzer.fuzz(
         List.of(out.toBytes()),
         messages -> {

@@ -424,8 +424,9 @@ public final class Decider {
     dockets.forEach(docket -> docket.addNeeds(needs));
     limits.addNeeds(needs);
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      // Nothing else waits for these, so their spools may be arriving only now.
-      if (mission.service(agent).leaves()) {
+      // Nothing else waits for these, so their spools may be arriving only now. Only an agent's own
+      // shard always hears how far it is sealed.
+      if (mission.service(agent).leaves() && limits.owns(agent)) {
         needs.holdFrom(agent, coverage.of(agent).sealedSeq() + 1);
       }
     }

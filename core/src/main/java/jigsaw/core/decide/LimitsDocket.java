@@ -34,6 +34,10 @@ final class LimitsDocket {
     this.ownership = ownership;
   }
 
+  boolean owns(int agent) {
+    return ownership.owns(Verdict.LIMITS, agent);
+  }
+
   boolean knows(Breach breach) {
     RangeSet windows = breachedWindows.get(breach.agent());
     return breach.window() > mission.lastWindow()
@@ -80,7 +84,7 @@ final class LimitsDocket {
                 breach.events(),
                 List.of());
         latest.put(breach.agent(), record);
-        if (ownership.owns(Verdict.LIMITS, breach.agent())) {
+        if (owns(breach.agent())) {
           out.add(record);
         }
       }

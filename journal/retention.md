@@ -1,0 +1,50 @@
+# Letting evidence expire
+
+At the standard load a node's disk grows by about 80 GB a day. Deleting old segments is easy and was unsafe: a replica
+with a lost disk, a replacement, and a place that a change adds all fold each log from stored events; a proof needed a
+log from number 1; and a segment mixes the events that a Violation names with all others.
+
+## What a replica starts from
+
+| option | why not, or why |
+|---|---|
+| Pass checkpoints between replicas | A checkpoint is the present. A shard that has lost reports, and a new place, need to fold from the oldest evidence, so old checkpoints would have to be kept, in every fold format and mission version that there has been |
+| A second fold that trails the first | Folding is the largest single cost of a node, and this doubles it |
+| **A base made of evidence**: a marker, and a few landmark events | It depends on no fold format and no mission version, and the verifier can use the same one |
+
+Only the third was built. Its price is that a resumed speed check has forgotten fixes before the last one. That can only
+miss a breach of under `position_error`, and reach grows from fixes that it does have.
+
+## Safety does not rest on the policy
+
+What the shards need is worked out in several places and could be wrong. So a fold that skips events raises a doubt over
+all of them, with the cause `expired`. When the policy is right every such window is settled and the doubt does nothing.
+The same doubt gives the answer for an added place, and for a shard that was restored from an older backup.
+
+## Smaller choices
+
+- **Expired numbers count as held.** Summaries stay one range, and repair, reconciling and duplicates needed no new case.
+  A replica never confirms an offer of expired numbers, since it cannot compare them.
+- **The latest base wins, whole.** Merging the kept ranges of two bases could promise events that no disk has. Each base is
+  safe by itself, so any total order will do.
+- **The cutter hashes again what it expires.** A log that is sealed through a window may still hold a wrong marker for that
+  window, and a base on it would block every replica that started there.
+- **Kept events stay in the store**, so they are repaired, scrubbed and served like any others. An archive of its own would
+  have needed all three again.
+- **The horizon is the shard's oldest state, not its oldest Unknown.** While state is kept, a late piece can open an
+  inquiry, and one that no replica can answer would block its place for good.
+- **The default is for ever.** Nobody expects an upgrade to delete evidence.
+
+## What the simulation found
+
+| seed, with `--retention 1` at the time | finding |
+|---|---|
+| 1306 | After all three replicas had started from a base, an imported spool reached a budget. Each answered the inquiry from memory, which lacked the skipped events, and the window stayed Unknown. They now read the kept events |
+| 1045, 1379 | A Violation in an added cell named a stay whose start had expired before the cell existed. Nothing can prevent that; `explain` reports it, and the check allows only this case |
+
+At first the doubt also covered every window that waits for a lost agent's spool, so one refilled disk spoilt a later import
+in 28 of 100 seeds. It now spares those whose facts the shard already has, which leaves budgets in the lost agent's squad:
+73 of 400.
+
+One race is left open. An agent that backdates an emission into expired time, while an old disk reports totals of that
+time, could start an inquiry that no replica can answer. Its zone would then stay Unknown.

@@ -1,0 +1,127 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.retain.Needs;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.World;
+import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Agent 0 emits 60 of the budget's 100 in the first window, and has a fix in the second. */
+class ExpiryTest {
+  private static final long KEEP_MS = 20_000;
+
+  private final TestCluster cluster = new TestCluster(3);
+  private final World world = cluster.world;
+  private final EventBatch first = cluster.emission(0, 1, 60);
+
+  @BeforeEach
+  void sealTwoWindows() {
+    world.runFor(TestCluster.WINDOW_MS);
+    EventBatch second = cluster.emission(0, 2, 0);
+    world.runFor(4 * TestCluster.WINDOW_MS);
+    DigestChain chain = new DigestChain(TestCluster.WINDOW_MS);
+    for (EventBatch batch : List.of(first, second)) {
+      cluster.store(0, batch);
+      chain.add(batch.first());
+      long window = batch.first().timeMs() / TestCluster.WINDOW_MS;
+      Marker account = new Marker(0, window, batch.lastSeq(), chain.close(), true, new byte[0]);
+      cluster
+          .connect(0, 0)
+          .send(TestCluster.key(0).sign(TestCluster.MISSION, TestCluster.name(0), account));
+    }
+    world.runFor(2000);
+  }
+
+  @Test
+  void ageIsCountedFromArrivalAndNotFromTheDate() {
+    round(new Needs());
+    world.runFor(KEEP_MS - 5000);
+    round(new Needs());
+    assertThat(cluster.evidence(0, 0)).hasSize(2);
+
+    world.runFor(5000);
+    round(new Needs());
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.page(node, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
+    }
+  }
+
+  @Test
+  void aRetransmitOfAnExpiredEventCountsOnceAlsoOnAnEmptiedReplica() {
+    expire(new Needs());
+    cluster.node(1).crash();
+    cluster.node(1).disk().wipe();
+    cluster.node(1).restart();
+    world.runFor(3000);
+
+    cluster.store(1, first);
+    cluster.store(2, first);
+    world.runFor(1000);
+
+    assertThat(cluster.page(1, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
+    assertThat(cluster.shard.hasViolation(0)).isFalse();
+    assertThat(cluster.shard.hasViolation(Verdict.LIMITS)).isFalse();
+  }
+
+  @Test
+  void aCounterThatRestartsIsRefusedThoughItsNumbersHaveExpired() {
+    expire(new Needs());
+
+    TestLink rebooted = cluster.connect(0, 1);
+    rebooted.sendUrgent(cluster.emission(0, 1, 5));
+    world.runFor(500);
+
+    assertThat(rebooted.ackedEvents.isEmpty()).isTrue();
+    assertThat(rebooted.rejectCauses()).containsExactly(ToAgent.Reject.Cause.CONFLICT);
+    assertThat(cluster.shard.hasViolation(Verdict.LIMITS)).isTrue();
+  }
+
+  @Test
+  void aNamedEventStaysAndReachesANewReplica() {
+    Needs needs = new Needs();
+    needs.keep(new EventRange(0, 1, 1));
+    expire(needs);
+
+    cluster.moveSquadsTo(List.of(0, 1, TestCluster.SPARE));
+    world.runFor(3000);
+
+    assertThat(cluster.status(TestCluster.SPARE).counters()).containsEntry("bases_adopted", 1L);
+    assertThat(cluster.evidence(TestCluster.SPARE, 0)).startsWith(first.first());
+  }
+
+  @Test
+  void aNearlyFullDiskRefusesEvidenceAndStillLetsItExpire() {
+    cluster.node(0).disk().leaveFree(TierStatus.RESERVE_BYTES / 2);
+    expire(new Needs());
+
+    TestLink link = cluster.dial(0, 0);
+    world.runFor(500);
+
+    assertThat(link.refusal).isEqualTo(ToAgent.Refused.Cause.BUSY);
+    assertThat(cluster.page(0, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
+    assertThat(cluster.page(0, 0, 2)).isInstanceOf(EvidencePage.Events.class);
+  }
+
+  private void expire(Needs needs) {
+    round(needs);
+    world.runFor(KEEP_MS);
+    round(needs);
+  }
+
+  private void round(Needs needs) {
+    CompletableFuture<?> done =
+        cluster.tier(0).expire(new ExpiryTerms(world.wallMs(), KEEP_MS, needs, Set.of(0, 1)));
+    cluster.await(done::isDone, 1000);
+    world.runFor(2500);
+  }
+}

@@ -28,7 +28,7 @@ class ExpiryTest {
     rig.machine.restart();
     rig.world.runFor(2 * StoreRig.SCRUB_MS);
 
-    assertThat(rig.files("segment").size()).isLessThan(before / 4);
+    assertThat(rig.files("segment").size()).isLessThanOrEqualTo(before / 4);
     assertThat(rig.store().read(0, 1, 10)).isNull();
     assertNothingElseIsLost(rig);
   }

@@ -157,10 +157,7 @@ class BackDatedWeekTest {
     try (Stream<Path> files = Files.walk(data)) {
       long segmentBytes =
           files
-              .filter(
-                  file ->
-                      file.getFileName().toString().startsWith("segment-")
-                          && file.getParent().toString().contains("stripe-"))
+              .filter(file -> data.relativize(file).toString().matches("stripe-\\d+/segment-.*"))
               .mapToLong(file -> file.toFile().length())
               .sum();
       return new Footprint(segmentBytes, Folders.bytes(data), liveHeapBytes(cluster.pid("n3")));

@@ -11,6 +11,9 @@ final class Nudges {
   /** Under {@code Ack.PROMPT_MS}, so that an agent stays wary for as long as the cause lasts. */
   private static final long REPEAT_MS = 2000;
 
+  /** A node that was gone has no agents for this long, and its first stalls matter to none. */
+  private static final long DESERTED_MS = 8000;
+
   /** Sending a frame costs about as much as folding this many events. */
   private static final int EVENTS_PER_FRAME = 16;
 
@@ -25,7 +28,20 @@ final class Nudges {
     this.sessions = sessions;
   }
 
-  void suspect(int node) {
+  /** Called with every tick for as long as the peer's silence is unusual. */
+  void onSilence(Peer peer) {
+    if (peer.isHeard(stripe.nowMs())) {
+      suspect(peer.node);
+    } else if (quietUntilMs.containsKey(peer.node)) {
+      quietUntilMs.put(peer.node, stripe.nowMs() + DESERTED_MS);
+    }
+  }
+
+  void onSlowness() {
+    suspect(stripe.peers().self());
+  }
+
+  private void suspect(int node) {
     long nowMs = stripe.nowMs();
     if (nowMs < quietUntilMs.getOrDefault(node, nowMs)) {
       return;

@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -103,15 +103,13 @@ final class PeerChannels {
     return placementVersion;
   }
 
-  /** Upsets the stripe while a peer is silent, and names the nodes whose silence is new. */
-  void tick(IntConsumer newlySilent) {
+  /** Upsets the stripe while a peer is silent, and names each such peer. */
+  void tick(Consumer<Peer> silent) {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
       if (nowMs - channel.peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
         stripe.steadiness().upset();
-        if (channel.peer.isHeard(nowMs)) {
-          newlySilent.accept(channel.peer.node);
-        }
+        silent.accept(channel.peer);
       }
     }
   }

@@ -68,10 +68,11 @@ final class Session {
     return version > 1 && nowMs >= promptUntilMs;
   }
 
-  /** An agent whose last frames were no pings is sending here, and need not hear of other nodes. */
+  /** A standby link is told only of other nodes, and one that is busy only of this node. */
   void nudge(int node, long nowMs) {
-    boolean sendsHere = nowMs >= promptUntilMs && nowMs - lastFrameMs < ToAgent.Ack.HOLD_MS;
-    if (version > 1 && (node == stripe.peers().self() || !sendsHere)) {
+    boolean everUsed = receivedBytes[Lane.LIVE.ordinal()] > 0;
+    boolean busy = nowMs >= promptUntilMs && nowMs - lastFrameMs < ToAgent.Ack.HOLD_MS;
+    if (version > 1 && (node == stripe.peers().self() ? everUsed : !busy)) {
       send(new ToAgent.Nudge(node));
     }
   }

@@ -186,7 +186,7 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
-    channels.tick(nudges::suspect);
+    channels.tick(nudges::onSilence);
     boolean slowDisk = logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS;
     if (logs.isFull() || slowDisk) {
       context.steadiness().upset();
@@ -197,7 +197,7 @@ final class Stripe implements PeerChannels.Listener {
     }
     sessions.tick();
     if (offers.tick() || slowDisk) {
-      nudges.suspect(context.peers().self());
+      nudges.onSlowness();
     }
     summaries.tick();
     liveRepair.tick(false);

@@ -67,6 +67,24 @@ class HeldAcknowledgementTest {
   }
 
   @Test
+  void aPeerThatStallsAsItReturnsIsNotNamedAgainUntilAgentsMayBeBack() {
+    TestLink standby = settled(1);
+    pauseFirstNode(3000);
+    world.runFor(500);
+    pauseFirstNode(300);
+    assertThat(standby.nudges).containsExactly(0);
+    world.runFor(8000);
+    pauseFirstNode(300);
+    assertThat(standby.nudges).containsExactly(0, 0);
+  }
+
+  private void pauseFirstNode(long forMs) {
+    cluster.node(0).pause();
+    world.runFor(forMs);
+    cluster.node(0).resume();
+  }
+
+  @Test
   void aReplicaWithASlowDiskNamesItself() {
     TestLink link = settled(0);
     cluster.node(0).disk().holdSyncs(1000);

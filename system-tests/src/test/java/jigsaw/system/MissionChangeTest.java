@@ -49,7 +49,7 @@ class MissionChangeTest {
 
   @Test
   void aSiteIsAddedAnAgentMovesAndAnotherIsLostFoundAndEnrolledAgain() throws Exception {
-    Path file = write(ROSTER, site("quay", 1));
+    Path file = write(ROSTER, site("quay", 1) + "," + site("pier", 2));
     Path dir = temp.resolve("c");
     ClusterFolder folder = LocalCluster.create(dir, MissionFiles.read(file), 3, 0).folder();
     try (RunningCluster cluster = new RunningCluster(dir, file);
@@ -80,6 +80,12 @@ class MissionChangeTest {
       assertThat(once(cluster, "jigsaw", "mill", "violation"))
           .allMatch(record -> record.path("version").asInt() == 3)
           .anyMatch(record -> record.path("events").size() == 2);
+
+      assertThat(Jigsaw.succeed("report", "--cluster", dir, "--rule", "jigsaw", "--place", "pier"))
+          .contains("not_in_force");
+      long whileLostMs = ClusterClient.connect(folder).mission().history().latestFromMs() - 3000;
+      assertThat(Jigsaw.succeed("explain", "jigsaw", "quay", whileLostMs, "--cluster", dir))
+          .contains("gone (south) is excused: this log was declared lost");
 
       order(dir, "agent", "import", "gone", temp.resolve("gone"));
       assertThat(cluster.verdictsOnce(lines -> !lines.contains("declared_lost")))

@@ -104,7 +104,7 @@ public final class Explainer {
       long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
       before += range.last() - range.first() + 1;
       if (first <= last) {
-        String squad = mission.agents().get(range.agent()).squad();
+        String squad = mission.career(range.agent()).at(verdict.fromMs()).squad();
         cluster.evidence(
             range.agent(),
             first,
@@ -149,9 +149,13 @@ public final class Explainer {
    * The agents that are still excused come first. One that has been sealed since counts as sealed.
    */
   private long addAgents(Verdict verdict, Situation situation, Page page, ObjectNode document) {
+    List<Coverage> enrolled =
+        situation.agents().stream()
+            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs())
+            .toList();
     Predicate<Coverage> sealed = agent -> agent.sealedThroughMs() >= verdict.toMs();
-    document.put("sealed", situation.agents().stream().filter(sealed).count());
-    document.put("excused", situation.agents().stream().filter(sealed.negate()).count());
+    document.put("sealed", enrolled.stream().filter(sealed).count());
+    document.put("excused", enrolled.stream().filter(sealed.negate()).count());
     JsonNode expired = cluster.document("node").path("expired_through");
     long lookbackMs = mission.rules().get(verdict.rule()).withinMs();
     document.put(
@@ -159,7 +163,7 @@ public final class Explainer {
         expired.isString() && Times.parse(expired.asString()) >= verdict.fromMs() - lookbackMs);
     Reasons reasons = new Reasons(rulebook, verdict);
     ArrayNode agents = document.putArray("agents");
-    situation.agents().stream()
+    enrolled.stream()
         .sorted(Comparator.comparing(sealed::test))
         .skip(page.offset())
         .limit(page.limit())
@@ -174,6 +178,6 @@ public final class Explainer {
                       .put("excused", !sealed.test(agent))
                       .put("why", why));
             });
-    return situation.agents().size();
+    return enrolled.size();
   }
 }

@@ -7,6 +7,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Times;
@@ -29,7 +30,12 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
   }
 
   String isExcused(Coverage coverage) {
-    AgentSpec agent = rulebook.mission().agents().get(coverage.agent());
+    Service service = rulebook.mission().service(coverage.agent());
+    if (service.isOverBy(verdict.fromMs())) {
+      return (service.lost() ? "this log was declared lost from " : "it was retired from ")
+          + Times.format(service.leavesMs());
+    }
+    AgentSpec agent = limitsOf(coverage);
     if (!rulebook.rules().get(verdict.rule()).concerns(agent)) {
       return "its limits allow it no piece for this rule";
     }
@@ -37,9 +43,16 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
         + (agent.area() == AgentSpec.NO_AREA ? "" : ", and it keeps to its area");
   }
 
+  private AgentSpec limitsOf(Coverage coverage) {
+    return rulebook
+        .mission()
+        .career(coverage.agent())
+        .loosestSince(coverage.sealedThroughMs(), coverage.anchor());
+  }
+
   private String reach(Coverage coverage) {
     Rule rule = rulebook.rules().get(verdict.rule());
-    AgentSpec agent = rulebook.mission().agents().get(coverage.agent());
+    AgentSpec agent = limitsOf(coverage);
     Fix anchor = coverage.anchor();
     if (rule.spec().scope() == RuleSpec.Scope.FLEET) {
       return "every agent is relevant under scope: fleet";

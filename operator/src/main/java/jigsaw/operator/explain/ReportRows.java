@@ -58,6 +58,7 @@ public final class ReportRows {
     boolean limits = rule.equals(Names.LIMITS);
     Map<List<String>, List<ObjectNode>> byPlace = new LinkedHashMap<>();
     subjects(mission, rule, place).forEach(subject -> byPlace.put(subject, new ArrayList<>()));
+    Map<List<String>, Long> inForceUntilMs = inForceUntilMs(mission);
     String from = Long.toString(fromMs);
     String to = Long.toString(toMs);
     // Only the roll-up by agent has the windows in which limits were kept.
@@ -92,7 +93,10 @@ public final class ReportRows {
             rows.accept(record);
             coveredMs = Times.parse(record.path("to").asString());
           }
-          fill(mission, subject, coveredMs, toMs, "not_begun", rows);
+          long endedMs =
+              Math.max(coveredMs, Math.min(toMs, inForceUntilMs.getOrDefault(subject, toMs)));
+          fill(mission, subject, coveredMs, endedMs, "not_begun", rows);
+          fill(mission, subject, endedMs, toMs, "not_in_force", rows);
         });
     return whole;
   }
@@ -124,6 +128,21 @@ public final class ReportRows {
                         + (range.hasNonNull("last") ? range.path("last").asString() : ""))
             .collect(Collectors.joining(" "))
         : value.asString("");
+  }
+
+  /** By rule and place. A name that was used again has its last bearer's end. */
+  private static Map<List<String>, Long> inForceUntilMs(Mission mission) {
+    Map<List<String>, Long> untilMs = new LinkedHashMap<>();
+    for (RuleSpec rule : mission.rules()) {
+      rule.places()
+          .forEach(place -> untilMs.put(List.of(rule.name(), place.name()), place.span().toMs()));
+    }
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      untilMs.put(
+          List.of(Names.LIMITS, mission.agents().get(agent).name()),
+          mission.service(agent).leavesMs());
+    }
+    return untilMs;
   }
 
   private static List<List<String>> subjects(Mission mission, String rule, String place) {

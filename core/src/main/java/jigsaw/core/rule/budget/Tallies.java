@@ -26,7 +26,7 @@ final class Tallies {
   private long eventsFromSecond;
 
   /** The tallies last used, by zone and second, which spare most searches of the tree. */
-  private final @Nullable Tally[] recent = new Tally[32];
+  private final @Nullable Tally[] recent = new Tally[64];
 
   /** One zone's second. */
   static final class Tally {
@@ -67,7 +67,7 @@ final class Tallies {
   /** Counts the emit, and returns the zone's tally for its second. */
   Tally add(int zone, int agent, Event emit) {
     long second = emit.timeMs() / 1000;
-    int slot = (int) (2L * zone + second) & (recent.length - 1);
+    int slot = (int) (8L * zone + second) & (recent.length - 1);
     Tally tally = recent[slot];
     if (tally == null || tally.second != second || tally.zone != zone) {
       tally = tallies.computeIfAbsent(key(second, zone), Tally::new);
@@ -128,10 +128,13 @@ final class Tallies {
   /** Drops earlier seconds, except those that are owed and those whose events are still known. */
   void forgetBefore(long second, RangeSet owed) {
     RangeSet over = RangeSet.of(0, Math.max(0, Math.min(second, eventsFromSecond)) - 1).minus(owed);
+    int before = tallies.size();
     for (int i = 0; i < over.rangeCount(); i++) {
       tallies.subMap(key(over.first(i), 0), key(over.last(i) + 1, 0)).clear();
     }
-    Arrays.fill(recent, null);
+    if (tallies.size() < before) {
+      Arrays.fill(recent, null);
+    }
   }
 
   /** Writes the totals, then their events, which inquiries would else each read from the disk. */

@@ -98,6 +98,25 @@ class ReportingTest {
   }
 
   @Test
+  void anAgentThatIsBackOnIsNotReportedAsOverdueUntilItsMarkerIsDue() {
+    long onMs = World.START_MS + 3 * TestCluster.WINDOW_MS;
+    List<Event> off =
+        List.of(
+            Event.off(0, TestCluster.LAT_E7, TestCluster.LON_E7, onMs).stamped(1, World.START_MS));
+    cluster.store(0, new EventBatch(0, off));
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(0, off);
+    world.runFor(onMs - world.wallMs());
+
+    Event back = Event.position(0, TestCluster.LAT_E7, TestCluster.LON_E7).stamped(2, onMs);
+    cluster.store(0, new EventBatch(0, List.of(back)));
+    world.runFor(TestCluster.WINDOW_MS / 2);
+    assertThat(shard.decider.coverageOf(0).received().isEmpty()).isTrue();
+    world.runFor(TestCluster.WINDOW_MS);
+    assertThat(shard.decider.coverageOf(0).received().contains(2)).isTrue();
+  }
+
+  @Test
   void reportsFindANewLeader() {
     shard.elect(5);
     cluster.node(4).crash();

@@ -191,7 +191,8 @@ public final class SquadFold {
     RangeSet owedSeconds = new RangeSet();
     for (int member : rulebook.roster().members(squad)) {
       AgentFold agent = of(member);
-      if (agent.markedEndMs() < dueMs) {
+      // An agent that has just come back on owes no marker for the time that it was off.
+      if (agent.markedEndMs() < dueMs && agent.coverage().sealedThroughMs() < dueMs) {
         current(member).reportIfChanged();
       }
       Service service = mission.service(member);

@@ -163,9 +163,12 @@ final class SpeedCheck {
     double[] mostM = new double[BEARINGS + 1];
     int[] outermost = new int[BEARINGS + 1];
     Arrays.fill(mostM, Double.NEGATIVE_INFINITY);
-    for (int at = 0; at < end; at += FIELDS) {
-      double northM = Geo.northM(fix.latE7()) * ((double) latE7(at) - fix.latE7());
-      double eastM = Geo.eastM(fix.latE7()) * Geo.wrapped((double) lonE7(at) - fix.lonE7());
+    double northScaleM = Geo.northM(fix.latE7());
+    double eastScaleM = Geo.eastM(fix.latE7());
+    // Newest first, since few older ones then take the lead and the branch is predicted.
+    for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
+      double northM = northScaleM * ((double) latE7(at) - fix.latE7());
+      double eastM = eastScaleM * Geo.wrapped((double) lonE7(at) - fix.lonE7());
       double legalM = legalM(at, fix);
       for (int bearing = 0; bearing < BEARINGS; bearing++) {
         double aheadM = northM * NORTHWARD[bearing] + eastM * EASTWARD[bearing] - legalM;

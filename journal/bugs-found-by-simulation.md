@@ -26,9 +26,9 @@ the bugs are also staged by hand where the table names a test.
 | 16 | 2109245, with changes | `ACKNOWLEDGED_IS_DURABLE` | A false alarm. Node 1 lost power in mid-compaction, and its disk held the event at the restart. `JournalTap` looked for such copies only among the first roster's agents | It covers agents that joined. The seeds of 14 to 16 pass on `b9b778a` with only the checks changed | none |
 | 17 | 2001985, 2059539 | `REDUNDANCY_RETURNS` | A shard removed a voter while its other members were still fetching their ledgers, or had a wiped or damaged one. The only whole ledger was then on the removed node, which nobody asked | After a fetch goes unanswered, each retry also asks one more node of the cluster, in turn. A former member answers also after a restart. A voter is removed, and a newcomer gets its vote, only once the ledgers that stay are whole | `GroupTest`, `MissionTierTest` |
 | 18 | 3090599, with changes | `VERDICT_IS_FINAL` | **A settled verdict was open again.** The gate waited only for voters. Of two voters and a newcomer, one voter and the newcomer can commit its vote and go on. That voter came back with an older disk, heard only the other, and the two decided anew. The seed was not traced step by step: this schedule was worked out from it, and staged it changes a committed entry | The gate waits for members without a vote too. The seed passes on `8ef1543` with only that | `GroupTest` |
-| 19 | 4000147, with changes | `ACKNOWLEDGED_SURVIVES` | **Acknowledged events were lost**, with one disk lost at a time. An emptied node starts from the mission's first version, reconciled the agents that it knew, and counted as filled. The next disk went before it had fetched the log of an agent that had joined since | A peer's roll says how large the squad is, and a replica that knows fewer agents starts again | `RepairTest` |
+| 19 | 4000147, with changes | `ACKNOWLEDGED_SURVIVES` | **Acknowledged events were lost**, with one disk lost at a time. An emptied node starts from the mission's first version, reconciled the agents that it knew, and counted as filled. The next disk went before it had fetched the log of an agent that had joined since. That was worked out from the seed's faults and the code; the seed passes with the fix | A peer's roll says how large the squad is, and a replica that knows fewer agents starts again | `RepairTest` |
 | 20 | 4000004, and 69 more of 400, with changes | `NOTHING_IS_DROPPED` | With two agents declared lost, records went on naming the one whose spool had been found, until the other's was | They are given again without it | `SimulationTest` |
-| 21 | 4000768, with changes | `VIOLATION_IS_PROMPT` | A retired agent worked on, and its next event proved a stay in a window whose state was dropped. That window was Unknown for lost evidence, and stayed so | [Late pieces](late-pieces.md) reach such windows too | the seed's kind, in sweeps |
+| 21 | 4000768, with changes | `VIOLATION_IS_PROMPT` | A retired agent worked on, and its next event proved a stay in a window whose state was dropped. That window was Unknown for lost evidence, and stayed so | [Late pieces](late-pieces.md) reach such windows too | `BackdatingTest` |
 | 22 | 3002239, 3061999 | `VIOLATION_IS_PROVED` | False alarms. A `collect` without a fix was beyond reach of an earlier fix than the last one named, and in the second seed of an agent that was too far outside its area to get back. The oracle knew neither | It accepts both, and demands neither | none |
 | 23 | 3142264 | `ACKNOWLEDGED_SURVIVES` | A fault of the simulated disk. A process failed after a held sync, and left a file whose creation was dated in the future, which no sync of the next process covered | Such changes date from the failure | `DriveTest` |
 

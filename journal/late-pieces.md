@@ -21,4 +21,4 @@ None of these was built or measured. The choice is to read back one place's past
 - To mark a Clear the shard must know that it was one, and reading the ledger while applying an entry would let one
   damaged disk stop a member. So each place keeps its last 64 runs of unbroken windows, and 16 spans of lost evidence.
 
-`BackdatingTest` holds the result for each rule type. How long a retrial takes at the standard load has not been measured.
+`BackdatingTest` and `LatePieceTest` hold the result for each rule type. How long a retrial takes at the standard load has not been measured.

@@ -116,8 +116,9 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void doubt(Doubt doubt) {
-    // This one is about what this very fold lacks, so no other replica can vouch for it.
-    (speaking || doubt.cause() == Missing.Cause.EXPIRED ? reports : held).doubt(doubt);
+    // These depend on what this very fold lacks or saw first, so no other can vouch for them.
+    boolean own = doubt.cause() == Missing.Cause.EXPIRED || doubt.cause() == Doubt.RULED_OUT;
+    (speaking || own ? reports : held).doubt(doubt);
   }
 
   @Override

@@ -136,7 +136,9 @@ final class Findings {
 
   /** The first window that is broken but not yet proved, and so can be neither Clear nor shown. */
   long firstUnproved() {
-    return gatherings.isEmpty() ? Long.MAX_VALUE : gatherings.firstKey();
+    // A dropped window's events may expire before they are named, which must hold up no later one.
+    Long first = gatherings.isEmpty() ? null : gatherings.ceilingKey(keptFrom);
+    return first == null ? Long.MAX_VALUE : first;
   }
 
   /** The new proofs for windows before {@code limit}, in order. */

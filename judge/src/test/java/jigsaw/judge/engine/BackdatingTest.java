@@ -24,6 +24,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.sample.Field;
@@ -145,6 +146,38 @@ class BackdatingTest implements EventSource {
 
     assertThat(feed).anyMatch(v -> v.rule() == Verdict.LIMITS).noneMatch(Verdict::contradicted);
     assertThat(decider.inquiries()).isEmpty();
+  }
+
+  @Test
+  void aWindowWithLostEvidenceBecomesAViolation() {
+    record(HONEST, 12, Event.emit(0, 0, 0, 1));
+    record(HONEST, 13, Event.position(0, LAT, OUTSIDE));
+    runUntil(600);
+
+    record(OFFENDER, 15, Event.emit(0, LAT, INSIDE, 100));
+    runUntil(610);
+
+    assertThat(feed)
+        .filteredOn(v -> v.rule() == ZONES && v.fromMs() == Field.START_MS + 10_000)
+        .extracting(Verdict::answer)
+        .startsWith(Answer.UNKNOWN)
+        .endsWith(Answer.VIOLATION);
+  }
+
+  @Test
+  void aFloodOfLostFixesCostsFewDoubtsAndNoClearIsGiven() {
+    for (int event = 0; event < 10_000; event++) {
+      record(OFFENDER, 5, Event.emit(0, 0, 0, 1));
+    }
+    assertThat(outbox.peek().doubts()).hasSizeLessThan(110);
+
+    record(OFFENDER, 35, Event.emit(0, 0, 0, 1));
+    runUntil(60);
+
+    assertThat(feed)
+        .filteredOn(v -> v.rule() == ZONES)
+        .isNotEmpty()
+        .noneMatch(v -> v.answer() == Answer.CLEAR);
   }
 
   private void assertContradicts(int rule, long fromS, long toS, EventRange... events) {

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.client.LocalCluster;
 import jigsaw.core.log.Event;
@@ -116,8 +117,7 @@ class DisasterTest {
     awaitAnswers(first + 1, "violation", "unknown", "clear");
     assertThat(evidenceOf(SAFE)).hasSize(1);
     assertThat(evidenceOf(LOST)).isEmpty();
-    JsonNode reopened = zones(first + 1).get(key(LOST, first + 1));
-    assertThat(reopened).isNotNull();
+    JsonNode reopened = Objects.requireNonNull(zones(first + 1).get(key(LOST, first + 1)));
     assertThat(reopened.get("missing").findValuesAsString("agent"))
         .containsOnly(leaderOf(LOST).name);
   }

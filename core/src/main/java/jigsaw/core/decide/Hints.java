@@ -56,9 +56,13 @@ final class Hints {
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
       Docket docket = dockets.get(i);
       PlaceState place = docket.findings().state();
+      // A broken place stays near its limit for a whole lookback, and this runs after every entry.
+      if (!canStillBreak(docket, nowMs)) {
+        continue;
+      }
       if (!place.nearLimit(nowMs)) {
         maybeHot.clear(i);
-      } else if (canStillBreak(docket, nowMs) && !isCrowded(place, nowMs)) {
+      } else if (!isCrowded(place, nowMs)) {
         hot.add(docket.hotKey());
       }
     }

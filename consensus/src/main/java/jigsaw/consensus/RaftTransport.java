@@ -102,6 +102,12 @@ final class RaftTransport implements Transport {
             raft.handle(refusal);
             tasks.execute(() -> skipBack(refusal, likelyMatch));
           });
+    } else if (message instanceof AppendEntriesSuccessResponse success) {
+      tasks.runNow(
+          () -> {
+            raft.handle(success);
+            tasks.execute(() -> sendWaitingEntries(success.getSender()));
+          });
     } else if (message instanceof InstallSnapshotRequest offer) {
       tasks.runNow(
           () -> {
@@ -111,6 +117,20 @@ final class RaftTransport implements Transport {
     } else if (!(message instanceof AppendEntriesRequest)
         || applier.waitingBytes() < MAX_WAITING_BYTES) {
       tasks.runNow(() -> raft.handle(message));
+    }
+  }
+
+  /**
+   * Entries wait while a follower has yet to confirm a read. MicroRaft does not send them when it
+   * has, but only at the next heartbeat.
+   */
+  private void sendWaitingEntries(RaftEndpoint target) {
+    LeaderState leader = state().leaderState();
+    FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(target);
+    if (follower != null
+        && follower.matchIndex() > 0
+        && follower.nextIndex() <= state().log().lastLogOrSnapshotIndex()) {
+      Objects.requireNonNull(node).sendAppendEntriesRequest(target);
     }
   }
 

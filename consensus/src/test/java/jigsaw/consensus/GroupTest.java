@@ -69,6 +69,18 @@ class GroupTest {
   }
 
   @Test
+  void anEntryThatFollowsAReadDoesNotWaitForAHeartbeat() {
+    int leader = settle();
+    for (int count = 1; count <= 10; count++) {
+      cluster.read(leader);
+      cluster.propose(leader);
+      world().runFor(3);
+      assertThat(cluster.acknowledged).isEqualTo(count);
+      world().runFor(4);
+    }
+  }
+
+  @Test
   void nothingIsAcknowledgedBeforeTwoSyncs() {
     int leader = settle();
     world().machine((leader + 1) % 3).disk().holdSyncs(100);

@@ -46,5 +46,9 @@ At first the doubt also covered every window that waits for a lost agent's spool
 in 28 of 100 seeds. It now spares those whose facts the shard already has, which leaves budgets in the lost agent's squad:
 73 of 400.
 
+Of four sabotages the simulation catches three within three seeds: expiring named events, ignoring what places need, and
+withholding bases. It missed a fold that skips without its doubt in 150 seeds, so squad's `ExpiryTest` and the week's added
+rule hold that.
+
 One race is left open. An agent that backdates an emission into expired time, while an old disk reports totals of that
 time, could start an inquiry that no replica can answer. Its zone would then stay Unknown.

@@ -69,6 +69,9 @@ public final class Retention {
 
   private void tick() {
     long keepMs = RetentionSetting.keepMs(control.current()).orElse(0);
+    if (keepMs == 0) {
+      neededFromMs = OptionalLong.empty();
+    }
     long pauseMs = Math.min(keepMs / ROUNDS_PER_KEEP, LONGEST_PAUSE_MS);
     if (keepMs == 0
         || !squads.ready()

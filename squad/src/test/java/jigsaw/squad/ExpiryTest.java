@@ -3,15 +3,24 @@ package jigsaw.squad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.report.Outbox;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
+import jigsaw.store.DiskStore;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +119,33 @@ class ExpiryTest {
     assertThat(link.refusal).isEqualTo(ToAgent.Refused.Cause.BUSY);
     assertThat(cluster.page(0, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
     assertThat(cluster.page(0, 0, 2)).isInstanceOf(EvidencePage.Events.class);
+  }
+
+  @Test
+  void aShardThatHearsOnlyOfTheBaseGivesNoClearForWhatWasSkipped() {
+    expire(new Needs());
+    CompletableFuture<Optional<Base>> base = cluster.tier(0).base(0);
+    cluster.await(base::isDone, 1000);
+    long window = cluster.rulebook.mission().firstWindow();
+    Outbox outbox = new Outbox();
+    EventSource empty =
+        DiskStore.open(cluster.node(3).host(), cluster.node(3).host().newLoop("empty"), "empty");
+    List<SquadFold> folds =
+        List.of(
+            new SquadFold(cluster.rulebook, 0, empty, outbox),
+            new SquadFold(cluster.rulebook, 1, empty, outbox));
+
+    folds.getFirst().skipTo(base.join().orElseThrow());
+    for (int agent = 1; agent < TestCluster.AGENTS; agent++) {
+      folds.get(agent / 2).fold(cluster.firstMarker(agent, List.of()));
+    }
+    Decider shard = new Decider(cluster.rulebook, (_, _) -> true);
+    shard.accept(1, outbox.take(Integer.MAX_VALUE));
+
+    Verdict verdict = shard.decide(cluster.rulebook.mission().endOf(window)).getFirst();
+    assertThat(verdict.evidence()).isEqualTo(Evidence.LOST);
+    assertThat(verdict.missing())
+        .containsExactly(new Missing(0, 1, 2, World.START_MS, Missing.Cause.EXPIRED));
   }
 
   private void expire(Needs needs) {

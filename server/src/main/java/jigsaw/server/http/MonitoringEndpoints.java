@@ -50,6 +50,10 @@ final class MonitoringEndpoints {
     out.add("disk_full", tier.diskFull());
     out.add("disk_free_bytes", disk.freeBytes());
     disk.daysLeft().ifPresent(days -> out.add("disk_days_left", days));
+    services
+        .neededFromMs()
+        .get()
+        .ifPresent(ms -> out.add("evidence_needed_from_seconds", ms / 1000));
     out.add("squads", tier.squads().size());
     out.add("squads_short_of_copies", tier.squads().stream().filter(s -> s.copies() < 3).count());
     addAgents(tier.agents(), out);

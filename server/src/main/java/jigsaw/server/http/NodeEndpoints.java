@@ -60,9 +60,7 @@ final class NodeEndpoints {
     if (expiredMs > 0) {
       document.put("expired_through", Times.format(expiredMs));
     }
-    if (keepMs.isPresent()) {
-      services.neededFromMs().get().ifPresent(ms -> document.put("needed_from", Times.format(ms)));
-    }
+    services.neededFromMs().get().ifPresent(ms -> document.put("needed_from", Times.format(ms)));
     document.put("disk_free_bytes", disk.freeBytes());
     disk.daysLeft().ifPresent(days -> document.put("days_left", Math.floor(days * 10) / 10));
     if (new Parameters(request, "clocks").parse("clocks", Boolean::parseBoolean, false)) {

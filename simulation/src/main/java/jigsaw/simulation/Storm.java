@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import jigsaw.consensus.Group;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.Network;
+import jigsaw.server.Node;
 
 /**
  * Draws faults at random. Each run has its own choice of kinds, pace and durations, because a mix
@@ -48,7 +50,10 @@ final class Storm {
     if (stage.setup().severity() == Setup.Severity.ANYTHING) {
       choose(clusterFaults(), 2);
       if (random.nextInt(8) == 0) {
-        later(random.nextInt(1000), random.nextBoolean() ? this::outvote : this::wearAway);
+        later(
+            random.nextInt(1000),
+            List.<Runnable>of(this::outvote, this::wearAway, this::forgetANewVoter)
+                .get(random.nextInt(3)));
         leastMs = 6500;
         kinds.clear();
         choose(robotFaults(), 3);
@@ -197,6 +202,46 @@ final class Storm {
         () -> {
           stage.referee().note("two holders fall silent", three);
           faults.isolate(three.get(2), true, true, 2 * replacedMs);
+        });
+  }
+
+  /** A node is replaced, and a leader forgets what it has decided with the newcomer alone. */
+  private void forgetANewVoter() {
+    faults.isolate(random.nextInt(cluster.size()), true, true, 6000);
+    awaitTwoVoters();
+  }
+
+  private void awaitTwoVoters() {
+    for (int node = 0; node < cluster.size(); node++) {
+      Node running = cluster.node(node);
+      for (Group group : running == null ? List.<Group>of() : running.missionTier().groups()) {
+        List<Integer> voters = group.status().voters();
+        if (group.leading() && voters.size() == 2) {
+          int leader = node;
+          later(random.nextInt(200), () -> forgetLater(leader, voters));
+          return;
+        }
+      }
+    }
+    later(10, this::awaitTwoVoters);
+  }
+
+  private void forgetLater(int leader, List<Integer> voters) {
+    long apartMs = random.nextLong(500, 1500);
+    disks.backUp(leader);
+    voters.stream()
+        .filter(node -> node != leader)
+        .forEach(node -> faults.isolate(node, true, true, apartMs));
+    later(
+        apartMs + 1,
+        () -> {
+          if (disks.allows(leader)) {
+            stage.referee().note("old disk amid a change of voters", voters);
+            IntStream.range(0, cluster.size())
+                .filter(node -> !voters.contains(node))
+                .forEach(node -> faults.isolate(node, true, true, 1000 + ms()));
+            disks.rollBack(leader);
+          }
         });
   }
 

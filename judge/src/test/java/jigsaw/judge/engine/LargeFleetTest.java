@@ -138,6 +138,18 @@ class LargeFleetTest {
     assertThat(decider.hotPlaces().contains(0, 0)).isEqualTo(hot);
   }
 
+  /** A large emission came with a total that lacked a second of its squad's small ones. */
+  @ParameterizedTest
+  @CsvSource({"7, true", "6, false"})
+  void aZoneIsHotWithinThreeSecondsOfItsBudget(int tenthsUsed, boolean hot) {
+    decider = new Decider(fleetOf(10), (_, _) -> true);
+    for (int second = 1; second <= tenthsUsed; second++) {
+      emit(second * 1000L, BUDGET / 10);
+    }
+    settledAt(tenthsUsed * 1000L);
+    assertThat(decider.hotPlaces().contains(0, 0)).isEqualTo(hot);
+  }
+
   @Test
   void aBrokenZoneIsNotHotForTheSakeOfAWindowThatIsLongOver() {
     emit(16_000, BUDGET);

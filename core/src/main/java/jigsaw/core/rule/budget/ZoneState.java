@@ -22,6 +22,13 @@ final class ZoneState implements PlaceState {
   private static final long NO_SECOND = -1;
   private static final double WARNING_SHARE = 0.8;
   private static final long UNSEEN_MS = 1000;
+
+  /**
+   * Twice what can be unseen: half a second that is on its way, and the present second of a squad
+   * whose urgent total came from a replica that has yet to fold the rest.
+   */
+  private static final int MARGIN_SECONDS = 3;
+
   private static final int MINUTE = MinuteTotals.SECONDS;
 
   private final BudgetRule rule;
@@ -126,15 +133,15 @@ final class ZoneState implements PlaceState {
       gain = Amounts.plus(gain, Math.max(0, gainFrom((SquadTotal) fact)));
     }
     // The gain is both in the lookback and in the latest rate.
-    return nearLimit(nowMs, Amounts.times(gain, 2));
+    return nearLimit(nowMs, Amounts.times(gain, 1 + MARGIN_SECONDS));
   }
 
   private boolean nearLimit(long nowMs, long more) {
-    // What is not urgent is unseen for under half a second. Allow a second at the latest rate, and
-    // for one more emission that is too small to be urgent by itself.
+    // Allow for those seconds, and for one more emission that is too small to be urgent by itself.
     long next = nowMs / 1000 + 1;
     long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
-    long soon = Amounts.plus(sum(next - lookbackSeconds, next), rate);
+    long soon =
+        Amounts.plus(sum(next - lookbackSeconds, next), Amounts.times(rate, MARGIN_SECONDS));
     return Amounts.plus(soon, more)
         >= budget - Math.ceilDiv(budget, BudgetRule.LARGE_SHARE_DIVISOR);
   }

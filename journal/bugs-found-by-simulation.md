@@ -67,7 +67,8 @@ All 23 are caught. The seed is the lowest that failed. *Early* is a build from b
 | acknowledge-report-before-commit | `ACKNOWLEDGED_REPORT_IS_KEPT` | 0 | late |
 | answer-unreconciled | `ACKNOWLEDGED_SURVIVES` | 0 | late |
 | confirm-before-sync | `EVENT_COUNTS_ONCE` | 0 | late |
-| coverage-overtakes-facts | `CLEAR_IS_COMPLETE` | 159 | late |
+| coverage-overtakes-facts | `COVERAGE_FOLLOWS_STATE` | 2 | late |
+| drop-quiet-facts | `COVERAGE_FOLLOWS_STATE` | 8 | late |
 | fold-twice | `EVENT_COUNTS_ONCE` | 1 | late |
 | forget-uncommitted-reports | `VIOLATION_IS_PROMPT` | 2 | late |
 | hold-reports | `VIOLATION_IS_PROMPT` | 39 | late |
@@ -77,6 +78,7 @@ All 23 are caught. The seed is the lowest that failed. *Early* is a build from b
 | no-repair | `REDUNDANCY_RETURNS` | 0 | late |
 | no-time-floor | `NOTHING_BEHIND_A_MARKER` | 4 | late |
 | offer-before-sync | `ACKNOWLEDGED_IS_DURABLE` | 0 | late |
+| outline-stands-still | `CLEAR_IS_COMPLETE` | 3 | late |
 | seal-over-a-gap | `COVERAGE_IS_DURABLE` | 1 | early |
 | second-account-is-a-duplicate | `SECOND_ACCOUNT_IS_REFUSED` | 1 | early |
 | send-before-spool-sync | `NO_NUMBER_IS_REUSED` | 18 | early |

@@ -82,9 +82,7 @@ that load's Violations meet an agent without a standby.
 
 - While all nodes restart into 12,000 handshakes, their Raft loops miss the 250 ms timeout, and the shard changes leader
   several times in the first 15 s.
-- The second fix is not shown to be enough. With 3,000 agents on a busy machine and all nodes down for 15 s, there were 46
-  late Violations before it and 4 after, but the machine's load differed and the radio bytes did not fall.
-- In a region's replay, the median buried Violation came out only when 99.7% of the backlog was in.
+- The second fix was not enough for a cluster that is short of CPU. [What else it took](replay.md) has its own page.
 - The partitions on separate machines have not been repeated, so the missing standby is their likely cause, not a proven
   one. The simulation did not reach the capped disk's 1.4 s, and it has no CPU to run short of.
 - A backlog that an agent has already given to a cut-off node waits there until the node refuses the link, after 4 s.

@@ -13,8 +13,8 @@ import jigsaw.wire.agent.Lane;
  * windows look back on, then the rest. Within a rank they keep their order of arrival, which is
  * fair because every link has the same credit.
  *
- * <p>A link's live frames wait together and are served as one. So the further behind a stripe is,
- * the larger its batches and the less each event costs.
+ * <p>A link's live frames wait together and are served as one, up to a bound. So the further behind
+ * a stripe is, the larger its batches and the less each event costs.
  */
 final class WaitingFrames<L> {
   private static final int URGENT = 0;
@@ -23,6 +23,9 @@ final class WaitingFrames<L> {
 
   /** What the bookkeeping for a frame takes, besides its bytes. */
   private static final int FRAME_OVERHEAD_BYTES = 32;
+
+  /** Enough to make a batch cheap. With more, a round of all links would take many seconds. */
+  private static final int TURN_BYTES = 2 << 10;
 
   /** Frames of one link that are served together. Once served it is empty. */
   private static final class Turn<L> {
@@ -57,17 +60,20 @@ final class WaitingFrames<L> {
   }
 
   void add(L link, byte[] frame, long recentFromMs) {
-    boolean live = lane == Lane.LIVE;
-    Turn<L> turn = live ? liveTurns.computeIfAbsent(link, Turn::new) : new Turn<>(link);
-    boolean urgent = FromAgent.isUrgent(frame);
-    if (urgent && !turn.urgent) {
+    enqueue(link, frame, lane == Lane.LIVE || FromAgent.firstTimeMs(frame) >= recentFromMs);
+    bytes += frame.length + FRAME_OVERHEAD_BYTES;
+  }
+
+  private void enqueue(L link, byte[] frame, boolean recent) {
+    Turn<L> turn =
+        lane == Lane.LIVE ? liveTurns.computeIfAbsent(link, Turn::new) : new Turn<>(link);
+    if (FromAgent.isUrgent(frame) && !turn.urgent) {
       turn.urgent = true;
       turns.add(URGENT, turn);
     } else if (turn.frames.isEmpty()) {
-      turns.add(live || FromAgent.firstTimeMs(frame) >= recentFromMs ? RECENT : OLD, turn);
+      turns.add(recent ? RECENT : OLD, turn);
     }
     turn.frames.add(frame);
-    bytes += frame.length + FRAME_OVERHEAD_BYTES;
   }
 
   /** Gives the next frames to {@code work}, and returns the entries that it found in them. */
@@ -77,8 +83,13 @@ final class WaitingFrames<L> {
           List<byte[]> frames = turn.frames;
           turn.frames = List.of();
           liveTurns.remove(turn.link, turn);
-          frames.forEach(frame -> bytes -= frame.length + FRAME_OVERHEAD_BYTES);
-          return frames.isEmpty() ? 0 : work.applyAsInt(turn.link, frames);
+          int taken = 0;
+          for (int takenBytes = 0; taken < frames.size() && takenBytes < TURN_BYTES; taken++) {
+            takenBytes += frames.get(taken).length;
+            bytes -= frames.get(taken).length + FRAME_OVERHEAD_BYTES;
+          }
+          frames.subList(taken, frames.size()).forEach(frame -> enqueue(turn.link, frame, true));
+          return taken == 0 ? 0 : work.applyAsInt(turn.link, frames.subList(0, taken));
         });
   }
 }

@@ -39,6 +39,17 @@ class WaitingFramesTest {
     assertThat(waiting.bytes()).isZero();
   }
 
+  @Test
+  void aLinkWithManyLiveFramesTakesTurnsWithTheOthers() {
+    WaitingFrames<String> waiting = new WaitingFrames<>(Lane.LIVE);
+    for (int seq = 1; seq <= 3; seq++) {
+      waiting.add("a", new byte[1500], RECENT_FROM_MS);
+    }
+    waiting.add("b", new byte[1500], RECENT_FROM_MS);
+    assertThat(serveAll(waiting)).containsExactly("a 2", "b 1", "a 1");
+    assertThat(waiting.bytes()).isZero();
+  }
+
   /** Each turn's link and number of frames. */
   private static List<String> serveAll(WaitingFrames<String> waiting) {
     List<String> served = new ArrayList<>();

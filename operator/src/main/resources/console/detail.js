@@ -196,7 +196,10 @@ export class Detail {
     const from = Math.max(starts, to - TIMELINE_WINDOWS * window);
     /** @type {HTMLElement[]} */
     const cells = [];
+    // A place that a change added or removed has fewer windows than were asked for.
+    let [first, last] = [to, from];
     await stream("verdicts", { rule, place, from, to }, (/** @type {Verdict} */ run) => {
+      [first, last] = [Math.min(first, Date.parse(run.from)), Math.max(last, Date.parse(run.to))];
       for (let ms = Date.parse(run.from); ms < Date.parse(run.to); ms += window) {
         const state = stateOf(run);
         const title = `${clock(ms)} ${WORDS[state]}`;
@@ -216,8 +219,8 @@ export class Detail {
       element(
         "small",
         { className: "ends" },
-        element("span", {}, clock(from)),
-        element("span", {}, clock(to)),
+        element("span", {}, clock(Math.min(first, last))),
+        element("span", {}, clock(Math.max(first, last))),
       ),
     ];
   }

@@ -1,103 +1,124 @@
 # The cluster's CPU
 
-The target is 2 cores at the standard load. The cluster needed 5.9 and now needs 3.2 over a 60 s run, and 2.6 once the
-compiler has mostly finished. **The target is missed.**
+The target is 2 cores at the standard load. `baseline` needed 5.9 and release 0.1.0 about 3. This page has the work
+outside the fold; [fold.md](fold.md) has the rest, and [docs/performance.md](../docs/performance.md) the final figures.
 
-## Result
-
-Alternating runs on 16 cores of an otherwise idle 32-core AMD EPYC virtual machine, whose host has other tenants. The
-judge passed all six. The later commit also has the work on waits, including the change from G1 to ZGC.
+Unless a section says otherwise, a figure is from one run of the command below, on ten cores of a 32-core AMD EPYC virtual
+machine, with async-profiler in each node. The judge passed each. Figures are thousandths of a core, for all three nodes.
 
 ```sh
-taskset -c 0-15 ./jigsaw bench --duration 60s --processes 3 --seed 11    # and 12, 13
+./jigsaw bench --seed 11 --processes 3 --duration 70s --node-cpus 22-23/24-25/26-27 --swarm-cpus 28-31 \
+  --jvm-option=-agentpath:/PATH/libasyncProfiler.so=start,event=cpu,interval=2ms,threads,loop=20s,file=%p-%n.collapsed
 ```
 
-| | `baseline` | `9e1d97e` | target |
-|---|---|---|---|
-| cluster, cores | 6.18, 5.34, 5.94 | 3.21, 3.44, 3.07 | 2 |
-| the same from 38 s to 58 s | 6.15, 4.90, 5.96 | 2.64, 2.94, 2.48 | |
-| of which in the kernel | 2.34, 1.54, 2.21 | 0.74, 0.83, 0.71 | |
-| live wait, p99 of the worst rule, ms | 340, 764, 402 | 42, 52, 31 | 25 |
-| bytes into the mission tier, % | 73, 64, 69 | 19, 22, 21 | 2 |
-| peak memory of a node, MiB | 1,464, 1,410, 1,347 | 1,667, 1,666, 1,674 | 2,048 |
-| radio bytes for each event | 23.4, 23.3, 23.3 | 20.3, 20.6, 20.3 | 30 |
-| disk bytes for each event and copy | 16.6, 17.1, 16.8 | 17.7, 17.7, 17.7 | 16 |
+**Totals of different runs cannot be compared.** Builds ran on the other cores, and share the last cache. The same 600
+signature checks a second took from 56 to 83. So most options were tried on one node of a run and held against the
+other two, and the rest are judged by their own part of the profile.
 
-Disk includes the journals and checkpoints, which do not grow with the mission. With 20 million events instead of 7.7
-million (the run under "The highest rate"), it was 11.7.
+## Up to 0.1.0
 
-## Steps
+Three alternating pairs of 60 s runs on 16 cores gave 6.18, 5.34 and 5.94 cores for `baseline`, and 3.21, 3.44 and 3.07
+for `9e1d97e`. Bytes into the mission tier fell from 69% to 21%.
 
-These are single 60 s runs on a machine with a load average of 35 to 110, so the counts say more than the cores.
-
-| step | urgent batches a second | journal threads' wake-ups a second | cores | live p99, ms |
-|---|---|---|---|---|
-| `baseline`, nearly (the judge failed it: late Violations) | about 2,500 | 3,200, overloaded | 6.45 | 19,172 |
-| 1 to 4, and ZGC | 1,000 | 7,000 | 5.97 | 360 |
-| 5 (load average 108; worse) | 960 | not measured | 6.39 | 4,296 |
-| 6 and 7 | 420, of which 220 sync at once | 2,100 | 5.10 | 99 |
-| the same, nodes pinned, on a calmer machine | 400, of which 200 sync at once | 2,400 | 4.26 | 376 |
-
-1. **Zones turn hot later.** At 80% of its budget, a near miss made every emission in its zone urgent for a minute.
-2. **Hints go only to agents in a place that has just turned hot.** Trying every session cost 0.19 cores.
-3. **One replica speaks, and steady replicas compare logs every 2 s** and not every 50 ms. See
-   [report-bytes.md](report-bytes.md).
-4. **Less memory is touched for each event.** Places and kept fixes are flat arrays, polygons have a raster, and a batch
-   keeps the bytes that it came in. Pieces wait 230 ms on the agent and not 200.
-5. **An urgent report gets a Raft entry of its own only if it may break a place or make it hot** (`Triage`). By itself
-   this gained little, as hot zones still pressed. After step 7 the Raft threads woke 1,400 times a second, from 6,200.
-6. **A sighting that the squad already has is not synced at once.** Of 206 first sightings a second by agents, 28 were
-   new to the squad.
-7. **Large emissions are left out of the rate that makes a zone hot.** They are urgent anyway. Counting them made zones
-   hot at 74% of their budget. In a replay of the trace, urgent emissions in hot zones fell from 443 to 77 a second.
-
-## What is left
-
-`perf` over 15 s of the last step's run, in cores. Its total was 4.35.
-
-| work | cores |
+| step | effect |
 |---|---|
-| the stripes' system calls, mostly one read and one acknowledgement for each of 13,700 frames a second | 0.61 |
-| folding, on three replicas | 0.65 |
-| appending to the store, and the journal threads with their syncs | 0.32 |
-| the rest of the stripes: TLS, Netty, offers, receipts, timers, checkpoints | about 1.4 |
-| the shard's three members | 0.41 |
-| the compiler, 33 s to 48 s into the load | 0.54 |
-| garbage collection, signatures, all else | about 0.4 |
+| Zones turn hot later, and large emissions no longer count towards that | urgent batches fell from 2,500 a second to 420 |
+| Hints go only to agents in a place that has just turned hot | trying every session had cost 190 |
+| One replica speaks, and steady replicas compare logs every 2 s | [report-bytes.md](report-bytes.md) |
+| Flat arrays for places and fixes, a raster for polygons | not measured alone |
+| An urgent report gets its own Raft entry only if it may matter | Raft threads woke 1,400 times a second, from 6,200 |
+| A sighting that the squad already has is not synced at once | 28 of 206 first sightings a second were new |
 
-So the rest is **not** shown to be the kernel's, the disk's or the cryptography's; the kernel has under a third. Most of
-it follows the number of batches, and appears to be cache misses. With 200 agents in a tight loop, decoding and folding
-take 0.4 µs an event. With 6,000 on a node, folding alone takes 1.8 µs, spread thinly over the few dozen objects that
-each agent has.
+## Acknowledgements
 
-Two designs might reach the target. Neither was built.
+An agent in a zone sends a frame every 0.4 s, 13,900 a second in all, and each got its own acknowledgement. That cost 270,
+nearly as much as reading the frames. Nobody waits for these; but a late one was how an agent noticed a dead node.
 
-- **One flat record for each agent** in the fold and the store.
-- **Fewer frames.** An agent in a zone sends a frame every 0.3 s, because a piece must leave within 250 ms, hints or no
-  hints. Letting it wait a second in a zone that is not hot would halve the frames. A lost hint would then cost that
-  second, which weakens the bound.
+| option | result |
+|---|---|
+| Each within 25 ms (protocol 1) | writing to sockets took 99 on a node |
+| Hold each for 1.5 s, and have agents wait longer | 50 on the next node of that run. A paused node would keep pieces for over 2 s |
+| **Hold each for 1 s. A replica nudges the agents when a peer is silent or it is slow, and a ping ends the holding** | 55 to 66 a node, on a busier machine. Radio bytes for each event fell from 20.1 to 17.3 |
 
-## The highest rate
+The same build with agents of either version, for 100 s, with one node paused for 4 s and another killed. With
+version 1 the paused node also led the shard.
 
-The target of 6 million events a second is **missed**, and the limit was not found. Same machine and commit:
+| | version 1 | version 2 |
+|---|---|---|
+| in the kernel, before the faults | 490 to 560 | 370 to 510 |
+| worst wait as the pause began, ms | 104 | 172 |
+| worst wait as it ended, ms | 134 | 269 |
+| worst wait after the kill, ms | 189 | 107 |
 
-```sh
-taskset -c 0-15 ./jigsaw bench --duration 30s --rate 100 --processes 4 --seed 11
-```
+The node that came back stalled again while it caught up, and its peers probably nudged every standby link a second time.
+They now keep quiet about such a node for 8 s.
 
-| events a second | judge | cluster, cores | events for each CPU-second |
-|---|---|---|---|
-| 600,000 | passed; the worst live wait was 340 ms | 5.69, and 6.63 for the generator | 105,000 |
-| 1.5 million offered | no verdict within the 165 s allowed | 6.6 in the second half | does not count |
-| 2.4 million offered | the same | 7.5 in the second half | does not count |
+The price: if only the path between an agent and its node fails, no replica knows, and a piece that is not urgent is
+resent after 1.35 s and not 0.35. Urgent events are acknowledged and resent as before.
 
-The generator was already 1.6 s late at p99 in the first of these. The oracle's speed check is close to quadratic on
-such dense logs.
+## Smaller steps
+
+| step | before | after |
+|---|---|---|
+| A block copies a batch's bytes, and does not encode its events again | 45 ns an event and copy, at 300 events/s an agent | 7 ns, at 1,000 (neither run judged). At the standard load it gained little: the cost there is reaching the block |
+| Varints of one or two bytes without a branch | decoding 31.5 ns an event, encoding 25.3, in a loop | 26.3 and 21.9 |
+| Deferred events wait as bytes in one array | taking them out 35, the collector's relocation on the stripes 35 | 26 and 25 |
+| A set of one range has no array | | not measured alone |
+| Links are swept every 4 s and not every second | 14 | not measured alone |
+| A squad's recent tallies are not dropped four times a second | 19 in tree searches | not measured alone |
+
+## Tried or weighed, and not kept
+
+| option | one node's figures, against its neighbours' or the run before |
+|---|---|
+| Generational Shenandoah, asking for huge pages | stripes 494 against about 500, and 26 s of compiling against 15 |
+| The parallel collector, asking for huge pages | stripes 444 and collector 8 against 37, but it stops the node. The p99 of that run was 186 ms |
+| Far less inlining and loop optimisation | 10 s of compiling against 15, and stripes 578 against about 500 |
+| Somewhat less inlining | 18 s against 23 on the shard's leader, and stripes 534 against 490 |
+| The compiler's usual traps. Without them it also drops some intrinsics, so each lambda is allocated by a native call | stripes 463 against 499, and 6 s more compiling. They were turned off for the [waits](waits.md), which come first |
+| One trap for each method | stripes 495 against 488 |
+| Collecting every 6.7 s or 8.7 s and not every 4.3, with early promotion | collector 33 or 35 against 45 or 50, but collections then start when the heap is nearly at its limit |
+| Events that are no pieces wait 2.4 s on the agent and not 0.9 | 12,900 frames a second against 13,900. Most agents have a piece to send anyway |
+| `O_DIRECT`, with or without `O_DSYNC`, in a C loop | 52 and 60 µs of CPU for a commit against 67 |
+| Replicating lazy batches in rounds, or as one opaque block | not built. Urgent commits already carry them, and decoding is 24 |
+| The JDK's AOT cache | not built. It holds profiles and no code, so the same compiling would only come sooner |
 
 ## Wrong guesses
 
-- That syncs were the main cost. At `baseline` the journal threads had 0.25 cores and the stripes 3.35.
-- That huge pages would help. ZGC keeps its heap in shared memory, and none were in use. Shenandoah, which can use them,
-  was no cheaper on 1,000 agents, but that run was too disturbed to count.
-- That leaving a cell need not be urgent. After a jam the exit is what proves the stay, so it must lead the backlog. It is
-  only 20 events a second.
+- That syncs were the main cost. At `baseline` the journal threads had 250 and the stripes 3,350.
+- That cache misses would yield to huge pages and compressed pointers. Neither collector that has them was much cheaper.
+- That the compiler takes half a core. It does for the first minute. After two it takes under 100.
+- That decoding took 70 ns an event. Half of that was the first touch of a new heap's pages.
+
+## High rates
+
+With 600 agents at 1,000 events a second, no replay, data in memory and no judge, the cluster took 1,145, or 520,000
+events for each CPU-second. The stripes had 716 of it: the fold 345, decoding 58 and the store 20. Packing
+[segments](evidence-storage.md) has since added 65.
+
+## What is left
+
+**These runs do not show the target met.** The later one took 2.73 cores over its 130 s, warm-up included, and two of
+its nodes had compiler options from the table above. It ran on a busier machine, as its signatures show.
+
+| work | 0.1.0, 20 to 60 s into the load | `6eea68a`, 55 to 115 s |
+|---|---|---|
+| kernel: sending, which on loopback includes delivering | 234 | 137 |
+| kernel: receiving | 64 | 56 |
+| kernel: sleeping, waking and the rest | 201 | 230 |
+| disk: writes and syncs | 138 | 113 |
+| cryptography: Ed25519 | 57 | 63 |
+| cryptography: TLS and SHA-256 | 77 | 83 |
+| JVM: the collector and its slow barriers | 171 | 210 |
+| JVM: the compiler | 213 | 83 |
+| Netty | 238 | 248 |
+| ours: folding, on three replicas | 409 | 429 |
+| ours: sessions, decoding, offers and receipts | 207 | 273 |
+| ours: the store | 91 | 103 |
+| ours: reports and the shard | 175 | 220 |
+| ours: the feed and all else | 58 | 63 |
+| all | 2,335 | 2,313 |
+
+The kernel, the disk and the cryptography have 30%, the JVM and Netty 23%, and our code 47%. No method of ours has 2%.
+The cost follows frames and not events, and appears to be cache misses: a replica meets each agent's state cold, 0.4 s
+after it last saw it. Only fewer frames would change that much, and a piece must leave its agent within 250 ms.

@@ -21,8 +21,13 @@ sound frame anywhere and never has to tell a torn tail from damage in the middle
 
 **Compaction.** Reading the journal back would decode and encode every event again. Encoding each event twice on arrival,
 once for the journal and once for its agent's block, costs 16 MiB or so of heap and makes compaction a copy. It also
-serves recent reads from memory. Blocks use the same delta coding as the wire and come to 7.7 bytes an event, so columns
-and a compressor were not built.
+serves recent reads from memory. In the wire's delta coding, blocks came to 7.7 bytes an event.
+
+**Columns.** Kafka needed less disk than that in short runs, and so did RocksDB. Compaction now packs each block: texts
+once, and each column in groups of 64 at the group's own width. The benchmark's events take 3.1 bytes, and a segment of the standard load
+shrank from 12.9 MB to 6.7. It costs 36 ns for
+each event and copy, on the background worker: about 0.01 cores at the standard load, and 6% of the cluster's CPU at
+600,000 events a second. Rice codes might save a tenth more, on paper, for a branch on every number.
 
 **The index.** Six hours of one stripe is 96 MB of index entries, too much for a flat heap. Left in 864 separate files,
 a lookup could read them all, since a late event can be in any. Merging only the indexes, eight at a time, leaves ten
@@ -34,8 +39,8 @@ mission of weeks needs retention, or a summary in each index.
 
 **RocksDB** was built as [an experiment](../experiments/rocksdb-evidence/README.md), with one record for each batch and
 this store's group commit. On 18 million events it took 1.52 µs of CPU an event against 0.55, and 74 µs against 8.5 to
-read the latest events. It was expected to lose on disk too, and won: 6.1 bytes against 7.7, because it compresses. So
-compressing the blocks is worth trying if disk ever matters.
+read the latest events. It was expected to lose on disk too, and won: 6.1 bytes against 7.7, because it compresses. That
+was before the columns.
 
 With 6,000 agents and a node killed, two runs of each ([every figure](../experiments/README.md#every-run)):
 

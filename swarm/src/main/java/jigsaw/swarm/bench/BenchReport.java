@@ -47,6 +47,7 @@ public final class BenchReport {
         "lateness of the agents' lines, p99, ms",
         result.play().lateP99Ms(),
         "");
+    add("generator_late_worst_ms", "the same at worst, ms", result.play().lateMaxMs(), "");
     add(
         "disk_bytes_per_event",
         "disk for each event and copy, bytes",

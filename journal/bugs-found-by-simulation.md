@@ -31,6 +31,8 @@ the bugs are also staged by hand where the table names a test.
 | 21 | 4000768, with changes | `VIOLATION_IS_PROMPT` | A retired agent worked on, and its next event proved a stay in a window whose state was dropped. That window was Unknown for lost evidence, and stayed so | [Late pieces](late-pieces.md) reach such windows too | `BackdatingTest` |
 | 22 | 3002239, 3061999 | `VIOLATION_IS_PROVED` | False alarms. A `collect` without a fix was beyond reach of an earlier fix than the last one named, and in the second seed of an agent that was too far outside its area to get back. The oracle knew neither | It accepts both, and demands neither | none |
 | 23 | 3142264 | `ACKNOWLEDGED_SURVIVES` | A fault of the simulated disk. A process failed after a held sync, and left a file whose creation was dated in the future, which no sync of the next process covered | Such changes date from the failure | `DriveTest` |
+| 24 | 3301399 | `REDUNDANCY_RETURNS` | **A shard lost verdicts to one disk, and never served again.** A member that is fetching its ledger still takes entries, so the leader went on committing. Both followers then adopted a snapshot of the leader's and dropped their entries, and the leader's disk was emptied before either had that part of the ledger | A snapshot holds a state only once a second member has applied as far, and otherwise an older state with the entries since | `GroupTest` |
+| 25 | none | `LiveWaitTest` | A leader that could be heard but not hear stepped down after 250 ms, and its followers then waited 250 ms more. The test's two seeds had hidden it: of 40, three waited 500 ms or more on `b9b778a` | It tells them. The worst of 40 is now 300 ms | `LiveWaitTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

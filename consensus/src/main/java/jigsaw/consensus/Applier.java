@@ -30,6 +30,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
   private record Committed(long index, byte[] data) {}
 
+  /** The state after the first so many entries and bytes since the capture that is in use. */
+  private record Capture(Chunks state, int entries, long bytes) {}
+
   private final StateMachine machine;
   private final Member.Parts parts;
   private final RaftTasks tasks;
@@ -38,6 +41,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private final List<Committed> appliedSinceCapture = new ArrayList<>();
   private final ArrayDeque<Committed> waiting = new ArrayDeque<>();
   private Chunks captured;
+  private @Nullable Capture unused;
   private long bytesSinceCapture;
   private long bytesSinceSnapshot;
   private long waitingBytes;
@@ -119,16 +123,28 @@ final class Applier implements io.microraft.statemachine.StateMachine {
         (entriesUntilSnapshot <= period / 4 && entries > period / 2)
             || entries >= period
             || bytes > MAX_BYTES_BETWEEN_CAPTURES;
-    if (!due || !ready() || captures.isBusy()) {
+    if (!due || !ready() || captures.isBusy() || unused != null) {
       return;
     }
-    captures.take(
-        machine.snapshot(),
-        state -> {
-          captured = state;
-          appliedSinceCapture.subList(0, entries).clear();
-          bytesSinceCapture -= bytes;
-        });
+    captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes));
+  }
+
+  /**
+   * Lets snapshots hold the newest capture, if it goes no further than the index. Whoever adopts
+   * such a snapshot can no longer rebuild that much of the ledger, so a second member must have it
+   * already.
+   *
+   * @return whether there was such a capture
+   */
+  boolean useCaptureThrough(long index) {
+    if (unused == null || appliedSinceCapture.get(unused.entries - 1).index > index) {
+      return false;
+    }
+    captured = unused.state;
+    appliedSinceCapture.subList(0, unused.entries).clear();
+    bytesSinceCapture -= unused.bytes;
+    unused = null;
+    return true;
   }
 
   void stop() {
@@ -186,6 +202,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           in.version(FORMAT, "a snapshot");
           goal = Goal.read(in);
           captures.abandon();
+          unused = null;
           appliedSinceCapture.clear();
           bytesSinceCapture = 0;
           bytesSinceSnapshot = 0;

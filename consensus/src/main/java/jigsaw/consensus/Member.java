@@ -50,6 +50,7 @@ final class Member {
   private final RaftNodeImpl node;
   private final Reads reads;
   private final Readiness readiness;
+  private final Resignations resignations;
   private final RandomGenerator random;
   private final Runnable afterStep;
   private final int entriesPerSnapshot;
@@ -69,6 +70,7 @@ final class Member {
     applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
     transport =
         new RaftTransport(parts.channel, parts.group, parts.loop, tasks, applier, heartbeatMs);
+    ScaledClock clock = new ScaledClock(parts.loop, heartbeatMs);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -76,12 +78,13 @@ final class Member {
                 .setRestoredState(restored(history, parts.channel.self()))
                 .setConfig(config(parts.settings, history))
                 .setExecutor(tasks)
-                .setClock(new ScaledClock(parts.loop, heartbeatMs))
+                .setClock(clock)
                 .setRandom(new Random(parts.random.nextLong()))
                 .setTransport(transport)
                 .setStateMachine(applier)
                 .setStore(new StoreAdapter(parts.store, tasks))
                 .build();
+    resignations = new Resignations(node.state(), parts.channel, clock);
     readiness = new Readiness(parts.channel, parts.loop, heartbeatMs);
     reads = new Reads(node, parts.channel, tasks, random);
   }
@@ -90,6 +93,7 @@ final class Member {
     transport.connect(node);
     reads.start();
     readiness.start();
+    resignations.start();
     tasks.afterEach(this::afterTask);
     whenDone(node.start(), tasks, index -> {}, () -> {});
   }
@@ -132,12 +136,19 @@ final class Member {
     }
     if (leading() && !changing) {
       moveTowards(wanted);
-    } else if (serving()
-        && node.state().role() != RaftRole.LEADER
-        && leader() != Group.NO_LEADER
-        && !Replacement.isReached(node.state(), applier.goal())) {
-      readiness.tell(leader(), applier.goal());
     }
+    tellLeader();
+  }
+
+  private void tellLeader() {
+    if (serving() && follows()) {
+      Goal goal = applier.goal();
+      readiness.tell(leader(), goal, appliedIndex, !Replacement.isReached(node.state(), goal));
+    }
+  }
+
+  private boolean follows() {
+    return node.state().role() != RaftRole.LEADER && leader() != Group.NO_LEADER;
   }
 
   void stop() {
@@ -224,6 +235,7 @@ final class Member {
       throw new IllegalStateException(
           "MicroRaft stopped group " + node.getGroupId() + "; see the log");
     }
+    resignations.announce();
     SnapshotEntry snapshot = node.state().log().snapshotEntry();
     if (snapshots.isNew(snapshot)) {
       snapshots.storeOwn(snapshot, applier::syncLedger);
@@ -234,8 +246,13 @@ final class Member {
     // A proposer is told of its commit only after the entry is applied.
     applier.deliver(proposals > 0);
     applier.captureIfDue(entriesUntilSnapshot());
+
     if (serving()) {
       appliedIndex = applier.appliedOf(node.state().lastApplied());
+    }
+    // A leader's ledger is whole, so a follower's is never the only one.
+    if (applier.useCaptureThrough(follows() ? Long.MAX_VALUE : readiness.appliedElsewhere())) {
+      tellLeader();
     }
     afterStep.run();
     if (serving()) {

@@ -5,8 +5,8 @@ import java.util.Map;
 import jigsaw.host.Loop;
 
 /**
- * Which members have a whole ledger, while the members are changing. Raft's own indexes do not say
- * so, because a member takes entries while it is still fetching what its snapshot refers to.
+ * How far other members have a whole ledger. Raft's own indexes do not say so, because a member
+ * takes entries while it is still fetching what its snapshot refers to.
  */
 final class Readiness {
   private record Word(long placementVersion, long heardNanos) {}
@@ -15,6 +15,8 @@ final class Readiness {
   private final Loop loop;
   private final long lifeNanos;
   private final Map<Integer, Word> words = new HashMap<>();
+  private long appliedElsewhere;
+  private long toldIndex;
 
   Readiness(Channel channel, Loop loop, int heartbeatMs) {
     this.channel = channel;
@@ -25,12 +27,26 @@ final class Readiness {
   void start() {
     channel.on(
         Channel.Kind.READY,
-        (node, in) -> words.put(node, new Word(in.varint(), loop.monotonicNanos())));
+        (node, in) -> {
+          words.put(node, new Word(in.varint(), loop.monotonicNanos()));
+          appliedElsewhere = Math.max(appliedElsewhere, in.varint());
+        });
   }
 
-  /** Says that this member serves, and has applied the goal. */
-  void tell(int leader, Goal applied) {
-    channel.send(leader, Channel.Kind.READY, out -> out.varint(applied.placementVersion()));
+  /** Says that this member serves, and has applied the goal and all through the index. */
+  void tell(int leader, Goal goal, long appliedIndex, boolean membersAreChanging) {
+    if (membersAreChanging || appliedIndex > toldIndex) {
+      toldIndex = appliedIndex;
+      channel.send(
+          leader,
+          Channel.Kind.READY,
+          out -> out.varint(goal.placementVersion()).varint(appliedIndex));
+    }
+  }
+
+  /** The highest index that another member has said it has applied. */
+  long appliedElsewhere() {
+    return appliedElsewhere;
   }
 
   /** Whether the node has just said so of this goal. */

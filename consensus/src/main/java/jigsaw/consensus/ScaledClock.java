@@ -14,6 +14,7 @@ final class ScaledClock extends Clock {
   private final Loop loop;
   private final long startNanos;
   private final long nanosPerScaledMs;
+  private long skippedMs;
 
   ScaledClock(Loop loop, int heartbeatMs) {
     this.loop = loop;
@@ -21,9 +22,13 @@ final class ScaledClock extends Clock {
     nanosPerScaledMs = heartbeatMs * 1000L;
   }
 
+  void skipBeats(long beats) {
+    skippedMs += 1000 * beats;
+  }
+
   @Override
   public long millis() {
-    return ORIGIN_MS + (loop.monotonicNanos() - startNanos) / nanosPerScaledMs;
+    return ORIGIN_MS + skippedMs + (loop.monotonicNanos() - startNanos) / nanosPerScaledMs;
   }
 
   @Override

@@ -167,6 +167,34 @@ class GroupTest {
   }
 
   @Test
+  void noSnapshotRestsOnALedgerThatOnlyTheLeaderHas() {
+    cluster = new SimCluster(1, 20);
+    int leader = settle();
+    int fetching = (leader + 1) % 3;
+    int absent = (leader + 2) % 3;
+    assertThat(cluster.commit(30)).isTrue();
+    world().runFor(100);
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    world().machine(fetching).disk().wipe();
+    world().machine(fetching).restart();
+    world().runFor(1_000);
+    world().network().isolate(absent);
+    assertThat(cluster.commit(100)).isTrue();
+
+    // Both fall behind a snapshot of the leader's, and adopt it.
+    world().network().heal();
+    world().network().isolate(fetching);
+    assertThat(cluster.commit(100)).isTrue();
+    world().network().heal();
+    world().runFor(1_000);
+
+    world().machine(leader).disk().wipe();
+    world().network().dropIf((from, to, topic, message) -> false);
+    world().machine(leader).restart();
+    assertThat(world().runUntil(() -> cluster.allCaughtUp(230), 5_000)).isTrue();
+  }
+
+  @Test
   void theWholeGroupSurvivesAPowerCut() {
     cluster = new SimCluster(1, 20);
     for (int round = 1; round <= 10; round++) {

@@ -46,5 +46,8 @@ Of the first 300 seeds, three showed the limit on stale nodes above; the check n
 | live engine objects on one node in that week | 6,800 on day 2; 29,251 on day 5 with the agent silent; 8,227 and 11,454 on days 6 and 7 with it declared lost. The heap stayed between 29 and 46 MB |
 | 1,500 agents at the standard rate; a tenth of all places copied, and 30 agents moved | the judge passed, all 258 verdicts of the copies equal their originals', and no live wait around the change reached 180 ms |
 | 900 back-dated agents with 396 battery swaps a minute, each without a link while it is off; 274 end that way | no Unknown; every verdict equals that of `jigsaw check` |
+| the same live for two minutes: 450 swaps a minute, 293 off at once | the feed carried no Unknown; all 5,400 verdicts equal those of `jigsaw check` |
+| the standard load on 4 cores a node, with a tenth of all places copied | the judge passed; worst live wait 518 ms around the change, 142 ms during a backup, 315 ms while a node was drained |
 
-A change at the full standard load, and a lookback of hours at that load, have not been measured.
+That change first cost 1.7 s: 6,000 agents fetched about 200 MB of briefings within two seconds, and their own lines ran
+0.8 s late. Briefings are now compressed and paced. A lookback of hours at the standard load has not been measured.

@@ -84,6 +84,21 @@ class BriefingTest {
   }
 
   @Test
+  void agentsThatAreJammedPastTheOldEndBlockUntilTheyHearOfTheNewOne() {
+    cluster.robots.radio().jam();
+    long laterMs = END_MS + 4 * Posts.WINDOW_MS;
+    apply(cluster.mission.endingAt(laterMs));
+    cluster.world.runFor(END_MS + 5 * Posts.WINDOW_MS / 2 - cluster.world.wallMs());
+    assertThat(lastVerdict().answer()).isEqualTo(Answer.UNKNOWN);
+
+    cluster.robots.radio().up();
+    cluster.world.runFor(laterMs + Posts.WINDOW_MS - cluster.world.wallMs());
+    assertThat(cluster.statusAfterWindow(0).rules())
+        .allMatch(rule -> rule.answer() == Answer.CLEAR);
+    assertThat(lastVerdict().subject().toMs()).isEqualTo(laterMs);
+  }
+
+  @Test
   void anEarlierEndStopsTheVerdictsThereAndCannotLieBeforeTheChange() {
     assertThatThrownBy(() -> apply(cluster.mission.endingAt(World.START_MS + 1)))
         .hasMessageContaining("'ends' lies before");

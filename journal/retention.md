@@ -35,6 +35,27 @@ The same doubt gives the answer for an added place, and for a shard that was res
   inquiry, and one that no replica can answer would block its place for good.
 - **The default is for ever.** Nobody expects an upgrade to delete evidence.
 
+## Measured
+
+On a busy 32-core machine. Reading and hashing what expires costs 0.23 to 0.26 µs an event, in process on the simulated
+disk, and one replica of three does it.
+
+The week, on the node that lived through it. Each day adds about 170,000 events and 12,000 markers.
+
+| after day | 3 | 4 | 5, with a 24 h rule | 6 | 7 |
+|---|---|---|---|---|---|
+| segments, MB | 1.32 | 1.31 | 2.38 | 1.52 | 1.52 |
+| all data, MB | 6.2 | 6.2 | 7.6 | 6.8 | 7.0 |
+| live heap, MB | 29.5 | 31.1 | 36.5 | 33.5 | 34.1 |
+
+Most of those segments is what the lost agent keeps. The heap is not quite flat: its growth is mostly byte and long
+arrays, whose owners were not traced.
+
+The standard load ran for 110 s with evidence kept for 16 s and lookbacks cut to 20 s, unjudged. Of 13,652,350 acknowledged
+events, 5,146,586 were then expired and 8,505,764 stored. Nothing went before the run's last ten seconds, probably because
+its jams are far longer than that setting. With rounds a second apart, one node's upkeep threads, which also write segments,
+took 33 CPU-seconds. Realistic settings run one every ten minutes, and were not measured.
+
 ## What the simulation found
 
 | seed, with `--retention 1` at the time | finding |

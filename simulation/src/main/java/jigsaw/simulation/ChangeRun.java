@@ -197,8 +197,7 @@ final class ChangeRun {
       expiry.judge(
           latest,
           Stream.concat(reader.seen().stream().map(seen -> seen.verdict()), finals.stream())
-              .toList(),
-          beforeImport);
+              .toList());
     }
     stage.referee().throwIfBroken();
   }

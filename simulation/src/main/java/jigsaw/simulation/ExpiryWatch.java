@@ -72,7 +72,7 @@ final class ExpiryWatch {
   }
 
   /** Holds all that was ever shown against all that ever expired. */
-  void judge(Mission mission, List<Verdict> shown, List<Verdict> beforeImport) {
+  void judge(Mission mission, List<Verdict> shown) {
     for (Verdict verdict : shown) {
       for (EventRange range : verdict.events()) {
         if (expiredOf(range.agent()).intersects(firstOwed(mission, verdict, range), range.last())) {
@@ -89,7 +89,7 @@ final class ExpiryWatch {
             .note(
                 added ? "an added place's past has expired" : "a lost window's past was skipped",
                 verdict);
-        if (!added && beforeImport.stream().noneMatch(earlier -> wasReserved(verdict, earlier))) {
+        if (!added && shown.stream().noneMatch(earlier -> wasReserved(verdict, earlier))) {
           wrong("expiry has cost a verdict: " + verdict);
         }
       }

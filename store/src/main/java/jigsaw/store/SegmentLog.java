@@ -45,7 +45,10 @@ final class SegmentLog implements AgedLog {
     RangeSet wantedEvents = RangeSet.of(baseSeq + 1, Long.MAX_VALUE - 1);
     RangeSet wantedWindows =
         RangeSet.of(base == null ? 0 : base.marker().window() + 1, Long.MAX_VALUE - 1);
-    for (IndexFile index : indexes.reversed()) {
+    // One index beyond the aged ones shows what follows them. The rest would only cost time.
+    long aged = indexes.stream().filter(index -> index.firstGeneration() <= agedGeneration).count();
+    for (IndexFile index :
+        indexes.subList(0, (int) Math.min(aged + 1, indexes.size())).reversed()) {
       for (StoredBlock block : index.blocksOf(agent).reversed()) {
         boolean ofEvents = block.log() == Log.EVENTS;
         take(block, ofEvents ? wantedEvents : wantedWindows, ofEvents ? events : markerRuns);

@@ -12,6 +12,8 @@ public interface AgedLog {
   /** The next marker that arrived long enough ago, in the order of windows, or null. */
   @Nullable Marker nextAgedMarker();
 
-  /** The event, whatever its age, or null. Reading in order is cheap. */
+  /**
+   * The event, or null. Some that follow the aged ones can be read too. Reading in order is cheap.
+   */
   @Nullable Event event(long seq);
 }

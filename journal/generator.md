@@ -24,3 +24,24 @@ verdicts are right, so the list of planted tasks promises only the window of the
 
 **Known bias.** All agents and places lie in 48 work areas of 3.2 km², and no agent leaves its area. A jammed agent
 therefore blocks many places soon, which is hard on the monitor, but each squad touches few shards, which is easy on it.
+
+## High rates
+
+**Problem.** At 600,000 events a second the generator took 6.6 cores, so nothing higher could be judged. In time order,
+each event belongs to another agent, whose state has left the cache.
+
+| change | why |
+|---|---|
+| from 100 events a second, an agent gets 50 ms of its log at once | its state is fetched once for each burst. The delay counts in the waits |
+| flushes that wait for the same sync leave as one frame | an agent in a hot place flushed for each event |
+| an event is encoded once, and copied to the spool, the held chunks, the digest and the frame | it was encoded four times and decoded once |
+| held chunks lie in an array | adding to their tree was 14% of the player's samples |
+| a throughput collector for those players | pauses hardly matter beside the bursts |
+
+The changes were not measured one by one. With 1,500 agents at 1,000 events a second, the generator takes 1.3 cores. With
+6,000 at 300 it takes 4.8: a burst is then only 15 events, and there are four times as many frames, each of which also
+crosses the proxy.
+
+**What did not help.** Sharing decoded names between events, and copying ASCII without encoding it: 67 ns an event to
+decode and hash before, and 68 after. Bursts of 100 ms would be cheaper still, but were not used, since they would also
+spare the cluster a sixth of its frames.

@@ -15,6 +15,15 @@ the Violation was first provable.
 Comparing all pairs of fixes for speed would take 10^11 distances at the standard load. The oracle skips pairs by the
 triangle inequality, and a test compares that with the plain double loop.
 
+## Dense logs
+
+At 1,000 fixes a second, a metre of noise makes the path far longer than the way travelled, so skipping by path length
+skipped almost nothing. One more bound, carried by a pivot that moves every 7 m of top speed, passes most fixes with one
+distance. Where it does not, the old search runs. A second test holds both against the double loop on dense, noisy tracks.
+
+Long logs are read back as signed bytes and not as JSON. With 152 million events on 16 cores, the truth then took 6 s,
+reading back 31 s and judging under 20 s.
+
 ## Bugs that the property tests found in the engine
 
 | bug | seen in | fix |

@@ -6,7 +6,10 @@ import jigsaw.core.log.RangeSet;
 final class StallWatch {
   static final long STALL_MS = 5000;
 
-  /** Replicas that are only behind get further behind with each resend, so patience doubles. */
+  /**
+   * Replicas that are only behind get further behind with each resend, so patience doubles until
+   * all is answered.
+   */
   private static final int MAX_DOUBLINGS = 3;
 
   private int doublings;
@@ -27,7 +30,11 @@ final class StallWatch {
     if (lowest != oldest || stalled) {
       oldest = lowest;
       sinceMs = nowMs;
-      doublings = stalled ? Math.min(doublings + 1, MAX_DOUBLINGS) : 0;
+    }
+    if (stalled) {
+      doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
+    } else if (unanswered.isEmpty()) {
+      doublings = 0;
     }
     return stalled;
   }

@@ -33,6 +33,7 @@ the bugs are also staged by hand where the table names a test.
 | 23 | 3142264 | `ACKNOWLEDGED_SURVIVES` | A fault of the simulated disk. A process failed after a held sync, and left a file whose creation was dated in the future, which no sync of the next process covered | Such changes date from the failure | `DriveTest` |
 | 24 | 3301399 | `REDUNDANCY_RETURNS` | **A shard lost verdicts to one disk, and never served again.** A member that is fetching its ledger still takes entries, so the leader went on committing. Both followers then adopted a snapshot of the leader's and dropped their entries, and the leader's disk was emptied before either had that part of the ledger | A snapshot holds a state only once a second member has applied as far, and otherwise an older state with the entries since | `GroupTest` |
 | 25 | none | `LiveWaitTest` | A leader that could be heard but not hear stepped down after 250 ms, and its followers then waited 250 ms more. The test's two seeds had hidden it: of 40, three waited 500 ms or more on `b9b778a` | It tells them. The worst of 40 is now 300 ms | `LiveWaitTest` |
+| 26 | 4800789, with changes | `NOTHING_IS_DROPPED` | **A drain lost acknowledged events.** They were on the drained node and on one that had just lost its disk, and the squad moved before that one had fetched them | A drain or rebalancing moves a squad only once its other nodes say that they have reconciled. A disk that is lost in the second before a move, while the third replica is behind, can still do it | `PlacementPlannerTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

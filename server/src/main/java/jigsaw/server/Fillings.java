@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import jigsaw.host.Loop;
-import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RefusedChangeException;
@@ -15,19 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the control group when the squads that this node has gained are filled. Until then their
- * other replicas may hold the only copies of something, and are not replaced.
+ * other replicas may hold the only copies of something, and are not replaced. A drain or
+ * rebalancing also waits to hear that this node has caught up since it started.
  */
 final class Fillings {
   private static final long LOOK_EVERY_MICROS = 250_000;
 
   private final Loop loop;
-  private final Administration control;
+  private final Control control;
   private final SquadTier squads;
   private final int self;
   private @Nullable Configuration applied;
   private boolean busy;
 
-  Fillings(Loop loop, Administration control, SquadTier squads, int self) {
+  Fillings(Loop loop, Control control, SquadTier squads, int self) {
     this.loop = loop;
     this.control = control;
     this.squads = squads;
@@ -44,12 +46,20 @@ final class Fillings {
 
   private void look() {
     Configuration known = Objects.requireNonNull(applied);
-    busy = known.unfilled().containsValue(self);
-    if (busy) {
+    busy = known.unfilled().containsValue(self) || NodeChanges.hasPlannedMoves(known);
+    if (!busy) {
+      control.setReconciled(false);
+    } else {
+      boolean ready = squads.ready();
       var _ =
           squads
               .status()
-              .thenCompose(status -> announce(known, status.squads()))
+              .thenCompose(
+                  status -> {
+                    control.setReconciled(
+                        ready && status.squads().stream().allMatch(SquadStatus::reconciled));
+                    return announce(known, status.squads());
+                  })
               .whenComplete((_, _) -> loop.schedule(LOOK_EVERY_MICROS, this::look));
     }
   }

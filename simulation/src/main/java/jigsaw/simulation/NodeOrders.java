@@ -1,8 +1,6 @@
 package jigsaw.simulation;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
@@ -51,17 +49,8 @@ final class NodeOrders {
 
   private String awaited() {
     Configuration known = cluster.configuration();
-    Placement placement = known.placement();
-    List<Integer> drained = NodeChanges.drained(known);
-    boolean inUse =
-        Stream.of(
-                placement.squadReplicas(),
-                placement.shardMembers(),
-                List.of(placement.controlMembers()))
-            .flatMap(List::stream)
-            .anyMatch(set -> !Collections.disjoint(set, drained));
-    if (inUse || !known.unfilled().isEmpty()) {
-      return "drained %s, unfilled %s, in %s".formatted(drained, known.unfilled(), placement);
+    if (NodeChanges.hasPlannedMoves(known) || !known.unfilled().isEmpty()) {
+      return "unfilled %s, in %s".formatted(known.unfilled(), known.placement());
     }
     return cluster.awaited();
   }

@@ -33,7 +33,7 @@ public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
   private static final String FILE = "configuration";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
@@ -51,6 +51,7 @@ public final class Control implements Administration {
   private final Loop loop;
   private final Disk disk;
   private final Liveness liveness;
+  private volatile boolean reconciled;
   private final List<Runnable> notices = new ArrayList<>();
   private final List<Commitment> commitments = new ArrayList<>();
   private final SequencedMap<Long, LongConsumer> questions = new LinkedHashMap<>();
@@ -75,6 +76,11 @@ public final class Control implements Administration {
     current = stored.isEmpty() ? first : first.orLater(stored.getFirst());
     Group.whenSummoned(peers, NAME, loop, this::openMember);
     updateMember();
+  }
+
+  /** Says whether all this node's replicas are known to have caught up since it started. */
+  public void setReconciled(boolean all) {
+    reconciled = all;
   }
 
   /** Starts to follow the control group. */
@@ -142,7 +148,7 @@ public final class Control implements Administration {
     Placement placement = current.placement();
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
-    byte[] alive = message(Kind.ALIVE).varint(current.revision()).toBytes();
+    byte[] alive = alive();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
         .forEach(node -> peers.send(node, NAME, alive));
@@ -153,6 +159,10 @@ public final class Control implements Administration {
       Steward.next(current, liveness).ifPresent(this::take);
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
+  }
+
+  private byte[] alive() {
+    return message(Kind.ALIVE).varint(current.revision()).bool(reconciled).toBytes();
   }
 
   /** Should this not commit, the next tick proposes it again. */
@@ -181,11 +191,12 @@ public final class Control implements Administration {
     switch (in.choice(Kind.values())) {
       case ALIVE -> {
         long revision = in.varint();
+        liveness.setReconciled(node, in.bool());
         if (revision < current.revision()) {
           sendCurrent(node);
         } else if (revision > current.revision()) {
           // A new node may know of no node that still runs, so it asks whoever calls.
-          peers.send(node, NAME, message(Kind.ALIVE).varint(current.revision()).toBytes());
+          peers.send(node, NAME, alive());
         }
       }
       case CONFIGURATION -> learn(current.orLater(in));

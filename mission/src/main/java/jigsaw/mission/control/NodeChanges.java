@@ -124,6 +124,19 @@ public final class NodeChanges {
     return index;
   }
 
+  /** Whether replicas or members are yet to be moved off nodes that may be alive. */
+  public static boolean hasPlannedMoves(Configuration configuration) {
+    Placement placement = configuration.placement();
+    List<Integer> drained = drained(configuration);
+    return isRebalancing(configuration)
+        || Stream.of(
+                placement.squadReplicas(),
+                placement.shardMembers(),
+                List.of(placement.controlMembers()))
+            .flatMap(List::stream)
+            .anyMatch(set -> !Collections.disjoint(set, drained));
+  }
+
   public static List<Integer> drained(Configuration configuration) {
     List<Placement.Node> nodes = configuration.placement().nodes();
     return IntStream.range(0, nodes.size())

@@ -17,7 +17,7 @@ final class Steward {
   private Steward() {}
 
   static Optional<Step> next(Configuration current, Liveness liveness) {
-    return replacement(current, liveness).or(() -> rebalancing(current, liveness.live()));
+    return replacement(current, liveness).or(() -> rebalancing(current, liveness.sound()));
   }
 
   private static Optional<Step> replacement(Configuration current, Liveness liveness) {
@@ -26,7 +26,9 @@ final class Steward {
     List<Integer> leaving = new ArrayList<>(liveness.dead(nodes.size()));
     leaving.addAll(drained);
     for (int dead : leaving) {
-      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
+      // A living node may hold the only copy of what a peer has lost, and there is no hurry.
+      Set<Integer> relied = liveness.live().contains(dead) ? liveness.sound() : liveness.live();
+      Optional<Placement> next = PlacementPlanner.replace(current, dead, relied);
       if (next.isPresent()) {
         String why =
             nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : " stays silent");

@@ -34,6 +34,33 @@ class PlacementPlannerTest {
         .doesNotContain(old.get(1));
   }
 
+  @Test
+  void aLivingNodeIsDrainedOnlyOfSquadsWhoseOtherReplicasHaveCaughtUp() {
+    Configuration first =
+        new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
+    List<Integer> three = first.placement().squadReplicas().getFirst();
+    String name = first.placement().nodes().get(three.get(0)).name();
+    Configuration draining = NodeChanges.drain(name).applyTo(first, 0).next();
+    Liveness liveness = new Liveness(60_000);
+    for (int node = 0; node < 5; node++) {
+      liveness.heard(node);
+      liveness.setReconciled(node, node != three.get(1));
+    }
+    assertThat(firstSquadAfterStep(draining, liveness)).isEqualTo(three);
+
+    liveness.setReconciled(three.get(1), true);
+    assertThat(firstSquadAfterStep(draining, liveness)).doesNotContain(three.get(0));
+  }
+
+  private static List<Integer> firstSquadAfterStep(Configuration now, Liveness liveness) {
+    return Steward.next(now, liveness)
+        .map(step -> step.outcome().next())
+        .orElse(now)
+        .placement()
+        .squadReplicas()
+        .getFirst();
+  }
+
   private static List<Integer> firstSquadWithout(Configuration now, int dead, Set<Integer> live) {
     return PlacementPlanner.replace(now, dead, live)
         .orElse(now.placement())

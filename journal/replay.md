@@ -21,6 +21,7 @@ breach was shown.
 | the recent past first, and the remedies below | 2 | 9.5 s | 4.9 s | 19% | 1.3 s | passed |
 | also pieces first; a node killed 1.3 s in | 4 | 3.8 s | 1.3 s | 19% | 132 ms | passed |
 | the same, with no fault | 4 | 4.5 s | 1.2 s | 27% | 133 ms | passed |
+| turns of 2 KiB; under the profiler | 4 | 7.1 s | 2.1 s | 21% | 59 ms | passed |
 
 A live budget window needs the backlog's last minute, which left last. That was the 886 ms. The orders that were weighed:
 
@@ -31,8 +32,8 @@ A live budget window needs the backlog's last minute, which left last. That was 
 | The shard names the spans that it wants | Not built. It needs a new message to agents |
 | **Urgent events, the recent past, older pieces, the rest** | Chosen. The node ranks a frame by its first event's time, so the protocol is unchanged. What goes ahead is read again to be sealed |
 
-The whole replay is no faster than in 0.1.0, and 0.3 to 1 s slower in these runs: the order buys early Violations with
-a second read.
+The whole replay is slower than in 0.1.0: the order buys early Violations with a second read. In the last run one node
+also received nearly all of it, and spent the final 3 s on its 30,000 signatures.
 
 More stripes were not tried: in the first quiet run a node already used 3.4 of its 4 cores. Its stripes spent half their
 time in the fold, 15% on the second read and 9% on storing. Signatures took 0.4 cores on their own threads.
@@ -74,13 +75,16 @@ total. Only a profile of the same run showed the tick.
 | 6,000 agents at three times the standard rate, for 60 s | one core each | Passed, and kept up by joining batches. Worst live wait 1.7 s, 1.4 GiB a node, no squad waited over 1.1 s. Only 5% of verdicts came within 2 s, and the squad's replay took 39 s |
 | 1,500 agents at 240 events a second, for 60 s: about four times capacity | all three on one core, shared with other work | **Failed**: a squad had no acknowledgement for 10.4 s. A link's whole credit was joined into one turn |
 | the same, with turns of 2 KiB | the same | Passed. 25% was taken within the 60 s, and 21% of the worst squad's; its longest wait was 4.4 s, and a node's peak 1.4 GiB. Agents sent each event 1.75 times |
+| the same, and progress no longer resets an agent's patience | the same | Passed. 22% and 20%, a longest wait of 6.3 s, 1.4 GiB. Each event was sent 1.45 times, but the run was no shorter |
 | 6,000 agents at twice the standard rate | all three on one core | **Not finished** in four minutes, so not judged. All agents linked, after 140 s, and memory stayed under 1 GiB, but only 1,000 to 30,000 events a second were taken |
 
 ## Open
 
 - Live waits during a region's replay are not within twice the normal. Those that begin 0.3 to 0.5 s after its return take
-  66 to 133 ms, and later ones under 45 ms. The likely cause is the generator, in which each thread then makes 55 handshakes
-  and first bursts, but that is not shown.
+  27 to 133 ms, and later ones under 60 ms. The likely cause is the generator, in which each thread then makes 55 handshakes
+  and first bursts. Its worst lateness was 119 ms, but when that was is not recorded.
+- In two of the four runs since 0.1.0 the returning agents were uneven over the nodes, once nearly all on one. The cause
+  was not found. A suspect: each Welcome makes postponed live batches late again, which can move an agent off its home.
 - The region's replay has not been run with flapping links. A squad's has, in a fleet of 1,000: 1.1 s, and passed.
 - The compiler gives way to the stripes, so a saturated node runs its slow first-tier code for half a minute.
 - After an outage every agent blocks every place in reach, and describing those Unknowns is over a third of the shard's work.

@@ -56,41 +56,48 @@ returns. About 2% of seeds reach this overlap, and are excused from `ACKNOWLEDGE
 
 ## Sabotage
 
-Random faults alone missed things, and the patches showed where. Two of the 23 survived 600 seeds at first. Mixed
+Random faults alone missed things, and the patches showed where. Two of the first 23 survived 600 seeds at first. Mixed
 coverage gives a false Clear only when two replicas each lack another part of one total. A report that is acknowledged
 before its commit is made good by the other replicas or by a refold. Both now have an invariant that watches the
 messages instead of the verdicts. Bug 6 also needed a staged sequence of faults: 3,000 seeds without it found nothing, and
 2,500 with it found it five times.
 
-All 23 are caught. The seed is the lowest that failed. *Early* is a build from before bug 7, and *late* one from after it.
+Bug 18 came up once in tens of thousands of seeds, and its patch is caught by a staged sequence too.
 
-| patch | caught by | seed | build |
-|---|---|---|---|
-| acknowledge-one-copy | `ACKNOWLEDGED_IS_DURABLE` | 42 | late |
-| acknowledge-report-before-commit | `ACKNOWLEDGED_REPORT_IS_KEPT` | 0 | late |
-| answer-unreconciled | `ACKNOWLEDGED_SURVIVES` | 0 | late |
-| confirm-before-sync | `EVENT_COUNTS_ONCE` | 0 | late |
-| coverage-overtakes-facts | `COVERAGE_FOLLOWS_STATE` | 2 | late |
-| drop-quiet-facts | `COVERAGE_FOLLOWS_STATE` | 8 | late |
-| fold-twice | `EVENT_COUNTS_ONCE` | 1 | late |
-| forget-uncommitted-reports | `VIOLATION_IS_PROMPT` | 2 | late |
-| hold-reports | `VIOLATION_IS_PROMPT` | 39 | late |
-| ignore-failed-sync | `ACKNOWLEDGED_SURVIVES` | 1422 | late |
-| mix-coverage | `ONE_REPLICA_COMPLETES` | 89 | late |
-| no-blind-after-restart | `ACTION_IS_LOGGED_OR_BLIND` | 3 | late |
-| no-repair | `REDUNDANCY_RETURNS` | 0 | late |
-| no-time-floor | `NOTHING_BEHIND_A_MARKER` | 4 | late |
-| offer-before-sync | `ACKNOWLEDGED_IS_DURABLE` | 0 | late |
-| outline-stands-still | `CLEAR_IS_COMPLETE` | 3 | late |
-| seal-over-a-gap | `COVERAGE_IS_DURABLE` | 1 | early |
-| second-account-is-a-duplicate | `SECOND_ACCOUNT_IS_REFUSED` | 1 | early |
-| send-before-spool-sync | `NO_NUMBER_IS_REUSED` | 18 | early |
-| show-before-commit | `VERDICT_IS_FINAL` | 9 | early |
-| skip-after-checkpoint | `NOTHING_IS_DROPPED` | 3 | early |
-| skip-folder-sync | `ACKNOWLEDGED_SURVIVES` | 2 | early |
-| skip-the-gate | `VERDICT_IS_FINAL` | 49 | early |
-| stale-query | `VERDICT_IS_FINAL` | 1 | early |
-| unavailable-is-absent | `VERDICT_IS_FINAL` | 1 | early |
+All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
+
+| patch | caught by | seed |
+|---|---|---|
+| accept-revoked-key | `REVOKED_KEY_OPENS_NOTHING` | 0 |
+| acknowledge-one-copy | `ACKNOWLEDGED_IS_DURABLE` | 9 |
+| acknowledge-report-before-commit | `ACKNOWLEDGED_REPORT_IS_KEPT` | 0 |
+| answer-unreconciled | `ACKNOWLEDGED_SURVIVES` | 1 |
+| confirm-before-sync | `EVENT_COUNTS_ONCE` | 0 |
+| coverage-overtakes-facts | `COVERAGE_FOLLOWS_STATE` | 7 |
+| drop-quiet-facts | `COVERAGE_FOLLOWS_STATE` | 8 |
+| expire-named-events | `ONLY_THE_UNNEEDED_EXPIRES` | 0 |
+| expire-open-windows | `ONLY_THE_UNNEEDED_EXPIRES` | 3 |
+| fold-twice | `EVENT_COUNTS_ONCE` | 2 |
+| forget-uncommitted-reports | `CLEAR_IS_COMPLETE` | 11 |
+| gate-skips-newcomers | `VERDICT_IS_FINAL` | 194 |
+| hold-reports | `VIOLATION_IS_PROMPT` | 39 |
+| ignore-failed-sync | `ACKNOWLEDGED_SURVIVES` | 364 |
+| mix-coverage | `ONE_REPLICA_COMPLETES` | 27 |
+| no-blind-after-restart | `ACTION_IS_LOGGED_OR_BLIND` | 3 |
+| no-repair | `REDUNDANCY_RETURNS` | 0 |
+| no-time-floor | `NOTHING_BEHIND_A_MARKER` | 4 |
+| offer-before-sync | `VIOLATION_IS_PROVED` | 0 |
+| outline-stands-still | `CLEAR_IS_COMPLETE` | 3 |
+| seal-over-a-gap | `COVERAGE_IS_DURABLE` | 6 |
+| second-account-is-a-duplicate | `SECOND_ACCOUNT_IS_REFUSED` | 6 |
+| send-before-spool-sync | `NO_NUMBER_IS_REUSED` | 4 |
+| show-before-commit | `ACKNOWLEDGED_REPORT_IS_KEPT` | 30 |
+| skip-after-checkpoint | `NOTHING_IS_DROPPED` | 2 |
+| skip-folder-sync | `ACKNOWLEDGED_SURVIVES` | 2 |
+| skip-the-gate | `ACKNOWLEDGED_REPORT_IS_KEPT` | 17 |
+| stale-query | `VERDICT_IS_FINAL` | 1 |
+| unavailable-is-absent | `UNAVAILABLE_IS_NOT_ABSENT` | 1 |
+| withhold-bases | `REDUNDANCY_RETURNS` | 0 |
 
 ## Sweeps
 

@@ -34,6 +34,8 @@ the bugs are also staged by hand where the table names a test.
 | 24 | 3301399 | `REDUNDANCY_RETURNS` | **A shard lost verdicts to one disk, and never served again.** A member that is fetching its ledger still takes entries, so the leader went on committing. Both followers then adopted a snapshot of the leader's and dropped their entries, and the leader's disk was emptied before either had that part of the ledger | A snapshot holds a state only once a second member has applied as far, and otherwise an older state with the entries since | `GroupTest` |
 | 25 | none | `LiveWaitTest` | A leader that could be heard but not hear stepped down after 250 ms, and its followers then waited 250 ms more. The test's two seeds had hidden it: of 40, three waited 500 ms or more on `b9b778a` | It tells them. The worst of 40 is now 300 ms | `LiveWaitTest` |
 | 26 | 4800789, with changes | `NOTHING_IS_DROPPED` | **A drain lost acknowledged events.** They were on the drained node and on one that had just lost its disk, and the squad moved before that one had fetched them | A drain or rebalancing moves a squad only once its other nodes say that they have reconciled. A disk that is lost in the second before a move, while the third replica is behind, can still do it | `PlacementPlannerTest` |
+| 27 | 3320121, 3320293, 3320347, with retention | `EVIDENCE_EXPIRES` | False alarms. The check wanted evidence to expire up to a marker that a robot had sent before its spool was wiped, and whose events had not all arrived | It counts only markers that are durable with all their events | none |
+| 28 | 3342463, with changes | `VIOLATION_IS_PROVED` | A false alarm. Two open orders added the same name with different sensor ranges, and the oracle knows one row for each agent. Judged by the later row, the seed passes | The same name is drawn as the same robot | none |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The

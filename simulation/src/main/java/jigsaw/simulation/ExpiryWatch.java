@@ -218,6 +218,7 @@ final class ExpiryWatch {
                       stage.logs().get(agent).markers().values().stream()
                           .filter(marker -> mission.endOf(marker.window() + 2) <= needs.fromMs())
                           .filter(marker -> marker.lastSeq() < needs.fromSeq(agent))
+                          .filter(this::hasArrivedWhole)
                           .filter(
                               marker ->
                                   !mission
@@ -230,6 +231,16 @@ final class ExpiryWatch {
                     fine.run();
                   }
                 });
+  }
+
+  /** Not so for the last markers that a robot sent before its spool was wiped. */
+  private boolean hasArrivedWhole(Marker marker) {
+    return Copies.Item.all(
+            marker.agent(),
+            RangeSet.of(1, marker.lastSeq()),
+            RangeSet.of(marker.window(), marker.window()))
+        .stream()
+        .allMatch(item -> stage.copies().durableMicros(item) <= stage.world().nowMicros());
   }
 
   private RangeSet expiredOf(int agent) {

@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import jigsaw.core.change.Statement;
@@ -43,7 +44,9 @@ final class RandomChange {
         .filter(agent -> listed.add(agent.name()))
         .forEach(agent -> agents.add(changed(agent, agent.name(), random)));
     if (random.nextBoolean()) {
-      AgentSpec drawn = RandomMission.of(random).agents().getFirst();
+      // Two open orders may add the same name, and the check's oracle knows one sensor for each.
+      long robotSeed = 31L * Objects.hashCode(current.agents().getFirst().start()) + agents.size();
+      AgentSpec drawn = RandomMission.of(new Random(robotSeed)).agents().getFirst();
       agents.add(
           changed(drawn, "agent-" + agents.size(), random)
               .withKey(Setup.key(agents.size()).publicBase64()));

@@ -48,6 +48,7 @@ Of the first 300 seeds, three showed the limit on stale nodes above; the check n
 | 900 back-dated agents with 396 battery swaps a minute, each without a link while it is off; 274 end that way | no Unknown; every verdict equals that of `jigsaw check` |
 | the same live for two minutes: 450 swaps a minute, 293 off at once | the feed carried no Unknown; all 5,400 verdicts equal those of `jigsaw check` |
 | the standard load on 4 cores a node, with a tenth of all places copied | the judge passed; worst live wait 518 ms around the change, 142 ms during a backup, 315 ms while a node was drained |
+| the standard load, with a fourth node | the judge passed; worst 635 ms during a rebalancing of 13 s, with the agents' own lines late, and 396 ms in a rolling restart |
 
 That change first cost 1.7 s: 6,000 agents fetched about 200 MB of briefings within two seconds, and their own lines ran
 0.8 s late. Briefings are now compressed and paced. A lookback of hours at the standard load has not been measured.

@@ -12,7 +12,7 @@ machine, with async-profiler in each node. The judge passed each. Figures are th
 ```
 
 **Totals of different runs cannot be compared.** Builds ran on the other cores, and share the last cache. The same 600
-signature checks a second took from 56 to 83. So most options were tried on one node of a run and held against the
+signature checks a second took from 56 to 90. So most options were tried on one node of a run and held against the
 other two, and the rest are judged by their own part of the profile.
 
 ## Up to 0.1.0
@@ -51,7 +51,8 @@ version 1 the paused node also led the shard.
 | worst wait after the kill, ms | 189 | 107 |
 
 The node that came back stalled again while it caught up, and its peers probably nudged every standby link a second time.
-They now keep quiet about such a node for 8 s.
+They now keep quiet about such a node for 8 s. In one later run the worst wait was 153 ms as a pause began and 58 as it
+ended, 172 with a slow disk, and 319 with a node cut off.
 
 The price: if only the path between an agent and its node fails, no replica knows, and a piece that is not urgent is
 resent after 1.35 s and not 0.35. Urgent events are acknowledged and resent as before.
@@ -87,7 +88,7 @@ resent after 1.35 s and not 0.35. Urgent events are acknowledged and resent as b
 
 - That syncs were the main cost. At `baseline` the journal threads had 250 and the stripes 3,350.
 - That cache misses would yield to huge pages and compressed pointers. Neither collector that has them was much cheaper.
-- That the compiler takes half a core. It does for the first minute. After two it takes under 100.
+- That the compiler takes half a core. It does for the first minute. After that it takes about 100.
 - That decoding took 70 ns an event. Half of that was the first touch of a new heap's pages.
 
 ## High rates
@@ -96,29 +97,43 @@ With 600 agents at 1,000 events a second, no replay, data in memory and no judge
 events for each CPU-second. The stripes had 716 of it: the fold 345, decoding 58 and the store 20. Packing
 [segments](evidence-storage.md) has since added 65.
 
+## Result
+
+**These runs miss the target.** The two builds ran at the same time, each on its own ten cores, for 100 s and with no
+profiler. The later one also has the work on the fold, the reports and the shard. The signature threads took about 70 in both,
+against 56 when the machine was quiet.
+
+| | 0.1.0 | `f81539c` |
+|---|---|---|
+| cluster, cores, warm-up included | 2.91 | 2.54 |
+| the same in the last 30 s or so | 2.50 | 2.11 |
+| of which the stripes | 1.72 | 1.35 |
+| disk bytes for each event and copy | 15.0 | 11.3 |
+| radio bytes for each event | 19.8 | 17.2 |
+
 ## What is left
 
-**These runs do not show the target met.** The later one took 2.73 cores over its 130 s, warm-up included, and two of
-its nodes had compiler options from the table above. It ran on a busier machine, as its signatures show.
+`f81539c`, 55 s to 115 s into a run of 130 s. The machine was at its slowest, with the signature threads at about 80, so
+read the shares.
 
-| work | 0.1.0, 20 to 60 s into the load | `6eea68a`, 55 to 115 s |
+| work | thousandths of a core | share |
 |---|---|---|
-| kernel: sending, which on loopback includes delivering | 234 | 137 |
-| kernel: receiving | 64 | 56 |
-| kernel: sleeping, waking and the rest | 201 | 230 |
-| disk: writes and syncs | 138 | 113 |
-| cryptography: Ed25519 | 57 | 63 |
-| cryptography: TLS and SHA-256 | 77 | 83 |
-| JVM: the collector and its slow barriers | 171 | 210 |
-| JVM: the compiler | 213 | 83 |
-| Netty | 238 | 248 |
-| ours: folding, on three replicas | 409 | 429 |
-| ours: sessions, decoding, offers and receipts | 207 | 273 |
-| ours: the store | 91 | 103 |
-| ours: reports and the shard | 175 | 220 |
-| ours: the feed and all else | 58 | 63 |
-| all | 2,335 | 2,313 |
+| kernel: sending, which on loopback includes delivering | 158 | 6% |
+| kernel: receiving | 61 | 2% |
+| kernel: sleeping, waking and the rest | 252 | 10% |
+| disk: writes and syncs | 131 | 5% |
+| cryptography: Ed25519 | 71 | 3% |
+| cryptography: TLS and SHA-256 | 89 | 3% |
+| JVM: the collector and its slow barriers | 234 | 9% |
+| JVM: the compiler | 141 | 5% |
+| Netty | 262 | 10% |
+| ours: folding, on three replicas | 472 | 18% |
+| ours: sessions, decoding, offers and receipts | 293 | 11% |
+| ours: reports and the shard | 248 | 10% |
+| ours: the store | 111 | 4% |
+| ours: the feed and all else | 74 | 3% |
 
-The kernel, the disk and the cryptography have 30%, the JVM and Netty 23%, and our code 47%. No method of ours has 2%.
-The cost follows frames and not events, and appears to be cache misses: a replica meets each agent's state cold, 0.4 s
-after it last saw it. Only fewer frames would change that much, and a piece must leave its agent within 250 ms.
+So the rest is **not** shown to be the kernel's, the disk's or the cryptography's. They have 29%, the JVM and Netty 25%,
+and our code 46%, where an earlier profile found no method with 2%. The cost follows frames and not events, and appears to
+be cache misses: a replica meets each agent's state cold, 0.4 s after it last saw it. Only fewer frames would change that
+much, and a piece must leave its agent within 250 ms.

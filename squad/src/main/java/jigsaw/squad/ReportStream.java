@@ -29,8 +29,8 @@ final class ReportStream {
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
 
-  /** Coverage completes no violation, so a slow shard that gets nothing else upsets later. */
-  private static final long COVERAGE_PATIENCE_MS = 1000;
+  /** What even a report of mere coverage, or to a shard that is only slow, may take. */
+  private static final long LONGEST_WAIT_MS = 1000;
 
   private static final long TERM_MEMORY_MS = 3000;
 
@@ -46,7 +46,7 @@ final class ReportStream {
 
   /** {@code vouched} are the facts that it leaves to another replica, unless the shard refuses. */
   private record Sent(
-      long number, long lateAtMs, Report report, List<Fact> vouched, byte[] message) {}
+      long number, long sentMs, Report report, List<Fact> vouched, byte[] message) {}
 
   /** What leaves at the end of the present task. It never holds coverage. */
   final Outbox urgent = new Outbox();
@@ -189,8 +189,8 @@ final class ReportStream {
       progressMs = stripe.nowMs();
       resendAtMs = stripe.nowMs() + patienceMs;
     }
-    long lateAtMs = stripe.nowMs() + (report.hasState() ? FIRST_PATIENCE_MS : COVERAGE_PATIENCE_MS);
-    unacknowledged.add(new Sent(nextNumber++, lateAtMs, report, leftOut, message));
+
+    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, leftOut, message));
     unacknowledgedBytes += message.length;
     stripe.count(Counters.Name.REPORTS, 1);
     stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
@@ -345,10 +345,16 @@ final class ReportStream {
     }
   }
 
+  /**
+   * While acknowledgements still come, the shard is merely slow, and more speakers would slow it
+   * more.
+   */
   private boolean isLate() {
     long nowMs = stripe.nowMs();
+    boolean stalled = nowMs - progressMs > FIRST_PATIENCE_MS;
     for (Sent sent : unacknowledged) {
-      if (nowMs > sent.lateAtMs()) {
+      long allowedMs = stalled && sent.report().hasState() ? FIRST_PATIENCE_MS : LONGEST_WAIT_MS;
+      if (nowMs - sent.sentMs() > allowedMs) {
         return true;
       }
     }

@@ -137,7 +137,9 @@ final class Reports implements FoldSink {
       boolean wasHinted = hinted[shard];
       hinted[shard] = stripe.nowMs() - hintedMs[shard] < HINT_LIFE_MS;
       if (wasHinted && !hinted[shard]) {
-        sinks.values().stream().filter(SquadReports::isSpeaking).forEach(SquadReports::release);
+        sinks.values().stream()
+            .filter(SquadReports::isSpeaking)
+            .forEach(SquadReports::releaseState);
         streams.get(shard).sendBatch();
       }
     }

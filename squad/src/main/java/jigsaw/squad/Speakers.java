@@ -17,6 +17,11 @@ final class Speakers {
   /** How long after a round its vouch may come. */
   private static final long PATIENCE_MS = 2000;
 
+  /**
+   * A hiccup is over by then, and the speaker's coverage has done. Nodes hiccup at a window's end.
+   */
+  private static final long COVER_AFTER_MS = 1500;
+
   /** Spreads the squads' rounds. */
   private static final long STAGGER_MS = 1733;
 
@@ -70,6 +75,13 @@ final class Speakers {
       if (squad.reports.setSpeaking(squad.speaker || !allSteady)) {
         tookOver = true;
         squad.fold.foldDeferred();
+      }
+      if (!squad.reports.isSpeaking()) {
+        squad.quietAtMs = nowMs;
+      }
+      boolean lasts = nowMs - squad.quietAtMs > COVER_AFTER_MS || squad.hasSilentPeer(nowMs);
+      if (squad.reports.setCovering(squad.reports.isSpeaking() && (squad.speaker || lasts))) {
+        tookOver = true;
         squad.fold.reportOutline();
       }
       if (squad.reports.isSpeaking()) {
@@ -87,6 +99,7 @@ final class Speakers {
     squad.setAsideAtMs = nowMs + roundMs + PATIENCE_MS;
     long offsetMs = STAGGER_MS * squad.index;
     if (Math.floorDiv(nowMs + offsetMs, roundMs) != Math.floorDiv(tickedMs + offsetMs, roundMs)) {
+      squad.reports.releaseState();
       squad.fold.reportOutline();
       if (squad.speaker) {
         drafts.add(new Draft(squad, nowMs));

@@ -25,6 +25,9 @@ final class SquadReplica {
   /** While it does not speak, when it next sets its facts aside for the speaker to vouch for. */
   long setAsideAtMs;
 
+  /** When it last left the speaking to another replica. */
+  long quietAtMs = Long.MIN_VALUE / 2;
+
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   boolean reconciled;
 
@@ -48,6 +51,15 @@ final class SquadReplica {
       heard += peer.isHeard(nowMs) ? 1 : 0;
     }
     return heard;
+  }
+
+  boolean hasSilentPeer(long nowMs) {
+    for (Peer peer : peers) {
+      if (nowMs - peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean arePeersSteady() {

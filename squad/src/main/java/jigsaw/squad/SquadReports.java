@@ -29,6 +29,7 @@ final class SquadReports implements FoldSink {
   private Outbox held = new Outbox();
   private @Nullable SetAside setAside;
   private boolean speaking = true;
+  private boolean covering = true;
 
   SquadReports(Reports reports) {
     this.reports = reports;
@@ -43,8 +44,15 @@ final class SquadReports implements FoldSink {
     boolean begins = speaks && !speaking;
     speaking = speaks;
     if (begins) {
-      release();
+      releaseState();
     }
+    return begins;
+  }
+
+  /** Says whether it sends coverage too, and returns whether it has only now begun to. */
+  boolean setCovering(boolean covers) {
+    boolean begins = covers && !covering;
+    covering = covers;
     return begins;
   }
 
@@ -64,12 +72,16 @@ final class SquadReports implements FoldSink {
 
   /** Passes all that is held to the next batch. */
   void release() {
+    releaseState();
+    release(heldCoverage);
+  }
+
+  void releaseState() {
     if (setAside != null) {
       release(setAside.state);
       setAside = null;
     }
     release(held);
-    release(heldCoverage);
   }
 
   private void release(Outbox outbox) {
@@ -129,7 +141,7 @@ final class SquadReports implements FoldSink {
   @Override
   public void coverage(Coverage coverage) {
     heldCoverage.coverage(coverage);
-    if (speaking) {
+    if (covering) {
       release();
     }
   }
@@ -137,7 +149,7 @@ final class SquadReports implements FoldSink {
   @Override
   public void outline(Outline outline) {
     heldCoverage.outline(outline);
-    if (speaking) {
+    if (covering) {
       release();
     }
   }

@@ -117,6 +117,18 @@ class ReportingTest {
   }
 
   @Test
+  void aHiccupMakesTheOthersSendTheirFactsButNoCoverage() {
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(0, List.of());
+    long before = cluster.counter(2, Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER);
+    cluster.node(0).disk().holdSyncs(300);
+    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
+    cluster.await(() -> shard.nodesThatSentFacts.contains(2), 500);
+    world.runFor(500);
+    assertThat(cluster.counter(2, Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER)).isEqualTo(before);
+  }
+
+  @Test
   void reportsFindANewLeader() {
     shard.elect(5);
     cluster.node(4).crash();

@@ -29,6 +29,13 @@ final class Hints {
   private final List<Docket> dockets;
   private final BitSet maybeHot = new BitSet();
 
+  /**
+   * The places found crowded in the present second. Counting is too slow to do after each entry.
+   */
+  private final BitSet crowded = new BitSet();
+
+  private long countedInSecond;
+
   Hints(Rulebook rulebook, List<Docket> dockets) {
     this.mission = rulebook.mission();
     this.roster = rulebook.roster();
@@ -52,17 +59,23 @@ final class Hints {
   }
 
   HotPlaces hotPlaces(long nowMs) {
+    if (nowMs / 1000 != countedInSecond) {
+      countedInSecond = nowMs / 1000;
+      crowded.clear();
+    }
     Set<Long> hot = new HashSet<>();
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
       Docket docket = dockets.get(i);
       PlaceState place = docket.findings().state();
       // A broken place stays near its limit for a whole lookback, and this runs after every entry.
-      if (!canStillBreak(docket, nowMs)) {
+      if (crowded.get(i) || !canStillBreak(docket, nowMs)) {
         continue;
       }
       if (!place.nearLimit(nowMs)) {
         maybeHot.clear(i);
-      } else if (!isCrowded(place, nowMs)) {
+      } else if (isCrowded(place, nowMs)) {
+        crowded.set(i);
+      } else {
         hot.add(docket.hotKey());
       }
     }

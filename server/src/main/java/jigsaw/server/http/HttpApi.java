@@ -42,7 +42,7 @@ public final class HttpApi implements AutoCloseable {
   public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
     BackupEndpoint backup = new BackupEndpoint(node.name(), services.administration(), data);
     Supplier<Selections> selections =
-        new Derived<>(services.administration()::current, now -> new Selections(now.mission()));
+        Derived.ofMission(services.administration()::current, Selections::new);
     operator =
         new OperatorEndpoints(
             node, services, selections, new FileDisk(node.data().resolve("operator")));
@@ -97,14 +97,13 @@ public final class HttpApi implements AutoCloseable {
     MissionQueries queries = services.queries();
     Administration administration = services.administration();
     Supplier<Configuration> current = administration::current;
-    Supplier<VerdictJson> json = new Derived<>(current, now -> new VerdictJson(now.mission()));
+    Supplier<VerdictJson> json = Derived.ofMission(current, VerdictJson::new);
     FeedEndpoints feed = new FeedEndpoints(queries, json);
+    Supplier<Roster> roster = Derived.ofMission(current, Roster::new);
     Supplier<NodeEndpoints> self =
         new Derived<>(
             current,
-            now ->
-                new NodeEndpoints(
-                    node.name(), now.mission(), new Roster(now.mission()), services, disk));
+            now -> new NodeEndpoints(node.name(), now.mission(), roster.get(), services, disk));
     AdminEndpoints admin = new AdminEndpoints(administration);
     ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =

@@ -56,7 +56,7 @@ final class OperatorEndpoints implements AutoCloseable {
     this.queries = services.queries();
     this.current = services.administration()::current;
     this.selections = selections;
-    names = new Derived<>(current, now -> new Names(now.mission()));
+    names = Derived.ofMission(current, Names::new);
     cluster =
         new Derived<>(
             current,

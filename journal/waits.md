@@ -52,6 +52,8 @@ has. Within 2 s, 99.6% were decided with a spread of 400 ms, 99.0 to 99.8% with 
 - The proxy on the agents' own thread would be much cheaper. The generator went from 5.8 cores to 5.6. Half its time was
   the kernel's TCP; a Unix socket and fewer urgent frames took it to 4.6, and it takes 3.4 once compiled.
 - Fewer snapshots cost nothing. With one for each 20,000 entries a restarted member replayed its log for 12 s.
+- A snapshot could be taken at any entry. MicroRaft leaves holes in its log when two are close (seed 7300037).
+- Budgets that waited for lazy emissions needed a wider margin for hints. Three seconds in place of one did not help them.
 - Run 6 showed a late wait of 29.7 s, where the p99 was 1.0 s. The likely cause is a marker caught by a second jam,
   which the stopwatch allowed for in Violations only. It now does in Clears too, and the three five-minute runs showed none.
 
@@ -70,17 +72,36 @@ A region's replay has [its own page](replay.md).
 | all 6,000 agents reconnect | 7: `--preset reconnect --duration 60s` | worst 1.4 s |
 | live waits while a squad replays | 8, 9, 11 | worst 73, 42 and 84 ms, of 7 to 10 samples each |
 
+## Snapshots, consoles and the last milliseconds
+
+These runs are `./jigsaw bench --console` with four cores for each node. All but run 17 were of a scratch build that stamped
+each stage of each wait, and the judge passed them all. Runs 15 to 18 had a machine to themselves, with slower syncs: 0.43 ms
+against 0.25 at the median. A budget's first windows were the worst set in every run but the first two.
+
+| run | after | seed, length | p99, worst rule |
+|---|---|---|---|
+| 13 | nothing (0.1.0) | 8, 100 s | 118 |
+| 14 | snapshots and scans in slices | 8, 100 s | 15 |
+| 15, 16 | the stripes' status in slices; quiet replicas fold late and send less | 8 and 9, 300 s | 46 and 32 |
+| 17, 18 | entries sent after a read; a wider margin for hints | 8 and 9, 300 s | 30 and 39 |
+| 19 | the same | 11, 160 s | 155, the second worst of 170 |
+
+| cause | seen as | remedy |
+|---|---|---|
+| A scan queued its next slice as a task, and Netty runs all tasks before it reads a socket | commits of 30 to 130 ms | `Slices`, by timer. The status no longer lists blockers of the open window |
+| A snapshot of 1 MB, in cold code | 100 to 280 ms | Encode in slices, each part before it changes. A burst of reports can still force 20 ms of it. A shadow state would have doubled the shard's CPU |
+| `/v1/node` walked all agents on each stripe | 8 to 20 ms | A squad at a time |
+| MicroRaft held entries behind a linearizable read until its next heartbeat | commits of 40 to 50 ms | Send them when the follower answers |
+| A quiet replica put off folding a large emission that it had received itself. With three in one second, no urgent total had them all | one budget in a hundred at 80 to 175 ms, in runs 17 to 19 | It folds them at once. **Not yet measured** |
+| A restarted member applied its log in one task, and was taken for dead | leaders came and went | Slices, and a snapshot every 2,000 entries |
+
+With `--duration 90s --fault kill:n1@28s+3s --fault kill:all@58s+3s`, one member had caught up 4.3 s after its start. After
+all three were killed there was one election, and the leader led 3.2 s after the last process began. The squads took 6 s more.
+
 ## Open
 
-**The p99 is 46 to 69 ms, not 25.** The three long runs differ by no more than the machine's noise, so the changes of runs 9
-and 11 are not shown to help it. Nine in ten first windows outside the markers' second take under 17 ms. The rest:
-
-- The markers' half second, in which a budget's p50 doubles. The agents' threads lag then too: 6,000 of them share seven
-  cores, where real ones have their own.
-- A Raft snapshot holds the leader for 100 to 280 ms and then the followers, three times in five minutes. One outlasted
-  the heartbeat timeout, and cost 530 ms. It should be encoded in slices, or from a copy on a worker.
-- Syncs of 20 to 75 ms on the shared disk.
-- A crowd that is entered just before a window ends can be proved by the markers, which an ideal monitor has at once. That
-  is two or three samples in a run, of 19 to 66 ms. An agent in a hot cell could send its marker first.
-
-**A restarted member replays its Raft log for 12 to 20 s** while its stripes repair. The other two serve meanwhile.
+- The markers' half second, in which a budget's two commits take 20 to 30 ms on the slower disk.
+- A crowd that is entered just before a window ends is proved by the markers, which an ideal monitor has at once: two or three
+  samples in five minutes, of 25 to 60 ms. An agent cannot mark sooner, as its feed has yet to vouch for the window's end.
+- Two or three later windows of a budget in five minutes waited 55 to 70 ms for an agent to send. They were not traced.
+- The receiver's and the peer's syncs are still in series. Overlapping them would save under 1 ms here, and need another message.

@@ -177,6 +177,10 @@ final class Offers {
     if (superseded == null) {
       return false;
     }
+    if (entry.offer.urgent()) {
+      // The next urgent total that this replica sends must include it.
+      entry.agent.squad.fold.foldDeferredOf(entry.agent.index);
+    }
     run.without(superseded).forEach(entry.outcome::durable);
     if (!superseded.isEmpty()) {
       entry.outcome.contradicted(run.log(), superseded);

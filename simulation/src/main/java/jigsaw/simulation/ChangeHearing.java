@@ -36,9 +36,11 @@ final class ChangeHearing {
   private final Stage stage;
   private final Mission mission;
   private final Set<Integer> wiped;
+  private final boolean expiring;
   private final Map<Long, Reference> references = new HashMap<>();
 
-  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped) {
+  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped, boolean expiring) {
+    this.expiring = expiring;
     this.wiped = wiped;
     this.stage = stage;
     this.mission = mission;
@@ -84,7 +86,9 @@ final class ChangeHearing {
         placeOf(cell).span().edition() > 0
             && mission.rules().get(cell.rule).type().equals("collection");
     // ExpiryWatch checks where this cause may appear.
-    excused |= verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
+    excused |=
+        expiring
+            && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED);
     if (verdict.answer() == Answer.UNKNOWN && isBroken(cell, Reference::delivered) && !excused) {
       stage.referee().broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
     }

@@ -185,7 +185,7 @@ final class ChangeRun {
         .configuration()
         .audit()
         .forEach(entry -> stage.referee().note("audit: " + entry.order().action(), entry));
-    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped);
+    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped, expiry != null);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);
     hearing.judgeFinal(finals);

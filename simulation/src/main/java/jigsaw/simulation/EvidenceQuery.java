@@ -2,11 +2,14 @@ package jigsaw.simulation;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
+import jigsaw.mission.control.RetentionSetting;
 import jigsaw.server.Node;
 import jigsaw.squad.EvidencePage;
 
@@ -75,14 +78,22 @@ final class EvidenceQuery {
             if (page instanceof EvidencePage.Events(List<Event> events)) {
               take(fromSeq, events);
             } else if (page instanceof EvidencePage.Expired(long first, long last)) {
-              if (owed.nextPresent(fromSeq) < first) {
-                wrong(fromSeq, page.toString());
-              }
-              stage.referee().note("evidence read as expired", node);
-              readFrom(last + 1);
+              cluster.whenDone(
+                  running.squads().base(agent), base -> skipExpired(fromSeq, first, last, base));
             }
           });
     }
+  }
+
+  /** Only an order lets evidence expire, and only through a base, which ExpiryWatch judges. */
+  private void skipExpired(long fromSeq, long first, long last, Optional<Base> base) {
+    if (owed.nextPresent(fromSeq) < first
+        || RetentionSetting.keepMs(cluster.configuration()).isEmpty()
+        || base.filter(own -> own.expiredEvents().containsAll(first, last)).isEmpty()) {
+      wrong(fromSeq, "%d to %d as expired".formatted(first, last));
+    }
+    stage.referee().note("evidence read as expired", node);
+    readFrom(last + 1);
   }
 
   private void take(long fromSeq, List<Event> events) {

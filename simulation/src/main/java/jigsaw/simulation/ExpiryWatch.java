@@ -16,6 +16,8 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -82,8 +84,7 @@ final class ExpiryWatch {
         }
       }
       if (verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
-        boolean added =
-            mission.rules().get(verdict.rule()).places().get(verdict.place()).span().edition() > 0;
+        boolean added = looksBackBeforeItsPlace(mission, verdict);
         stage
             .referee()
             .note(
@@ -118,6 +119,13 @@ final class ExpiryWatch {
         .mapToLong(Event::seq)
         .max()
         .orElse(range.first());
+  }
+
+  private static boolean looksBackBeforeItsPlace(Mission mission, Verdict verdict) {
+    RuleSpec rule = mission.rules().get(verdict.rule());
+    Span span = rule.places().get(verdict.place()).span();
+    return span.edition() > 0
+        && verdict.toMs() - mission.windowMs() - rule.withinMs() <= span.fromMs();
   }
 
   private static boolean wasReserved(Verdict verdict, Verdict earlier) {

@@ -5,19 +5,21 @@ import gc
 import sys
 from pathlib import Path
 
-from .judge import CHECKS, Judge
+from .judge import Judge
 from .record import record
+from .tally import CHECKS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder, or a history to judge again")
-    parser.add_argument("--agents", default="1000")
-    parser.add_argument("--rate", default="5", help="events a second for each agent")
-    parser.add_argument("--duration", default="210s", help="the faults take about 170 s")
-    parser.add_argument("--start", default="+50s", help="the time in which to get ready")
+    parser.add_argument("--agents", default="6000")
+    parser.add_argument("--rate", default="20", help="events a second for each agent")
+    parser.add_argument("--duration", default="300s", help="the faults take 170 s or more")
+    parser.add_argument("--start", default="+140s", help="the time in which to get ready")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--base-port", type=int, default=18000, help="the first of 100")
+    parser.add_argument("--record-only", action="store_true", help="leave judging for later")
     options = parser.parse_args()
     if options.folder.exists():
         if not (options.folder / "run.json").exists():
@@ -26,7 +28,9 @@ def main() -> int:
         names = "agents", "rate", "duration", "start", "seed"
         workload = [f"--{name}={getattr(options, name)}" for name in names]
         record(options.folder.resolve(), workload, options.base_port)
-    gc.disable()  # Millions of events stay alive to the end, and form no cycles.
+    if options.record_only:
+        return 0
+    gc.disable()  # Millions of records stay alive to the end, and form no cycles.
     judge = Judge(options.folder)
     judge.judge()
     report(judge)

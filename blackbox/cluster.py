@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from itertools import permutations
 from pathlib import Path
 
-from .fleet import Json
+from .logs import Json
 from .relay import Relay
 
 JIGSAW = Path(__file__).resolve().parent.parent / "jigsaw"

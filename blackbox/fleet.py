@@ -6,11 +6,11 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import cache
 from pathlib import Path
-from typing import Any, NamedTuple
 
-Json = dict[str, Any]
-Point = tuple[int, int]  # Longitude and latitude, in units of 1e-7 degrees.
+from .logs import DETAILS, Json, Log, Point, point, read_logs
+
 NEVER = 2**62
 METRES_PER_UNIT = 6_371_000 * math.radians(1e-7)
 
@@ -20,12 +20,9 @@ def json_lines(path: Path) -> Iterator[Json]:
         yield from map(json.loads, lines)
 
 
+@cache
 def epoch_ms(text: str) -> int:
     return round(datetime.fromisoformat(text).timestamp() * 1000)
-
-
-def point(lon: float, lat: float) -> Point:
-    return round(lon * 1e7), round(lat * 1e7)
 
 
 @dataclass
@@ -72,30 +69,15 @@ class Rule:
     places: dict[str, Place]
 
 
-class Event(NamedTuple):
-    t: int
-    type: str
-    at: Point
-    kind: str | None
-    site: str | None
-    amount: int | None
-    until: int | None
-
-    @staticmethod
-    def parse(line: Json) -> "Event":
-        details = line.get("kind"), line.get("site"), line.get("amount"), line.get("until")
-        return Event(line["t"], line["type"], point(line["lon"], line["lat"]), *details)
-
-
 @dataclass
 class Agent:
-    """Event number `n` is `log[n - 1]`. A jam is `(from, to)`."""
+    """A jam is `(from, to)`."""
 
     home: Point
     max_speed: float
     kinds: frozenset[str]
     sensor_range: float
-    log: list[Event] = field(default_factory=list)
+    log: Log = field(default_factory=Log)
     jams: list[tuple[int, int]] = field(default_factory=list)
 
 
@@ -110,13 +92,14 @@ class Fleet:
         self.rules = {rule["name"]: _rule(folder, rule) for rule in rules}
         with (folder / settings["roster"]).open() as rows:
             self.agents = {row["agent"]: _agent(row) for row in csv.DictReader(rows)}
-        for line in json_lines(folder / "trace.jsonl"):
-            if "link" in line:
-                self._link(line)
-            elif line["type"] == "blind" or (line["type"] == "collect" and "site" not in line):
-                raise ValueError(f"the checker cannot judge {line}")
-            else:
-                self.agents[line["agent"]].log.append(Event.parse(line))
+        logs, links = read_logs(folder / "trace.jsonl")
+        for name, log in logs.items():
+            self.agents[name].log = log
+        for line in links:
+            self._link(line)
+        for details in DETAILS.values():
+            if details.type == "blind" or (details.type == "collect" and not details.site):
+                raise ValueError(f"the checker cannot judge {details}")
 
     def windows(self) -> range:
         return range(self.starts, self.ends, self.window)

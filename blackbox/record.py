@@ -9,7 +9,8 @@ from pathlib import Path
 from threading import Event, Timer
 
 from .cluster import JIGSAW, Cluster, now_ms, wait_until
-from .fleet import Json, epoch_ms
+from .fleet import epoch_ms
+from .logs import Json
 
 WINDOW_MS = 10_000
 FIRST_FAULT_MS = 15_000

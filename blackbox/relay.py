@@ -2,18 +2,23 @@
 
 import socket
 from contextlib import suppress
-from threading import Event, Thread
+from multiprocessing import get_context
+from threading import Thread
 
 
 class Relay:
-    """Forwards one loopback port to another. While cut it is silent, and loses what it is sent."""
+    """Forwards one loopback port to another. While cut it is silent, and loses what it is sent.
+
+    Each has a process of its own, so that neither the readers nor the other relays delay it.
+    """
 
     def __init__(self, port: int, target: int) -> None:
         self._target = target
         self._listener = socket.create_server(("127.0.0.1", port))
-        self._whole = Event()
+        processes = get_context("fork")
+        self._whole = processes.Event()
         self._whole.set()
-        Thread(target=self._accept, daemon=True).start()
+        processes.Process(target=self._accept, daemon=True).start()
 
     def cut(self) -> None:
         self._whole.clear()

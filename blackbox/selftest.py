@@ -8,8 +8,9 @@ from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from .fleet import Json
-from .judge import CHECKS, Judge
+from .judge import Judge
+from .logs import Json
+from .tally import CHECKS
 
 History = dict[str, list[Json]]
 MISSION = """starts: 1970-01-01T00:00:00Z

@@ -5,14 +5,18 @@ import gc
 import sys
 from pathlib import Path
 
+from .cluster import JIGSAW, Cluster
 from .judge import Judge
 from .record import record
+from .scripts import SCRIPTS
 from .tally import CHECKS
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m blackbox", description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder, or a history to judge again")
+    parser.add_argument("--script", choices=SCRIPTS, default="faults")
+    parser.add_argument("--release", type=Path, default=JIGSAW, help="the `jigsaw` to upgrade from")
     parser.add_argument("--agents", default="6000")
     parser.add_argument("--rate", default="20", help="events a second for each agent")
     parser.add_argument("--duration", default="300s", help="the faults take 170 s or more")
@@ -27,7 +31,9 @@ def main() -> int:
     else:
         names = "agents", "rate", "duration", "start", "seed"
         workload = [f"--{name}={getattr(options, name)}" for name in names]
-        record(options.folder.resolve(), workload, options.base_port)
+        history = options.folder.resolve()
+        cluster = Cluster(history, options.base_port, options.release.resolve())
+        record(history, workload, options.script, cluster)
     if options.record_only:
         return 0
     gc.disable()  # Millions of records stay alive to the end, and form no cycles.

@@ -24,6 +24,7 @@ class Judge(Tally):
         self.waits: list[tuple[int, int]] = []  # When a Violation was provable, and its wait.
         self.run: Json = json.loads((history / "run.json").read_text())
         self._history = history
+        self._named: dict[str, set[tuple[int, int]]] = defaultdict(set)  # By Violations at the end.
         self._fleet = Fleet(history / "fleet")
         self._acked = {
             name: array("q", [NEVER]) * len(agent.log) for name, agent in self._fleet.agents.items()
@@ -31,9 +32,9 @@ class Judge(Tally):
 
     def judge(self) -> None:
         self._check_acknowledgements()
+        outcomes = self._check_verdicts()
         self._check_evidence()
         self._check_lookups()
-        outcomes = self._check_verdicts()
         self._check_run(outcomes)
         self._check_waits(outcomes)
         self._check_progress(outcomes)
@@ -78,29 +79,41 @@ class Judge(Tally):
 
     def _check_evidence(self) -> None:
         path = self._history / "evidence.jsonl"
-        logs, others = read_logs(path) if self._is_recorded(path) else ({}, [])
-        self.expect("stored", not others, "no events:", others)
+        logs, expired = read_logs(path) if self._is_recorded(path) else ({}, [])
+        if self.run["script"] == "retention":
+            self.expect("run", bool(expired), "nothing has expired")
         self.expect("stored", logs.keys() <= self._acked.keys(), "events of unknown agents")
-        for name, agent in self._fleet.agents.items():
-            self.expect("stored", NEVER not in self._acked[name], name, "has unacknowledged events")
-            stored = logs.get(name, Log())
-            is_whole = stored.seqs == array("i", range(1, len(agent.log) + 1))
-            self.expect("stored", is_whole, name, "has lost or repeated events")
-            if is_whole:
-                self.expect("stored", stored == agent.log, name, "is altered", cases=len(stored))
+        expired_by_agent = defaultdict(list)
+        for run in expired:
+            expired_by_agent[run["agent"]].append(run)
+        for name, acked in self._acked.items():
+            self.expect("stored", NEVER not in acked, name, "has unacknowledged events")
+            shown = self._check_log(name, logs.get(name, Log()), expired_by_agent[name])
+            self.expect("stored", shown == list(range(1, len(acked) + 1)), name, "lost or repeated")
 
     def _check_lookups(self) -> None:
         for lookup in self._lines("lookups"):
             name, found = lookup["agent"], Log()
             for line in lookup["lines"]:
-                found.add(line)
-            log = self._fleet.agents[name].log
-            for seq, row in zip(found.seqs, found.rows(), strict=True):
-                self.expect("stored", seq <= len(log) and log.row(seq) == row, name, seq, "altered")
+                if "type" in line:
+                    found.add(line)
+            shown = self._check_log(name, found, [x for x in lookup["lines"] if "type" not in x])
             if lookup["exit"] != 4:
                 owed = {seq for seq, at in enumerate(self._acked[name], 1) if at < lookup["began"]}
-                absent = sorted(owed - set(found.seqs))
+                absent = sorted(owed - set(shown))
                 self.expect("stored", not absent, name, lookup["began"], absent)
+
+    def _check_log(self, name: str, stored: Log, expired: list[Json]) -> list[int]:
+        """Returns the numbers that are stored or said to have expired, in order."""
+        log, shown = self._fleet.agents[name].log, list(stored.seqs)
+        is_true = all(0 < seq <= len(log) for seq in shown) and stored == log.only(shown)
+        self.expect("stored", is_true, name, "has altered events", cases=len(shown))
+        for run in expired:
+            self.expect("stored", self.run["script"] == "retention", "with no retention:", run)
+            named = [r for r in self._named[name] if r[0] <= run["last"] and run["first"] <= r[1]]
+            self.expect("stored", not named, run, "though Violations name", named)
+            shown += range(run["first"], run["last"] + 1)
+        return sorted(shown)
 
     def _check_verdicts(self) -> dict[Subject, Outcome]:
         fleet = self._fleet
@@ -161,6 +174,8 @@ class Judge(Tally):
             self.expect("right", final["exit"] == 0, "the last query exited", final["exit"])
             for record in final["lines"]:
                 self.expect("right", record.get("evidence") == "complete", "at the end:", record)
+                for run in record.get("events", ()):
+                    self._named[run["agent"]].add((run["first"], run["last"]))
             finals.append(final | {"lines": self._by_place(final["lines"])})
         return finals
 

@@ -60,6 +60,12 @@ class Log:
         for name, column in vars(later).items():
             getattr(self, name).extend(column)
 
+    def only(self, seqs: list[int]) -> "Log":
+        if seqs == list(range(1, len(self) + 1)):
+            return self
+        columns = self.times, self.xs, self.ys, self.details
+        return Log(*(array(c.typecode, [c[seq - 1] for seq in seqs]) for c in columns))
+
     def rows(self) -> Iterator[tuple[int, int, int, int]]:
         return zip(self.times, self.xs, self.ys, self.details, strict=True)
 

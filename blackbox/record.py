@@ -11,6 +11,7 @@ from threading import Event, Timer
 from .cluster import JIGSAW, Cluster, now_ms, wait_until
 from .fleet import epoch_ms
 from .logs import Json
+from .scripts import SCRIPTS
 
 WINDOW_MS = 10_000
 FIRST_FAULT_MS = 15_000
@@ -18,13 +19,14 @@ RESUME_EVERY_S = 7
 DRAIN_S = 8
 
 
-def record(history: Path, workload: list[str], base_port: int) -> None:
+def record(history: Path, workload: list[str], script: str, cluster: Cluster) -> None:
     history.mkdir(parents=True)
     fleet = history / "fleet"
     subprocess.run([JIGSAW, "generate", fleet, "--preset", "standard", *workload], check=True)
     live_from = epoch_ms(json.loads((fleet / "workload.json").read_text())["live_from"])
-    cluster = Cluster(history, base_port)
-    run: Json = {"live_from": live_from, "faults": cluster.faults, "errors": []}
+    if script == "retention":
+        _shorten_lookback(fleet)
+    run: Json = {"script": script, "live_from": live_from, "faults": cluster.faults, "errors": []}
     try:
         cluster.create()
         clients = Clients(history, cluster)
@@ -36,7 +38,7 @@ def record(history: Path, workload: list[str], base_port: int) -> None:
                 pool.submit(clients.poll_evidence),
             ]
             try:
-                _play(history, cluster, live_from)
+                _play(history, cluster, live_from, script)
             except (OSError, RuntimeError, subprocess.SubprocessError) as error:
                 run["errors"].append(str(error))
             finally:
@@ -48,14 +50,22 @@ def record(history: Path, workload: list[str], base_port: int) -> None:
         cluster.down()
 
 
-def _play(history: Path, cluster: Cluster, live_from: int) -> None:
+def _shorten_lookback(fleet: Path) -> None:
+    """Nothing could expire within six hours. The planted collections rely on those."""
+    mission, planted = fleet / "mission.yaml", fleet / "planted.jsonl"
+    mission.write_text(mission.read_text().replace("within: 6h", "within: 30s"))
+    tasks = planted.read_text().splitlines(keepends=True)
+    planted.write_text("".join(task for task in tasks if json.loads(task)["rule"] != "jigsaw"))
+
+
+def _play(history: Path, cluster: Cluster, live_from: int, script: str) -> None:
     trace, acks = history / "fleet" / "trace.jsonl", history / "acks.jsonl"
-    command = [JIGSAW, "swarm", trace, "--cluster", cluster.folder, "--acks", acks]
+    command = [cluster.jigsaw, "swarm", trace, "--cluster", cluster.folder, "--acks", acks]
     with (history / "swarm.log").open("w") as log:
         swarm = subprocess.Popen([str(word) for word in command], stderr=log)
     try:
         time.sleep(max(0, live_from + FIRST_FAULT_MS - now_ms()) / 1000)
-        cluster.suffer()
+        SCRIPTS[script](cluster)
         if swarm.wait(timeout=600) != 0:
             raise RuntimeError(f"swarm exited {swarm.returncode}")
     finally:
@@ -69,6 +79,7 @@ class Clients:
         self.done = Event()
         self._history = history
         self._cluster = cluster
+        self._heard: dict[str, float] = {}
 
     def follow(self, name: str, resume_every_s: int | None) -> None:
         """Stamps each record of the feed. It may kill the reader and resume from its cursor."""
@@ -80,22 +91,27 @@ class Clients:
                 with subprocess.Popen(
                     command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
                 ) as watch:
-                    ender = Timer(resume_every_s or DRAIN_S, self._end, (watch, is_last))
+                    ender = Timer(resume_every_s or DRAIN_S, self._end, (name, watch, is_last))
                     ender.start()
                     last = ""
                     for line in watch.stdout or ():
                         if line.endswith("\n"):
                             out.write(f'{{"shown":{now_ms()},{line[1:]}')
                             last = line
+                            self._heard[name] = time.monotonic()
                     ender.join()
                 if last:
                     start = ["--cursor", json.loads(last)["cursor"]]
                 if is_last:
                     return
 
-    def _end(self, watch: "subprocess.Popen[str]", is_last: bool) -> None:
+    def _end(self, name: str, watch: "subprocess.Popen[str]", is_last: bool) -> None:
+        """A feed has no end, so the last reader goes on until it has been quiet for a while."""
         if is_last:
             self.done.wait()
+            heard = None
+            while heard != (heard := self._heard.get(name, 0)):
+                time.sleep(DRAIN_S)
         watch.kill()
 
     def poll_verdicts(self) -> None:

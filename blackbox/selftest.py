@@ -94,14 +94,14 @@ def right_history() -> History:
     return {name: deepcopy(lines) for name, lines in history.items()}
 
 
-def failed_checks(history: History) -> set[str]:
+def failed_checks(history: History, script: str = "faults") -> set[str]:
     faults = [
         {"kind": "kill", "nodes": ["n1"], "from": 36_000, "to": 48_000},
         {"kind": "pause", "nodes": ["n1", "n2"], "from": 51_000, "to": 53_000},
     ]
     places = {"features": [{"id": "p", "properties": {}, "geometry": SQUARE}]}
     files = {
-        "run.json": json.dumps({"live_from": 0, "faults": faults, "errors": []}),
+        "run.json": json.dumps({"script": script, "live_from": 0, "faults": faults, "errors": []}),
         "fleet/mission.yaml": MISSION,
         "fleet/roster.csv": ROSTER,
         "fleet/places.geojson": json.dumps(places),
@@ -169,6 +169,17 @@ class SelfTest(unittest.TestCase):
                 history = right_history()
                 corrupt(history)
                 self.assertEqual(failed_checks(history), set(checks.split()))
+
+    def test_only_what_no_violation_names_may_expire(self) -> None:
+        for index, script, checks in (
+            (3, "retention", set()),
+            (3, "faults", {"stored"}),
+            (2, "retention", {"stored"}),
+        ):
+            history = right_history()
+            seq = index + 1
+            history["evidence"][index] = {"agent": "a", "expired": True, "first": seq, "last": seq}
+            self.assertEqual(failed_checks(history, script), checks)
 
     def test_an_empty_history_fails(self) -> None:
         empty: History = {name: [] for name in right_history()}

@@ -1,0 +1,202 @@
+"""Promises that a generated fleet never calls on, each tried on a cluster with three agents."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+import unittest
+from pathlib import Path
+from tempfile import mkdtemp
+
+from .cluster import NODES, Cluster, now_ms, wait_until
+from .fleet import epoch_ms
+from .logs import Json, point
+from .wire import BUSY, COLLECT, EMIT, WINDOW_MS, Agent, Event, Refused
+
+BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
+PAST_MS = 1_800_000  # Many times the rules' lookbacks.
+DEADLINE_S = 5
+RULES = """
+window: 10s
+roster: roster.csv
+rules:
+  - {name: site, type: collection, places: places.geojson, kinds: [x, y], within: 20s}
+  - {name: zone, type: budget, places: places.geojson, under: 10, within: 20s}
+  - {name: cell, type: occupancy, places: places.geojson, at_most: 1}
+"""
+SQUARE = {
+    "type": "Polygon",
+    "coordinates": [[[1, 1], [1.001, 1], [1.001, 1.001], [1, 1.001], [1, 1]]],
+}
+INSIDE, OUTSIDE = point(1.00001, 1.0005), point(0.99999, 1.0005)
+
+
+def pieces(t: int, kind: str) -> list[Event]:
+    """Half of a Violation of each rule."""
+    return [
+        Event(t, INSIDE, COLLECT, texts=(kind, "p", "")),
+        Event(t, INSIDE, EMIT, amount=5),
+        Event(t + 2000, OUTSIDE),
+    ]
+
+
+class Cases(unittest.TestCase):
+    """Half an hour is sealed. In it, only `a` has entered the place, at `self.visit`."""
+
+    def setUp(self) -> None:
+        folder = Path(mkdtemp())
+        self.addCleanup(shutil.rmtree, folder)
+        self.sealed = now_ms() // WINDOW_MS * WINDOW_MS - WINDOW_MS
+        self.starts = self.sealed - PAST_MS
+        self.visit = self.starts + 103_000
+        self.a, self.b, self.c = self.agents = [Agent(folder, "m", name) for name in "abc"]
+        rows = [f"{a.name},s,r,1.0005,0.99999,20,x y,100,{a.public_key()}\n" for a in self.agents]
+        place = {"type": "Feature", "id": "p", "properties": {}, "geometry": SQUARE}
+        (fleet := folder / "fleet").mkdir()
+        (fleet / "mission.yaml").write_text(f"name: m\nstarts: {self.starts}{RULES}")
+        columns = "agent,squad,region,lat,lon,max_speed,kinds,sensor_range,key\n"
+        (fleet / "roster.csv").write_text(columns + "".join(rows))
+        places = {"type": "FeatureCollection", "features": [place]}
+        (fleet / "places.geojson").write_text(json.dumps(places))
+        self.cluster = Cluster(folder, BASE_PORT)
+        self.addCleanup(self.cluster.down)
+        self.cluster.up()
+        self.cluster.await_health()
+        for agent in self.agents:
+            self.connect(agent)
+            agent.record(Event(self.starts, OUTSIDE))
+        self.a.record(*pieces(self.visit, "x"))
+        for agent in self.agents:
+            agent.mark(self.starts, self.sealed)
+        wait_until(lambda: self.answers(self.starts, self.sealed) == {"clear"}, "the past")
+
+    def connect(self, agent: Agent, version: int = 2) -> None:
+        self.enterContext(agent.connected(self.cluster.folder / "ca.pem", BASE_PORT, version))
+
+    def ask(self, *words: str) -> list[Json]:
+        lines = subprocess.check_output(self.cluster.command(*words)).splitlines()
+        return [json.loads(line) for line in lines]
+
+    def verdicts(self, start: int, end: int, *options: str) -> list[Json]:
+        return self.ask("verdicts", "--from", str(start), "--to", str(end), *options)
+
+    def answers(self, start: int, end: int) -> set[str]:
+        return {r["answer"] for r in self.verdicts(start, end) if r["rule"] != "limits"}
+
+    def test_a_backdated_piece_contradicts_old_clears(self) -> None:
+        self.backdate_and_expect_contradictions()
+
+    def test_it_does_so_after_a_restart_with_an_empty_disk(self) -> None:
+        self.cluster.stop(*NODES)
+        shutil.rmtree(self.cluster.data("n1"))
+        self.cluster.up()
+        self.cluster.await_health()
+        self.connect(self.b)
+        self.backdate_and_expect_contradictions()
+
+    def test_it_does_so_after_retirement(self) -> None:
+        self.cluster.order("agent", "retire", "b")
+        self.backdate_and_expect_contradictions()
+
+    def backdate_and_expect_contradictions(self) -> None:
+        time.sleep(DEADLINE_S)
+        self.b.record(*pieces(self.visit + 1000, "y"))
+        time.sleep(DEADLINE_S)
+        records = self.verdicts(self.starts, now_ms())
+        marked = {
+            (record["rule"], (window - self.starts) // 1000, record["answer"])
+            for record in records
+            if record.get("contradicted")
+            for window in range(epoch_ms(record["from"]), epoch_ms(record["to"]), WINDOW_MS)
+        }
+        broken = {"site": (100, 110, 120), "zone": (100, 110, 120), "cell": (100,)}
+        self.assertEqual(marked, {(rule, s, "clear") for rule in broken for s in broken[rule]})
+        breaches = [record for record in records if record["answer"] == "violation"]
+        self.assertEqual({(r["rule"], r["place"]) for r in breaches}, {("limits", "b")})
+        self.assertEqual({c["rule"] for r in breaches for c in r["contradicts"]}, set(broken))
+        named = {
+            (run["agent"], seq)
+            for record in breaches
+            for run in record["events"]
+            for seq in range(run["first"], run["last"] + 1)
+        }
+        self.assertLessEqual({(agent, seq) for agent in "ab" for seq in (2, 3)}, named)
+        for record in self.verdicts(self.visit, self.visit + 1, "--rollup"):
+            self.assertTrue(record["answer"] != "clear" or record.get("contradicted"), record)
+        self.assertNotEqual(self.cluster.status()["answer"], "clear")
+
+    def test_a_routine_acknowledgement_is_held_a_second_at_most(self) -> None:
+        self.connect(self.a, version=1)
+        time.sleep(4)
+        self.assertLess(self.ack_wait_ms(self.a, urgent=False), 500, "version 1")
+        self.assertLess(self.ack_wait_ms(self.b, urgent=True), 500, "urgent")
+        self.assertLess(self.ack_wait_ms(self.b, urgent=False), 1500, "routine")
+        self.assertLess(self.ack_wait_ms(self.b, urgent=False, ping=True), 500, "after a Ping")
+
+    def ack_wait_ms(self, agent: Agent, urgent: bool, ping: bool = False) -> int:
+        began = now_ms()
+        agent.send(Event(began, OUTSIDE), urgent=urgent)
+        if ping:
+            time.sleep(0.15)
+            agent.ping()
+        agent.await_ack()
+        return now_ms() - began
+
+    def test_a_flood_is_refused_and_named_and_delays_nobody(self) -> None:
+        acknowledged = 0
+        with self.assertRaises(Refused) as refusal:
+            while acknowledged < 8000:
+                padding = json.dumps({"padding": os.urandom(2000).hex()})
+                self.c.record(*[Event(now_ms(), OUTSIDE, texts=("", "", padding))] * 4)
+                acknowledged = len(self.c.log)
+        self.assertEqual(refusal.exception.args, (BUSY,))
+        self.assertGreater(acknowledged * 4100, 16 << 20)
+        t = now_ms() - 2000
+        for agent, kind in (self.a, "x"), (self.b, "y"):
+            self.connect(agent)
+            agent.record(*pieces(t, kind))
+        wait_until(lambda: self.answers(t, t + 1) == {"violation"}, "Violations", DEADLINE_S)
+        problems = {(p["agent"], p["cause"]) for p in self.cluster.status()["problems"]}
+        self.assertEqual(problems, {("c", "flooding")})
+        self.assertGreaterEqual(len(self.ask("evidence", "--agent", "c")), acknowledged)
+
+    def test_one_live_backup_restores_all_before_it_and_clears_nothing_after(self) -> None:
+        backup = self.cluster.folder.with_name("backup")
+        evidence = self.ask("evidence")
+        self.cluster.order("cluster", "backup", str(backup), "--node", "n2")
+        self.assertIn("backup", json.dumps(self.ask("audit")))
+        for agent, kind in (self.a, "x"), (self.b, "y"):
+            agent.record(*pieces(self.sealed, kind))
+        self.cluster.stop(*NODES)
+        for node in NODES:
+            shutil.rmtree(self.cluster.data(node))
+        restore = "cluster", "restore", backup / "n2", self.cluster.data("n2").parent
+        subprocess.run([self.cluster.jigsaw, *restore], check=True, capture_output=True)
+        self.cluster.up()
+        self.cluster.await_health()
+        self.assertEqual(self.ask("evidence"), evidence)
+        self.assertEqual(self.answers(self.starts, self.sealed), {"clear"})
+        for agent in self.agents:
+            self.connect(agent)
+            agent.mark(self.sealed, self.sealed + WINDOW_MS)
+        time.sleep(DEADLINE_S)
+        self.assertEqual(self.answers(self.sealed, self.sealed + 1), {"unknown"})
+
+    def test_a_silent_agent_holds_up_expiry_of_what_it_could_complete(self) -> None:
+        end = self.sealed + WINDOW_MS
+        self.a.record(*pieces(self.sealed + 1000, "x"))
+        self.cluster.order("retention", "2s")
+        for _ in range(8):
+            self.a.mark(end - WINDOW_MS, end)
+            self.c.mark(end - WINDOW_MS, end)
+            time.sleep(max(0, end + WINDOW_MS - now_ms()) / 1000)
+            end += WINDOW_MS
+        lines = self.ask("evidence", "--agent", "a")
+        self.assertTrue(lines[0].get("expired"), lines)
+        self.assertEqual([line.get("seq") for line in lines[-3:]], [5, 6, 7])
+        self.connect(self.b)
+        self.b.record(*pieces(self.sealed + 2000, "y"))
+        late = self.sealed, self.sealed + 1
+        wait_until(lambda: self.answers(*late) == {"violation"}, "Violations", DEADLINE_S)
+        self.assertEqual(self.answers(self.starts, self.sealed), {"clear"})

@@ -92,7 +92,6 @@ against 0.25 at the median. A budget's first windows were the worst set in every
 | A snapshot of 1 MB, in cold code | 100 to 280 ms | Encode in slices, each part before it changes. A burst of reports can still force 20 ms of it. A shadow state would have doubled the shard's CPU |
 | `/v1/node` walked all agents on each stripe | 8 to 20 ms | A squad at a time |
 | MicroRaft held entries behind a linearizable read until its next heartbeat | commits of 40 to 50 ms | Send them when the follower answers |
-| A quiet replica put off folding a large emission that it had received itself. With three in one second, no urgent total had them all | one budget in a hundred at 80 to 175 ms, in runs 17 to 19 | It folds them at once. **Not yet measured** |
 | A restarted member applied its log in one task, and was taken for dead | leaders came and went | Slices, and a snapshot every 2,000 entries |
 
 With `--duration 90s --fault kill:n1@28s+3s --fault kill:all@58s+3s`, one member had caught up 4.3 s after its start. After
@@ -100,6 +99,11 @@ all three were killed there was one election, and the leader led 3.2 s after the
 
 ## Open
 
+- **The p99 is 30 to 39 ms over five minutes, not 25.** Two or three first windows of a budget in each of runs 17 to 19 waited
+  78 to 175 ms: a large emission reached the shard in about 5 ms, its zone did not turn hot, and lazy reports proved the breach.
+  Run 14, before quiet replicas folded late and receivers stopped reporting urgently, had none. The guess is that a quiet
+  replica's urgent total lacked a large emission that it had received itself. It now folds those at once, but that is not
+  measured, and a staged test of the guess passed without the change too.
 - The markers' half second, in which a budget's two commits take 20 to 30 ms on the slower disk.
 - A crowd that is entered just before a window ends is proved by the markers, which an ideal monitor has at once: two or three
   samples in five minutes, of 25 to 60 ms. An agent cannot mark sooner, as its feed has yet to vouch for the window's end.

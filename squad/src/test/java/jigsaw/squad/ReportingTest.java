@@ -53,18 +53,6 @@ class ReportingTest {
   }
 
   @Test
-  void anUrgentTotalIncludesWhatAQuietReplicaReceivedItself() {
-    TestLink toQuiet = cluster.connect(0, 1);
-    TestLink toSpeaker = cluster.connect(1, 0);
-    world.runFor(4100 - world.wallMs() % 1000);
-    toQuiet.sendUrgent(cluster.emission(0, 1, 50));
-    world.runFor(20);
-    world.machine(2).disk().holdSyncs(100);
-    toSpeaker.sendUrgent(cluster.emission(1, 1, 50));
-    cluster.await(() -> shard.hasViolation(0), 15);
-  }
-
-  @Test
   void anAgentInAZoneNearItsBudgetIsTold() {
     TestLink link = cluster.connect(0, 0);
     link.send(cluster.emission(0, 1, 99));

@@ -172,8 +172,10 @@ final class Offers {
   }
 
   private boolean settle(Pending entry, Parcel run) {
-    // The peer whose receipt this is has already sent what is urgent in it.
-    RangeSet superseded = replicas.settle(entry.agent, run, false);
+    // The peer whose receipt this is has sent what is urgent, but only the speaker's totals are
+    // whole.
+    boolean urgent = entry.offer.urgent() && entry.agent.squad.speaker;
+    RangeSet superseded = replicas.settle(entry.agent, run, urgent);
     if (superseded == null) {
       return false;
     }

@@ -45,3 +45,21 @@ crosses the proxy.
 **What did not help.** Sharing decoded names between events, and copying ASCII without encoding it: 67 ns an event to
 decode and hash before, and 68 after. Bursts of 100 ms would be cheaper still, but were not used, since they would also
 spare the cluster a sixth of its frames.
+
+**The highest rates**, one 30 s run each, on 16 cores of an idle 32-core AMD EPYC and its disk, warm-up included. The dark
+squad's ten minutes return at the same rate, on top of the live load.
+
+```sh
+taskset -c 0-15 ./jigsaw bench --agents 2400 --rate 1000 --duration 30s --processes 1 --lead 24s
+```
+
+| agents × rate | events a second | judge | worst live wait, ms | cluster; generator, cores |
+|---|---|---|---|---|
+| 6,000 × 300 | 1.8 million | passed | 654 | 8.9; 4.8 |
+| 6,000 × 360 | 2.16 million | failed: one Violation late | 10,063 | 9.4; 4.7 |
+| 2,400 × 1,000 | 2.4 million | passed | 3,217 | 9.3; 3.2 |
+| 3,000 × 1,000 | 3 million | not judged: stopped after 140 s, while reading back | | |
+
+Clears were late in both passing runs: 37% and 25% came within 2 s, and the replay took 17 and 28 s. At 1.8 million the six
+stripe threads were 90% busy, over half of that in the fold, and the nodes' collectors took 1.3 cores. Four stripes a node
+did not hold 3 million, in a run that shared the machine with another.

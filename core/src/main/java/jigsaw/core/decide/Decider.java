@@ -215,7 +215,7 @@ public final class Decider {
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
   public List<Verdict> decide(long nowMs) {
-    return decide(nowMs, Long.MAX_VALUE);
+    return decide(nowMs, Long.MAX_VALUE, true);
   }
 
   /**
@@ -224,17 +224,32 @@ public final class Decider {
    * the more is done, so that a log with long round trips keeps up too.
    */
   public List<Verdict> decideSome(long nowMs) {
+    return decide(nowMs, effortAt(nowMs), true);
+  }
+
+  /**
+   * The same for an entry of release 0.1.0. Its records have been shown, so they must come again in
+   * the same order, and members must agree whichever of that release's snapshots they had.
+   */
+  public List<Verdict> decideSomeAsVersionOne(long nowMs) {
+    List<Verdict> records = decide(nowMs, effortAt(nowMs), false);
+    for (int i = 0; i < dockets.size(); i++) {
+      toChange(i).forgetSettledRecords();
+    }
+    return records;
+  }
+
+  private long effortAt(long nowMs) {
     long fromMs = Math.max(now.nowMs(), choresResumeMs(nowMs));
     long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - fromMs, 0, MOST_EARNING_MS);
-    return decide(
-        nowMs, nowMs < choresResumeMs(nowMs) ? 0 : LEAST_EFFORT + EFFORT_PER_MS * waitedMs);
+    return nowMs < choresResumeMs(nowMs) ? 0 : LEAST_EFFORT + EFFORT_PER_MS * waitedMs;
   }
 
   private long choresResumeMs(long nowMs) {
     return mission.startOf(mission.windowOf(nowMs)) + QUIET_MS;
   }
 
-  private List<Verdict> decide(long nowMs, long effort) {
+  private List<Verdict> decide(long nowMs, long effort, boolean dropsBacklogs) {
     List<Verdict> records = begin(nowMs);
     Calendar before = now;
     advanceTo(Math.max(nowMs, before.nowMs()));
@@ -245,7 +260,8 @@ public final class Decider {
       agenda.addToAll(Agenda.JUDGE);
     }
     if (now.overdue() > before.overdue()
-        || (now.nowMs() / 1000 > before.nowMs() / 1000
+        || (dropsBacklogs
+            && now.nowMs() / 1000 > before.nowMs() / 1000
             && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
       keptFrom = keepableFrom();
       agenda.addToAll(Agenda.ANNOUNCE);
@@ -494,13 +510,6 @@ public final class Decider {
       }
     }
     hints.anyMayBeHot();
-  }
-
-  /** After an entry of release 0.1.0, so that members agree whichever of its snapshots they had. */
-  public void keepOnlyWhatVersionOneSaved() {
-    for (int i = 0; i < dockets.size(); i++) {
-      toChange(i).forgetSettledRecords();
-    }
   }
 
   private void advanceTo(long nowMs) {

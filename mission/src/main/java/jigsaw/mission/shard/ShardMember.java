@@ -150,10 +150,7 @@ public final class ShardMember implements StateMachine {
       state.apply(Edict.read(entry));
       queries.onApplied();
     } else {
-      state.apply(Entry.read(state.edition().rules(), entry), queries::onApplied);
-      if (entry[0] == Entry.FIRST_FORMAT) {
-        state.decider().keepOnlyWhatVersionOneSaved();
-      }
+      state.apply(entry, queries::onApplied);
     }
   }
 

@@ -144,13 +144,18 @@ final class ShardState implements ShardView {
   /**
    * Runs {@code show} whenever the ledger has grown by records that should not wait for the rest.
    */
-  void apply(Entry entry, Runnable show) {
+  void apply(byte[] encoded, Runnable show) {
+    Entry entry = Entry.read(edition.rules(), encoded);
     timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.begin(timeMs), timeMs);
     show.run();
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
-    ledger.append(decider.decideSome(timeMs), timeMs);
+    ledger.append(
+        encoded[0] == Entry.FIRST_FORMAT
+            ? decider.decideSomeAsVersionOne(timeMs)
+            : decider.decideSome(timeMs),
+        timeMs);
     show.run();
   }
 

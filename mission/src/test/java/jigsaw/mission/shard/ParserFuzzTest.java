@@ -68,15 +68,15 @@ class ParserFuzzTest {
 
   @Test
   void snapshots() {
-    state.apply(entry, () -> {});
-    state.apply(entry, () -> {});
+    state.apply(entry.toBytes(), () -> {});
+    state.apply(entry.toBytes(), () -> {});
     ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
   }
 
   @Test
   void ledgerBlocks() {
-    state.apply(entry, () -> {});
-    state.apply(entry, () -> {});
+    state.apply(entry.toBytes(), () -> {});
+    state.apply(entry.toBytes(), () -> {});
     ParserFuzzer.fuzz(
         ledger.recentFrom(0).stream().map(FeedBlock::payload).toList(),
         payload -> FeedBlock.parse(payload).records());

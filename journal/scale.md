@@ -1,6 +1,7 @@
 # Scale
 
-The standard load holds on three machines with one lost. **Ten times the fleet misses its target**: see below.
+The standard load holds on three machines with one lost. At ten times the fleet the judge passes the run and
+memory is within its target, but **the waits miss theirs by a factor of ten**.
 
 ## Hardware and method
 
@@ -18,8 +19,8 @@ All clocks were slewed to the reader's every 8 s, and were within 0.5 ms where s
 ```
 
 Judging in parts by region was not needed. The evidence audit is what splits, by agent; the verdicts of 144 million events
-are judged whole on one machine, in about two minutes. CPU includes warming up. Bytes are counted from the nodes' start, so
-they include the lead-in.
+are judged whole on one machine, in about two minutes. CPU includes warming up. For the standard load, bytes are counted
+from the nodes' start, so they include the lead-in.
 
 ## The standard load on three machines
 
@@ -32,7 +33,7 @@ Two load machines, 120 s. The judge passed every run. Waits are in ms; the media
 | one node lost | A | 14 to 21 | 263 | 264 | 953 | 2.63 | 1.01 | 14% |
 | the same, 40 ms between nodes | A | 144 to 260 | 364 | 555 | 981 | 2.23 | 1.02 | 13% |
 
-A is 140fcc3, and B is the build of run 5 below. The lost node was cut off in silence at 60 s, 6 s after the dark squad's
+A is 140fcc3, and B is the build of run 5 below; both are older than release 0.1.0. The lost node was cut off in silence at 60 s, 6 s after the dark squad's
 return, and came back after the end. For the last row each node delayed all that it sent by 19 ms, also to agents and the
 reader, and `heartbeat_ms` was 80. Its waits are several round trips: the copy, the report, the commit, and for a budget
 the inquiry.
@@ -49,12 +50,35 @@ An agents' process was not made smaller. Each plans the whole fleet and loads Ne
 
 ## Ten times the fleet
 
-60,000 agents and 1.2 million events a second for 120 s, from 12 or 13 load machines. No more than 29 node machines could
-be had, so the runs have 24 or 27. From run 3 on, one was destroyed 59 to 95 s in.
+60,000 agents and 1.2 million events a second for 120 s, from 12 or 13 load machines, on 24 or 27 nodes. From run 3 on,
+one node was destroyed 59 to 95 s in, and every load machine's audit passed. Runs 8 and 9 are the only ones that the judge
+passed. Run 9 has the default configuration, at a874ccc.
+
+| | target | run 9 | run 8: a heap of 4,000 MiB |
+|---|---|---|---|
+| live wait, median by rule | | 21 to 33 ms | 30 to 45 ms |
+| live wait, p99 of the worst rule | 100 ms | 963 ms | 825 ms |
+| worst in the 10 s after the loss | 1 s | 3.7 s; lost at 84 s, as the huge zone was attacked | 464 ms; lost at 62 s |
+| CPU | | 33.2 cores, 28 µs an event | 34.0 cores |
+| busiest node against the median | | 1.29 | 1.38 |
+| bytes into the mission tier | 2% | 9.4% | 8.0% |
+| late wait after the replay | 2 s | 2.1 s | 2.8 s |
+| decided within 2 s | 99% | 94.1% | 96.1% |
+| memory of a node | 2 GiB | 1,692 MiB | 3,009 MiB |
+| lateness of the agents' lines, p99 on the worst load machine | | 114 ms | 381 ms |
+
+The target for CPU is within 25% of the standard load's for each event. This build was not run at the standard load on
+these machines in the same series; the older builds above took 22 and 26 µs.
+
+**The pass is narrow.** It is one run of each configuration, and run 7, with the same heap as run 9, failed. The late
+Violations of run 7 came while a node had only 3 to 6% of its CPU idle: 24 to 36 s after the cold start, and after the loss
+of its partner. The host then took 8 to 15% of the machine, the kernel and the tunnel about 30%, and after the cold start the compiler about
+half a core. Its two stripes ran about half of the time or less. In run 9 the survivor again had 3% idle when the slowest
+Violations came.
 
 **A run that failed the judge gives no figure.** These numbers only show what each change did. In every judged run, the
-only faults listed were late Violations: all 2,304,867 verdicts were right in the end. From run 3 on every load machine's
-audit was read and passed, and the destroyed node's squads had three copies again by themselves.
+only faults listed were late Violations: all 2,304,867 verdicts were right in the end. Bytes are counted from the nodes'
+start, so they include the lead-in.
 
 | run | nodes | what had changed | Violations over 5 s late, of 17,546 | median, ms | p99, s | cores | busiest / median | bytes to the mission tier |
 |---|---|---|---|---|---|---|---|---|
@@ -63,25 +87,28 @@ audit was read and passed, and the destroyed node's squads had three copies agai
 | 3 | 27 | triage and slices bounded | 251 | 29 to 43 | 19 | 38.1 | 1.52 | 697% |
 | 4 | 27 | resends paced; `heartbeat_ms=100`; a soft heap limit of 960 MiB, by mistake | 210 | 39 to 55 | 11 | 44.3 | 1.50 | 192% |
 | 5 | 27 | the soft limit follows the heap | 20 | 29 to 41 | 6.8 | 37.5 | 1.26 | 126% |
-| 6 | 27 | 2222cba, with the latest work on the waits | 24 | 24 to 35 | 2.0 | 36.2 | 1.18 | 137% |
+| 6 | 27 | 2222cba, with the latest work on the waits; 4.2 GiB a node | 24 | 24 to 35 | 2.0 | 36.2 | 1.18 | 137% |
+| 7 | 27 | b52f438: outlines, vouches, no hints for the huge zone, a heap of 1,490 MiB; a profiler on nine nodes | 5 | 21 to 33 | 1.8 | 31.7 | 1.46 | 15% |
+| 8 | 27 | hiccups send no coverage; no profiler; a heap of 4,000 MiB | 0 | 30 to 45 | 0.8 | 34.0 | 1.38 | 14% |
+| 9 | 27 | the default heap again | 0 | 21 to 33 | 1.0 | 33.2 | 1.29 | 15% |
 
-Run 6 against the targets, for what a failed run is worth:
+### The huge zone
 
-| | target | run 6 |
-|---|---|---|
-| live wait, p99 | 100 ms | 2.0 s |
-| worst in the 10 s after the loss | 1 s | 13.9 s. The loss came at 95 s, in the trouble described next; in run 5 it came at 59 s, and the worst was 1.2 s |
-| CPU for each event | within 25% of the standard load's | 30 µs, against 26 (B) and 22 (A) |
-| late wait after the replay | 2 s | 1.3 s |
-| decided within 2 s | 99% | 94.9% |
-| memory of a node | 2 GiB | 4.2 GiB |
+The twelve slowest Violations of run 6 became provable just after the attack on the huge zone. A zone that was broken
+stayed hot to the end of that window, for the sake of the unsettled one before it. So for 6 s every emission of 24,000
+agents had its own syncs and three reports.
 
-The twelve slowest Violations of run 6 became provable 89 to 96 s in, just after the attack on the huge zone at 84 s. Run 5
-was late at three of the same cells, and also 12 to 22 s after its cold start. Run 6 logged no shard election in the live
-part, but some nodes had only 4 to 17% of their CPU idle around then. The likely cause, which no profile has confirmed: when that zone
-is near its budget, the emissions of 24,000 agents all become urgent, and their trios have no room for that. The agents
-were a limit too: four load machines played their lines 52 to 166 ms late at p99. One node of run 6, the destroyed one, was
-an 8-core machine with four cores switched off.
+| option | why not, or why |
+|---|---|
+| Share out the room among squads and agents | A share helps while there is room. The last piece comes when there is none, and then every agent is urgent again |
+| Hint the agents, but batch in the squads | By estimate 70% more batches, on nodes with a third of their CPU idle |
+| Report every 50 ms instead of 175 near such a zone | By estimate 60 ms off one verdict, for 3.5 times the totals on the busiest shard |
+| **No hints for a zone of over 1,000 agents, and none 1 s after any zone is broken** | Chosen, and the only one built. Large emissions stay urgent |
+
+The price shows at a tenth of the size (`bench --preset tenfold --agents 6000 --duration 60s`, one run each, the second
+limited by the generator). The huge zone's own Violation took 199 ms instead of 37. Two other Violations within half a
+second of it had taken 206 and 81 ms, and now none near it took over 22 ms. In run 8 none of the twelve slowest
+Violations came in the 20 s after the attack.
 
 ### What did not scale
 
@@ -92,30 +119,33 @@ an 8-core machine with four cores switched off.
 | For each urgent report, triage went through all uncommitted facts of the huge zone. It held the Raft thread for up to 7 s, and the next leader inherited more | It weighs at most 256 facts of a place |
 | A slice of chores grew with the time since the last one, so a slow slice earned a slower one | The growth is bounded, and squads out of reach are passed over by one box |
 | Each stripe resent its whole window of 2 MiB to a slow or new leader: up to 650 MB from one node in a run | 16 KiB for each acknowledgement |
+| Every shard got every agent's coverage from three replicas | Far shards get an outline, and only the speaker sends ([coverage.md](coverage.md)) |
+| Each of 1,800 replicas answered the huge zone's inquiry, and again at each retry | Speakers answer first, and a retry goes to the squads that have not |
+| One slow shard made every stripe unsteady, and then all three replicas reported all | A report of mere coverage, or to a shard that still acknowledges, has 1 s. A hiccup sends facts but no coverage |
+| The heap grew with the fleet, though the roster's part is under 200 MB | It follows the node's share of the agents: 1,490 MiB instead of 6,000. The collector then runs every 3 s, for about half a second |
+| Replacing a node changed the configuration dozens of times, and each time every request rebuilt the roster's names. In run 7 several shards lost their leader over it | They are built once for each mission version. No group elected a leader during run 9's replacement |
 
 Still open:
 
-- A hot zone makes every emission in it urgent, however many agents that is.
-- Bytes into the mission tier are far above the 14% of three nodes, even allowing for coverage. Most of the rest is not
-  accounted for; steady samples between window ends showed about 10%.
-- Coverage goes to every shard, so its cost on each shard grows with the fleet.
-- One slow shard makes every stripe unsteady, and then all three replicas report. Stripes were unsteady for a sixth to
-  most of the time.
-- A shard's snapshot holds the Raft thread for up to 0.3 s, which is more than the default election timeout.
-- An overloaded trio recovers slowly, because agents resend and what is 3 s old takes the replay lane.
+- The waits. Nodes have a third of their CPU idle on average, and next to none after a cold start or a partner's loss,
+  when thousands of agents also call a new standby.
+- Stripes are still unsteady for a tenth of the time, mostly after a window's end. Where few are, the bytes into the
+  mission tier are 6.5% of the agents'.
+- A stripe has at most 256 live batches under way. At 4,000 a second and 50 ms each it is near that in calm, so frames may
+  wait for the limit and not for the CPU. That is arithmetic, and was not measured.
+- The huge zone's shard needs each of its 24,000 agents' entries, because every one is a blocker in `missing`.
 
 ## A hundred times, on paper
 
 600,000 agents on 300 nodes, with 100 shards. A trio's evidence work stays as it is. These grow, in the order in which
-they would break. The snapshot, memory and feed figures at ten times are from profiles; the rest are estimates.
+they would break. The memory and feed figures at ten times are from profiles; the rest are estimates.
 
 | what | at ten times | at a hundred | remedy |
 |---|---|---|---|
-| **Coverage at a window's end.** Every shard applies an entry for every agent, within half a second, on its Raft thread | 60,000 entries, at 1 to 2 µs | about 1 s without a break, each window: elections, and a p99 of seconds | A far shard needs one line for a squad: sealed through, and a box around its reach. That is 40 times fewer |
-| Coverage bytes: 3 replicas, about 20 bytes, each shard | 3 MB/s, against 12 from agents | 360 MB/s, against 120 | the same |
-| A shard's snapshot, which holds all coverage | 0.3 s | 3 s | the same |
+| **The huge zone's shard.** It takes that zone's totals and its agents' entries, on its Raft thread | 3,400 totals a second, and 24,000 entries a window | ten times that: more than one thread applies | sum the totals within each trio, and name a squad in `missing` for a window in progress |
 | The huge zone's proof, gathered from all its squads and sent as one record | 24,000 agents | 240,000, against a limit of about a million ranges | pages of a proof |
-| Each node's copy of the roster and the coverage | 0.5 GB live | 5 GB | a node loads only its trio's agents |
+| Outlines: 22 bytes for each squad, shard and window | 30 KB/s, against 12 MB/s from agents | 3 MB/s, against 120 | one outline for a trio |
+| Each node's copy of the roster and the places | under 0.2 GB live | under 2 GB | a node loads only its trio's agents |
 | Each node follows the whole feed, for incidents | up to 0.1 core | 1 core | only the control group's nodes do |
 | Pulses between all nodes, and hints from all shards | 500 packets/s into a node | 5,000 | only between nodes that share work |
 | The judge, at 20 bytes an event | 3 GB for 120 s | 29 GB | judge by region |

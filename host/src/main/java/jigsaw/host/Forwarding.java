@@ -11,32 +11,46 @@ public final class Forwarding {
 
   /** A host whose disks are wrapped. */
   public static Host withDisks(Host host, UnaryOperator<Disk> wrap) {
-    return new Host() {
-      @Override
-      public Loop newLoop(String name) {
-        return host.newLoop(name);
-      }
-
-      @Override
-      public Loop newWorker(String name) {
-        return host.newWorker(name);
-      }
-
-      @Override
-      public Loop newBackgroundWorker(String name) {
-        return host.newBackgroundWorker(name);
-      }
-
+    return new ToHost(host) {
       @Override
       public Disk disk(String folder) {
-        return wrap.apply(host.disk(folder));
-      }
-
-      @Override
-      public RandomGenerator newRandom() {
-        return host.newRandom();
+        return wrap.apply(super.disk(folder));
       }
     };
+  }
+
+  /** Passes every call to another host. */
+  public abstract static class ToHost implements Host {
+    private final Host host;
+
+    protected ToHost(Host host) {
+      this.host = host;
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+      return host.newLoop(name);
+    }
+
+    @Override
+    public Loop newWorker(String name) {
+      return host.newWorker(name);
+    }
+
+    @Override
+    public Loop newBackgroundWorker(String name) {
+      return host.newBackgroundWorker(name);
+    }
+
+    @Override
+    public Disk disk(String folder) {
+      return host.disk(folder);
+    }
+
+    @Override
+    public RandomGenerator newRandom() {
+      return host.newRandom();
+    }
   }
 
   /** Passes every call to another disk. */

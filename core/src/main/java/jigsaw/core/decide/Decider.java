@@ -10,7 +10,6 @@ import java.util.Optional;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
-import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -23,11 +22,9 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.retain.Needs;
-import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -41,31 +38,14 @@ public final class Decider {
   /** A squad is asked for its agents' own entries so many windows before they can matter. */
   private static final int NEAR_LEAD_WINDOWS = 3;
 
-  // Effort is counted, not timed, as all members must stop at the same place. One is about 5 us.
-  private static final int DOCKET_EFFORT = 4;
-  private static final int OPEN_RECORD_EFFORT = 20;
-  private static final int BLOCKERS_PER_EFFORT = 4;
-  private static final int LEAST_EFFORT = 150;
-  private static final int EFFORT_PER_MS = 45;
-
-  /** Without a bound, a slow slice would earn a slower one, until the leader is given up. */
-  private static final long MOST_EARNING_MS = 150;
-
-  /** The start of a window is left to the Violations that carry on into it. */
-  private static final long QUIET_MS = 100;
-
   /** While a backlog is replayed, state is dropped this often, and not only as a window ends. */
   private static final int BACKLOG_WINDOWS = 16;
 
-  private static final int NOT_OWNED = -1;
-
-  private final Rulebook rulebook;
   private final Mission mission;
   private final FleetCoverage coverage;
   private final List<Box> territory;
   private final LimitsDocket limits;
-  private final List<Docket> dockets = new ArrayList<>();
-  private final int[][] docketOf;
+  private final Dockets dockets;
   private Calendar now;
 
   /** Nothing is decided from this window on, while a change of the mission may be on its way. */
@@ -76,35 +56,19 @@ public final class Decider {
   private final Agenda agenda;
   private long keptFrom;
 
-  /** The dockets that a snapshot has yet to encode. Keep one before it changes. */
-  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
-
-  private final BitSet touched = new BitSet();
-
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
   private final BitSet retrying = new BitSet();
   private final Hints hints;
 
   public Decider(Rulebook rulebook, Ownership ownership) {
-    this.rulebook = rulebook;
     mission = rulebook.mission();
     coverage = new FleetCoverage(rulebook);
     territory = Territory.of(rulebook, ownership);
     limits = new LimitsDocket(mission, ownership);
-    docketOf = new int[rulebook.rules().size()][];
-    for (Rule rule : rulebook.rules()) {
-      docketOf[rule.index()] = new int[rule.places().count()];
-      for (int place = 0; place < rule.places().count(); place++) {
-        boolean owned = ownership.owns(rule.index(), place);
-        docketOf[rule.index()][place] = owned ? dockets.size() : NOT_OWNED;
-        if (owned) {
-          dockets.add(new Docket(rulebook, rule, place, coverage));
-        }
-      }
-    }
-    hints = new Hints(rulebook, dockets);
-    agenda = new Agenda(dockets.size(), rulebook.roster().squadCount());
+    dockets = new Dockets(rulebook, ownership, coverage);
+    hints = new Hints(rulebook, dockets.all());
+    agenda = new Agenda(dockets.all().size(), rulebook.roster().squadCount());
     now = Calendar.at(mission, -1);
     shownTo = now.begun();
   }
@@ -116,16 +80,10 @@ public final class Decider {
       if (doubt.cause() == Doubt.RULED_OUT) {
         retry(doubt);
       } else {
-        accept(doubt);
+        dockets.accept(doubt);
       }
     }
-    for (Fact fact : report.facts()) {
-      int docket = docketOf[fact.rule()][fact.place()];
-      if (docket != NOT_OWNED) {
-        toChange(docket).findings().merge(fact);
-        touched.set(docket);
-      }
-    }
+    report.facts().forEach(dockets::accept);
     for (Coverage entry : report.coverage()) {
       coverage.accept(stream, entry);
     }
@@ -134,41 +92,11 @@ public final class Decider {
     }
   }
 
-  /**
-   * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
-   */
-  private void accept(Doubt doubt) {
-    Rule rule = rulebook.rules().get(doubt.rule());
-    Box reach =
-        rule.spec().scope() == RuleSpec.Scope.FLEET
-            ? Box.EVERYWHERE
-            : rulebook
-                .reach()
-                .box(mission.agents().get(doubt.agent()), doubt.anchor(), doubt.throughMs());
-    int[] ofPlace = docketOf[doubt.rule()];
-    for (int place = 0; place < ofPlace.length; place++) {
-      if (ofPlace[place] != NOT_OWNED && reach.intersects(rule.places().shape(place).box())) {
-        toChange(ofPlace[place]).accept(doubt);
-      }
-    }
-  }
-
   /** Every tier still has the state of the latest windows, so a piece there needs no retrial. */
   private void retry(Doubt piece) {
     Fix at = piece.anchor();
-    if (at == null || mission.windowOf(piece.fromMs()) >= now.begun() - Rulebook.SPARE_WINDOWS) {
-      return;
-    }
-    Rule rule = rulebook.rules().get(piece.rule());
-    Box near =
-        Box.around(
-            at.latE7(), at.lonE7(), rule.rangeM(mission.career(piece.agent()).at(at.timeMs())));
-    int[] ofPlace = docketOf[piece.rule()];
-    for (int place = 0; place < ofPlace.length; place++) {
-      if (ofPlace[place] != NOT_OWNED && near.intersects(rule.places().shape(place).box())) {
-        toChange(ofPlace[place]).retry(piece);
-        touched.set(ofPlace[place]);
-      }
+    if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
+      dockets.retry(piece, at);
     }
   }
 
@@ -178,11 +106,7 @@ public final class Decider {
   }
 
   public void accept(Testimony testimony) {
-    int docket = docketOf[testimony.rule()][testimony.place()];
-    if (docket != NOT_OWNED) {
-      toChange(docket).accept(testimony);
-      touched.set(docket);
-    }
+    dockets.accept(testimony);
   }
 
   /**
@@ -233,20 +157,12 @@ public final class Decider {
    */
   public List<Verdict> decideSomeAsVersionOne(long nowMs) {
     List<Verdict> records = decide(nowMs, effortAt(nowMs), false);
-    for (int i = 0; i < dockets.size(); i++) {
-      toChange(i).forgetSettledRecords();
-    }
+    dockets.allToChange().forEach(Docket::forgetSettledRecords);
     return records;
   }
 
   private long effortAt(long nowMs) {
-    long fromMs = Math.max(now.nowMs(), choresResumeMs(nowMs));
-    long waitedMs = agenda.isEmpty() ? 0 : Math.clamp(nowMs - fromMs, 0, MOST_EARNING_MS);
-    return nowMs < choresResumeMs(nowMs) ? 0 : LEAST_EFFORT + EFFORT_PER_MS * waitedMs;
-  }
-
-  private long choresResumeMs(long nowMs) {
-    return mission.startOf(mission.windowOf(nowMs)) + QUIET_MS;
+    return Effort.allowed(mission, agenda.isEmpty() ? nowMs : now.nowMs(), nowMs);
   }
 
   private List<Verdict> decide(long nowMs, long effort, boolean dropsBacklogs) {
@@ -267,6 +183,7 @@ public final class Decider {
       agenda.addToAll(Agenda.ANNOUNCE);
     }
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
+    BitSet touched = dockets.touched();
     hints.mayBeHot(touched);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
       // A large backlog touches thousands of places, whose Unknowns must still wait their turn.
@@ -280,8 +197,7 @@ public final class Decider {
       left -= attend(i, agenda.take(i), records);
     }
     if (coverage.takeLossesChanged()) {
-      unsaved.keepAll();
-      dockets.forEach(docket -> docket.review(records));
+      dockets.allToChange().forEach(docket -> docket.review(records));
     }
     limits.decide(now.before(fenceWindow), records);
     return records;
@@ -293,7 +209,7 @@ public final class Decider {
 
   /** Decides for one docket, does those chores, and returns the effort. */
   private int attend(int i, int chores, List<Verdict> records) {
-    Docket docket = toChange(i);
+    Docket docket = dockets.toChange(i);
     int earlier = records.size();
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
@@ -301,17 +217,7 @@ public final class Decider {
       docket.forgetBefore(keptFrom);
     }
     index(i);
-    int effort = DOCKET_EFFORT;
-    for (Verdict record : records.subList(earlier, records.size())) {
-      effort +=
-          record.settled() ? 1 : OPEN_RECORD_EFFORT + record.missing().size() / BLOCKERS_PER_EFFORT;
-    }
-    return effort;
-  }
-
-  private Docket toChange(int i) {
-    unsaved.keep(i);
-    return dockets.get(i);
+    return Effort.spentOn(records.subList(earlier, records.size()));
   }
 
   private void index(int i) {
@@ -327,7 +233,7 @@ public final class Decider {
    */
   public long undecidedFromMs() {
     long decidedTo =
-        dockets.stream().mapToLong(Docket::decidedTo).reduce(limits.decidedTo(), Math::max);
+        dockets.all().stream().mapToLong(Docket::decidedTo).reduce(limits.decidedTo(), Math::max);
     return mission.startOf(Math.max(mission.firstWindow(), decidedTo));
   }
 
@@ -341,15 +247,15 @@ public final class Decider {
   public long nextDueMs() {
     return agenda.isEmpty()
         ? now.nextChangeMs(mission)
-        : Math.max(now.nowMs() + 1, choresResumeMs(now.nowMs()));
+        : Math.max(now.nowMs() + 1, Effort.resumesMs(mission, now.nowMs()));
   }
 
   /** The report without the facts and breaches that this state already has. */
   public Report withoutKnown(Report report) {
     List<Fact> facts = new ArrayList<>();
     for (Fact fact : report.facts()) {
-      int docket = docketOf[fact.rule()][fact.place()];
-      if (docket != NOT_OWNED && !dockets.get(docket).findings().state().knows(fact)) {
+      if (dockets.owns(fact.rule(), fact.place())
+          && !dockets.of(fact.rule(), fact.place()).findings().state().knows(fact)) {
         facts.add(fact);
       }
     }
@@ -361,7 +267,7 @@ public final class Decider {
   /** Whether these facts, all of one owned place, may break it or make it hot right now. */
   public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
     Fact first = unmerged.getFirst();
-    return hints.isPressedBy(docketOf[first.rule()][first.place()], unmerged, nowMs);
+    return hints.isPressedBy(dockets.numberOf(first.rule(), first.place()), unmerged, nowMs);
   }
 
   /** The inquiries that testimony has not yet settled. */
@@ -392,8 +298,7 @@ public final class Decider {
   }
 
   private @Nullable Gathering gatheringFor(int rule, int place, long window) {
-    int docket = docketOf[rule][place];
-    return docket == NOT_OWNED ? null : dockets.get(docket).findings().gathering(window);
+    return dockets.owns(rule, place) ? dockets.of(rule, place).findings().gathering(window) : null;
   }
 
   /** The squads whose outlines are not enough here, so that each agent's entry is needed. */
@@ -412,32 +317,34 @@ public final class Decider {
 
   /** The same up to a window's end, so that the last record names that window's blockers. */
   public List<Verdict> open(int rule, int place, long toMs) {
-    return dockets.get(docketOf[rule][place]).open(Math.min(now.begun(), mission.windowOf(toMs)));
+    return dockets.of(rule, place).open(Math.min(now.begun(), mission.windowOf(toMs)));
   }
 
   /** An owned place's Violations in a span that are not settled, without their blockers. */
   public List<Verdict> openViolations(Verdict.Subject span) {
     return dockets
-        .get(docketOf[span.rule()][span.place()])
+        .of(span.rule(), span.place())
         .openViolations(
             mission.windowOf(span.fromMs()), Math.min(now.begun(), mission.windowOf(span.toMs())));
   }
 
   /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
   public Iterator<Optional<Warning>> warnings() {
-    return dockets.stream().map(docket -> Optional.ofNullable(docket.warning(now))).iterator();
+    return dockets.all().stream()
+        .map(docket -> Optional.ofNullable(docket.warning(now)))
+        .iterator();
   }
 
   /** The end of an owned place's last settled window. */
   public long settledThroughMs(int rule, int place) {
-    return dockets.get(docketOf[rule][place]).settledThroughMs();
+    return dockets.of(rule, place).settledThroughMs();
   }
 
   /** The evidence that any record after those given so far could name or rest on. */
   public Needs needs() {
     Needs needs = new Needs();
     needs.holdFrom(mission.startOf(Math.min(keptFrom, now.ended())));
-    dockets.forEach(docket -> docket.addNeeds(needs));
+    dockets.all().forEach(docket -> docket.addNeeds(needs));
     limits.addNeeds(needs);
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       // Nothing else waits for these, so their spools may be arriving only now. Only an agent's own
@@ -462,24 +369,13 @@ public final class Decider {
 
   /** Saves the present state. Later calls may go on while the writer encodes it. */
   public void write(DeferredWriter out) {
-    unsaved.keepAll();
-    out.now()
-        .u8(VERSION)
-        .signed(now.nowMs())
-        .list(Arrays.asList(docketOf), (places, to) -> to.varint(places.length));
+    dockets.finishSaving();
+    dockets.writePlaceCounts(out.now().u8(VERSION).signed(now.nowMs()));
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
     out.now().signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
     coverage.write(out);
     limits.write(out.now());
-    byte[] chores = agenda.chores();
-    BitSet wasTouched = (BitSet) touched.clone();
-    unsaved =
-        out.later(
-            dockets.size(),
-            (to, i) -> {
-              dockets.get(i).write(to);
-              to.u8(chores[i]).bool(wasTouched.get(i));
-            });
+    dockets.write(out, agenda.chores());
   }
 
   /**
@@ -496,19 +392,14 @@ public final class Decider {
     fenceWindow = in.varint();
     coverage.restore(in, version > 1);
     limits.restore(in);
-    for (int rule = 0; rule < savedPlaces.size(); rule++) {
-      if (rule >= docketOf.length || savedPlaces.get(rule) > docketOf[rule].length) {
-        throw new MalformedException("the shard's state has places that the mission lacks");
-      }
-      for (int i : Arrays.copyOf(docketOf[rule], savedPlaces.get(rule))) {
-        if (i != NOT_OWNED) {
-          dockets.get(i).restore(in, version);
-          agenda.add(i, in.u8());
-          touched.set(i, in.bool());
+    dockets.restore(
+        in,
+        version,
+        savedPlaces,
+        (i, chores) -> {
+          agenda.add(i, chores);
           index(i);
-        }
-      }
-    }
+        });
     hints.anyMayBeHot();
   }
 

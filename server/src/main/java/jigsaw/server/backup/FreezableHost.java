@@ -14,18 +14,15 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
-import jigsaw.host.Loop;
 import jigsaw.mission.control.RefusedChangeException;
 import org.jspecify.annotations.Nullable;
 
 /** A host whose data can be backed up while the node works on. */
-public final class FreezableHost implements Host {
-  private final Host host;
+public final class FreezableHost extends Forwarding.ToHost {
   private final Path root;
   private final Set<Path> folders = ConcurrentHashMap.newKeySet();
 
@@ -36,7 +33,7 @@ public final class FreezableHost implements Host {
 
   /** {@code root} is the host's data folder. */
   public FreezableHost(Host host, Path root) {
-    this.host = host;
+    super(host);
     this.root = root;
   }
 
@@ -57,30 +54,10 @@ public final class FreezableHost implements Host {
   }
 
   @Override
-  public Loop newLoop(String name) {
-    return host.newLoop(name);
-  }
-
-  @Override
-  public Loop newWorker(String name) {
-    return host.newWorker(name);
-  }
-
-  @Override
-  public Loop newBackgroundWorker(String name) {
-    return host.newBackgroundWorker(name);
-  }
-
-  @Override
-  public RandomGenerator newRandom() {
-    return host.newRandom();
-  }
-
-  @Override
   public Disk disk(String folder) {
     Path path = root.resolve(folder);
     folders.add(path);
-    return new Folder(host.disk(folder), path);
+    return new Folder(super.disk(folder), path);
   }
 
   private void change(Consumer<FrozenData> precaution, Runnable change) {

@@ -83,8 +83,15 @@ total. Only a profile of the same run showed the tick.
 - Live waits during a region's replay are not within twice the normal. Those that begin 0.3 to 0.5 s after its return take
   27 to 133 ms, and later ones under 60 ms. The likely cause is the generator, in which each thread then makes 55 handshakes
   and first bursts. Its worst lateness was 119 ms, but when that was is not recorded.
-- In two of the four runs since 0.1.0 the returning agents were uneven over the nodes, once nearly all on one. The cause
-  was not found. A suspect: each Welcome makes postponed live batches late again, which can move an agent off its home.
+- In two of the four runs since 0.1.0 the returning agents were uneven over the nodes, once nearly all on one. The likely
+  cause, not yet removed: the proxy holds an agent's calls to all three replicas, so three Welcomes come close together.
+  Each makes the live batches in flight late again (`LiveFlights.resume`), even those just sent on a link that works.
+  The agent moves, its backlog follows, and it stays away for 10 s or more, which is longer than the replay. The *slowest*
+  node gains. On the simulated host, with
+  acknowledgements of 80 ms and one node 150 ms slower for a second, that node ended with 39 of 60 agents. Without `resume`
+  it had 25, and equal nodes kept all 60 at home instead of 51. That is less than the real run's skew, which was not
+  repeated. `resume` is [needed](bugs-found-by-faults.md#an-agent-without-a-standby-waited-on-a-cut-off-node) for a
+  link that is really late, so it should be kept to the batches that were postponed.
 - The region's replay has not been run with flapping links. A squad's has, in a fleet of 1,000: 1.1 s, and passed.
 - The compiler gives way to the stripes, so a saturated node runs its slow first-tier code for half a minute.
 - After an outage every agent blocks every place in reach, and describing those Unknowns is over a third of the shard's work.

@@ -137,7 +137,8 @@ public final class Limits {
   private double gapM(Fix fix, Shape site) {
     double toAreaM =
         area == null ? 0 : area.metresFrom(fix.latE7(), fix.lonE7()) - mission.positionErrorM();
-    return Math.max(site.metresFrom(fix.latE7(), fix.lonE7()), toAreaM + agent.sensorRangeM());
+    double toSiteM = site.metresFrom(fix.latE7(), fix.lonE7());
+    return toAreaM > 0 ? Math.max(toSiteM, toAreaM + agent.sensorRangeM()) : toSiteM;
   }
 
   private double reachM(Fix fix, Event collect) {

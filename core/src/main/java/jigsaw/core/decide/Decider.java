@@ -139,7 +139,7 @@ public final class Decider {
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
   public List<Verdict> decide(long nowMs) {
-    return decide(nowMs, Long.MAX_VALUE, true);
+    return decide(nowMs, Long.MAX_VALUE, false);
   }
 
   /**
@@ -148,7 +148,7 @@ public final class Decider {
    * the more is done, so that a log with long round trips keeps up too.
    */
   public List<Verdict> decideSome(long nowMs) {
-    return decide(nowMs, effortAt(nowMs), true);
+    return decide(nowMs, effortAt(nowMs), false);
   }
 
   /**
@@ -156,7 +156,7 @@ public final class Decider {
    * the same order, and members must agree whichever of that release's snapshots they had.
    */
   public List<Verdict> decideSomeAsVersionOne(long nowMs) {
-    List<Verdict> records = decide(nowMs, effortAt(nowMs), false);
+    List<Verdict> records = decide(nowMs, effortAt(nowMs), true);
     dockets.allToChange().forEach(Docket::forgetSettledRecords);
     return records;
   }
@@ -165,7 +165,7 @@ public final class Decider {
     return Effort.allowed(mission, agenda.isEmpty() ? nowMs : now.nowMs(), nowMs);
   }
 
-  private List<Verdict> decide(long nowMs, long effort, boolean dropsBacklogs) {
+  private List<Verdict> decide(long nowMs, long effort, boolean asVersionOne) {
     List<Verdict> records = begin(nowMs);
     Calendar before = now;
     advanceTo(Math.max(nowMs, before.nowMs()));
@@ -176,7 +176,7 @@ public final class Decider {
       agenda.addToAll(Agenda.JUDGE);
     }
     if (now.overdue() > before.overdue()
-        || (dropsBacklogs
+        || (!asVersionOne
             && now.nowMs() / 1000 > before.nowMs() / 1000
             && keepableFrom() > keptFrom + BACKLOG_WINDOWS)) {
       keptFrom = keepableFrom();
@@ -189,12 +189,12 @@ public final class Decider {
       // A large backlog touches thousands of places, whose Unknowns must still wait their turn.
       int chores = agenda.take(i);
       agenda.add(i, chores & Agenda.ANNOUNCE);
-      attend(i, chores & ~Agenda.ANNOUNCE, records);
+      attend(i, chores & ~Agenda.ANNOUNCE, asVersionOne, records);
     }
     touched.clear();
     for (long left = effort; left > 0 && !agenda.isEmpty(); ) {
       int i = agenda.next();
-      left -= attend(i, agenda.take(i), records);
+      left -= attend(i, agenda.take(i), asVersionOne, records);
     }
     if (coverage.takeLossesChanged()) {
       dockets.allToChange().forEach(docket -> docket.review(records));
@@ -208,13 +208,17 @@ public final class Decider {
   }
 
   /** Decides for one docket, does those chores, and returns the effort. */
-  private int attend(int i, int chores, List<Verdict> records) {
+  private int attend(int i, int chores, boolean asVersionOne, List<Verdict> records) {
     Docket docket = dockets.toChange(i);
     int earlier = records.size();
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
       docket.announce(now, records);
-      docket.forgetBefore(keptFrom);
+      if (asVersionOne) {
+        docket.forgetAsVersionOne(keptFrom);
+      } else {
+        docket.forgetBefore(keptFrom);
+      }
     }
     index(i);
     return Effort.spentOn(records.subList(earlier, records.size()));

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * that blocks one window blocks all later ones until it is sealed.
  */
 final class Docket {
+  private static final int REMEMBERED_SPANS = 16;
+
   private final Rulebook rulebook;
   private final Mission mission;
   private final Rule rule;
@@ -274,7 +276,15 @@ final class Docket {
     retrial = null;
     // Facts keep coming for a place that has ended.
     findings.forgetBefore(settledTo >= endWindow ? window : Math.min(window, settledTo));
-    lost.forgetBefore(findings.keptFrom(), findings.reserved(), findings::abandon);
+    lost.forgetBefore(
+        findings.keptFrom(), findings.reserved(), REMEMBERED_SPANS, findings::abandon);
+  }
+
+  /** What is kept shows in later records, which a replay of 0.1.0's log must not change. */
+  void forgetAsVersionOne(long window) {
+    prepared = null;
+    findings.forgetBefore(Math.min(window, settledTo));
+    lost.forgetBefore(findings.keptFrom(), findings.reserved(), 0, findings::abandon);
   }
 
   /** Settles anew the reserved windows for which a lost agent's evidence has been found. */

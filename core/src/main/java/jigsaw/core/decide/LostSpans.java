@@ -10,8 +10,6 @@ import jigsaw.core.verdict.Missing;
 
 /** The windows of one place that lost evidence blocks. */
 final class LostSpans {
-  private static final int REMEMBERED = 16;
-
   /** Blocks the windows {@code [from, to)}. */
   private record Span(long from, long to, Missing missing) {}
 
@@ -69,8 +67,8 @@ final class LostSpans {
   }
 
   /** The latest few stay, since a piece that comes late may still break their windows. */
-  void forgetBefore(long window, RangeSet kept, BiConsumer<Long, Long> forgotten) {
-    for (int i = spans.size() - 1 - REMEMBERED; i >= 0; i--) {
+  void forgetBefore(long window, RangeSet kept, int few, BiConsumer<Long, Long> forgotten) {
+    for (int i = spans.size() - 1 - few; i >= 0; i--) {
       Span span = spans.get(i);
       if (span.to() <= window && !kept.intersects(span.from(), span.to() - 1)) {
         spans.remove(i);

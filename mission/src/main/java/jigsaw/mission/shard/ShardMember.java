@@ -146,12 +146,7 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    if (entry[0] == Edict.FORMAT) {
-      state.apply(Edict.read(entry));
-      queries.onApplied();
-    } else {
-      state.apply(entry, queries::onApplied);
-    }
+    state.apply(entry, queries::onApplied);
   }
 
   @Override

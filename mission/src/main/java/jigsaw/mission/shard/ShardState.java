@@ -69,7 +69,7 @@ final class ShardState implements ShardView {
     return fromMs < earliestMs ? new Fencing.TooEarly(earliestMs) : null;
   }
 
-  void apply(Edict edict) {
+  private void apply(Edict edict) {
     switch (edict) {
       case Edict.Fence(long revision, long fromMs) -> {
         if (revision == edition.revision() && answerTo(revision, fromMs) == null) {
@@ -145,6 +145,11 @@ final class ShardState implements ShardView {
    * Runs {@code show} whenever the ledger has grown by records that should not wait for the rest.
    */
   void apply(byte[] encoded, Runnable show) {
+    if (encoded[0] == Edict.FORMAT) {
+      apply(Edict.read(encoded));
+      show.run();
+      return;
+    }
     Entry entry = Entry.read(edition.rules(), encoded);
     timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.begin(timeMs), timeMs);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.MissionCodec;
@@ -12,22 +14,28 @@ import jigsaw.host.Disk;
 import jigsaw.host.sim.World;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.wire.Placement;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A restart decides the log's entries again. If an upgrade changed even the order of their records,
  * cursors would point elsewhere, and members with different snapshots would disagree.
  */
 class ReleasedLogTest {
-  /** A simulated shard of 0.1.0: its index, mission, placement, entries and ledger. */
-  private static final Path FIXTURE = Path.of("src/test/releases/0.1.0-shard.bin");
+  /** Simulated shards, each with its index, first edition, entries and ledger. */
+  static List<Path> shards() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/releases"))) {
+      return files.sorted().toList();
+    }
+  }
 
-  @Test
-  void theEntriesOfAReleaseGiveTheLedgerThatItWrote() throws IOException {
-    ByteReader in = new ByteReader(Files.readAllBytes(FIXTURE));
+  @ParameterizedTest
+  @MethodSource("shards")
+  void theEntriesOfAReleaseGiveTheLedgerThatItWrote(Path fixture) throws IOException {
+    ByteReader in = new ByteReader(Files.readAllBytes(fixture));
     int shard = in.index();
     Edition origin =
-        new Edition(1, new Rulebook(MissionCodec.decode(in.blob())), Placement.read(in));
+        new Edition(in.varint(), new Rulebook(MissionCodec.decode(in.blob())), Placement.read(in));
     Disk disk = new World(1).addMachine().host().disk("shard");
     ShardState state = new ShardState(shard, origin, () -> origin, new Ledger(disk));
 

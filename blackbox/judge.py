@@ -4,13 +4,14 @@ import json
 from array import array
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from .fleet import NEVER, Fleet, epoch_ms, json_lines
 from .logs import Json, Log, read_logs
 from .parallel import in_parallel
 from .place import DEADLINE_MS, Outcome, PlaceJudge
+from .records import Records, read_feed, read_queries
 from .rules import Subject, events_by_place, jams_of, pieces_of
 from .tally import CHECKS, Tally
 
@@ -42,14 +43,14 @@ class Judge(Tally):
             if not self.tried[check]:
                 self.failures[check].append("the history has no case of this")
 
-    def _is_recorded(self, path: Path) -> bool:
-        is_recorded = path.exists() and path.stat().st_size > 0
-        self.expect("run", is_recorded, "nothing in", path.name)
-        return is_recorded
+    def _file(self, name: str) -> Path:
+        path = self._history / f"{name}.jsonl"
+        self.expect("run", path.exists() and path.stat().st_size > 0, "nothing in", path.name)
+        return path
 
     def _lines(self, name: str) -> Iterator[Json]:
-        path = self._history / f"{name}.jsonl"
-        return json_lines(path) if self._is_recorded(path) else iter(())
+        path = self._file(name)
+        return json_lines(path) if path.exists() else iter(())
 
     def _check_run(self, outcomes: dict[Subject, Outcome]) -> None:
         self.expect("run", not self.run["errors"], self.run["errors"])
@@ -78,8 +79,7 @@ class Judge(Tally):
                     self.expect("copies", first >= fault["to"], name, first, cases=len(acked))
 
     def _check_evidence(self) -> None:
-        path = self._history / "evidence.jsonl"
-        logs, expired = read_logs(path) if self._is_recorded(path) else ({}, [])
+        logs, expired = read_logs(self._file("evidence"))
         if self.run["script"] == "retention":
             self.expect("run", bool(expired), "nothing has expired")
         self.expect("stored", logs.keys() <= self._acked.keys(), "events of unknown agents")
@@ -118,8 +118,7 @@ class Judge(Tally):
     def _check_verdicts(self) -> dict[Subject, Outcome]:
         fleet = self._fleet
         events, jams = events_by_place(fleet), jams_of(fleet)
-        feeds = {name: self._by_place(self._lines(f"feed-{name}")) for name in FEEDS}
-        self._compare_feeds(feeds)
+        feeds = {name: read_feed(self._file(f"feed-{name}")) for name in FEEDS}
         polls, finals = self._read_polls(), self._read_finals()
 
         def judge_place(subject: Subject) -> Outcome:
@@ -127,9 +126,9 @@ class Judge(Tally):
             pieces = pieces_of(fleet, rule, events[subject])
             judge = PlaceJudge(fleet, rule, rule.places[subject[1]], pieces, jams, self._acked)
             return judge.judge(
-                {name: feed[subject] for name, feed in feeds.items()},
-                [poll | {"lines": poll["lines"][subject]} for poll in polls],
-                [final | {"lines": final["lines"][subject]} for final in finals],
+                {name: feed.of(subject) for name, feed in feeds.items()},
+                [poll | {"lines": poll["lines"].of(subject)} for poll in polls],
+                [final | {"lines": final["lines"].of(subject)} for final in finals],
             )
 
         subjects = [(rule.name, place) for rule in fleet.rules.values() for place in rule.places]
@@ -137,36 +136,18 @@ class Judge(Tally):
         outcomes = dict(zip(subjects, in_parallel(judge_place, subjects), strict=True))
         for outcome in outcomes.values():
             self.add(outcome.tally)
+        for records in *feeds.values(), *(query["lines"] for query in polls + finals):
+            for subject in records.packed.keys() - outcomes.keys():
+                answers = {record["answer"] for record in records.of(subject)}
+                is_right = subject[0] == "limits" and "violation" not in answers
+                self.expect("right", is_right, "no such place, or an honest agent:", subject)
         return outcomes
 
-    def _by_place(self, records: Iterable[Json]) -> dict[Subject, list[Json]]:
-        found = defaultdict(list)
-        for record in records:
-            rule, place = record["rule"], record["place"]
-            if rule == "limits":
-                is_accused = record["answer"] == "violation"
-                self.expect("right", not is_accused, "an honest agent is accused:", record)
-            elif place not in self._fleet.rules[rule].places:
-                self.expect("right", False, "no such place:", record)
-            found[rule, place].append(record)
-        return found
-
-    def _compare_feeds(self, feeds: dict[str, dict[Subject, list[Json]]]) -> None:
-        def contents(name: str, subject: Subject) -> list[Json]:
-            return [record | {"shown": 0, "cursor": ""} for record in feeds[name][subject]]
-
-        for name in FEEDS[1:]:
-            for subject in feeds["steady"].keys() | feeds[name].keys():
-                is_same = contents("steady", subject) == contents(name, subject)
-                self.expect("feed", is_same, name, "differs at", subject)
-
     def _read_polls(self) -> list[Json]:
-        polls = []
-        for poll in self._lines("polls"):
+        polls = read_queries(self._file("polls"))
+        for poll in polls:
             self.expect("run", poll["exit"] in (0, 4), "verdicts exited", poll["exit"])
-            if poll["lines"] or poll["exit"] != 4:
-                polls.append(poll | {"lines": self._by_place(poll["lines"])})
-        return polls
+        return [poll for poll in polls if poll["lines"].packed or poll["exit"] != 4]
 
     def _read_finals(self) -> list[Json]:
         finals = []
@@ -176,7 +157,7 @@ class Judge(Tally):
                 self.expect("right", record.get("evidence") == "complete", "at the end:", record)
                 for run in record.get("events", ()):
                     self._named[run["agent"]].add((run["first"], run["last"]))
-            finals.append(final | {"lines": self._by_place(final["lines"])})
+            finals.append(final | {"lines": Records(final["lines"])})
         return finals
 
     def _check_waits(self, outcomes: dict[Subject, Outcome]) -> None:
@@ -194,12 +175,17 @@ class Judge(Tally):
                     self.expect("prompt", is_prompt, *subject, window, "due", due, "took", wait)
 
     def _check_progress(self, outcomes: dict[Subject, Outcome]) -> None:
+        """In a small fleet, jams can forbid every Clear. Such a fault is no case."""
+        length = self._fleet.window
         for fault in self.run["faults"]:
-            if len(fault["nodes"]) == 1 and fault["to"] - fault["from"] > self._fleet.window:
-                clears = any(
-                    fault["from"] <= window + self._fleet.window and shown <= fault["to"]
+            if len(fault["nodes"]) == 1 and fault["to"] - fault["from"] > length:
+                shown = [
+                    outcome.fed.get(window, NEVER)
                     for outcome in outcomes.values()
-                    for window, shown in outcome.fed.items()
-                    if window not in outcome.broken
-                )
-                self.expect("progress", clears, "no new Clear during", fault)
+                    for window, back in outcome.blocked_until.items()
+                    if fault["from"] <= window + length <= fault["to"]
+                    and window not in outcome.broken
+                    and back <= fault["to"]
+                ]
+                if shown:
+                    self.expect("progress", min(shown) <= fault["to"], "no Clear during", fault)

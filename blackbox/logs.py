@@ -3,12 +3,12 @@
 import json
 from array import array
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .parallel import in_parallel
+from .parallel import Result, in_parallel
 
 Json = dict[str, Any]
 Point = tuple[int, int]  # Longitude and latitude, in units of 1e-7 degrees.
@@ -77,8 +77,7 @@ def read_logs(path: Path) -> tuple[dict[str, Log], list[Json]]:
     """Each agent's events, and the lines that are no events, in the file's order."""
     logs: dict[str, Log] = defaultdict(Log)
     others = []
-    offsets = range(0, path.stat().st_size, CHUNK_BYTES)
-    for part, lines, details in in_parallel(lambda offset: _read_chunk(path, offset), offsets):
+    for part, lines, details in in_chunks(path, _sort_by_agent):
         for agent, log in part.items():
             logs[agent].extend(log)
         others += lines
@@ -86,15 +85,24 @@ def read_logs(path: Path) -> tuple[dict[str, Log], list[Json]]:
     return logs, others
 
 
-def _read_chunk(path: Path, offset: int) -> tuple[dict[str, Log], list[Json], dict[int, Details]]:
-    """Reads the lines that begin after `offset`, up to the next chunk's first byte."""
+def in_chunks(path: Path, work: Callable[[list[Json]], Result]) -> Iterator[Result]:
+    """Gives a file's lines to `work`, a chunk at a time on each core. A missing file has none."""
+
+    def read(offset: int) -> Result:
+        """A chunk has the lines that begin after its offset, up to the next chunk's."""
+        with path.open("rb") as file:
+            file.seek(offset)
+            rest = CHUNK_BYTES - (len(file.readline()) if offset else 0)
+            text = file.read(rest) + file.readline() if rest >= 0 else b""
+        return work(json.loads(b"[" + text.rstrip().replace(b"\n", b",") + b"]"))
+
+    return in_parallel(read, range(0, path.stat().st_size if path.exists() else 0, CHUNK_BYTES))
+
+
+def _sort_by_agent(lines: list[Json]) -> tuple[dict[str, Log], list[Json], dict[int, Details]]:
     logs: dict[str, Log] = defaultdict(Log)
     others = []
-    with path.open("rb") as file:
-        file.seek(offset)
-        skipped = len(file.readline()) if offset else 0
-        text = (file.read(CHUNK_BYTES - skipped) + file.readline()).rstrip()
-    for line in json.loads(b"[" + text.replace(b"\n", b",") + b"]"):
+    for line in lines:
         if "type" in line:
             logs[line["agent"]].add(line)
         else:

@@ -22,6 +22,7 @@ class Outcome(NamedTuple):
     broken: set[int]
     fed: dict[int, int]  # When the steady reader had each window's verdict.
     provable: dict[int, int]  # When all pieces of each Violation had been received.
+    blocked_until: dict[int, int]  # When the last agent that surely blocks each window returns.
 
 
 class PlaceJudge:
@@ -50,6 +51,9 @@ class PlaceJudge:
         fed = {name: self._read_feed(name, records) for name, records in feeds.items()}["steady"]
         for window in self._fleet.windows():
             self._expect("feed", window in fed, window, "is never decided in the feed")
+        told = {name: [r | {"shown": 0, "cursor": ""} for r in feeds[name]] for name in feeds}
+        for name in told.keys() - {"steady"}:
+            self._expect("feed", told[name] == told["steady"], "differs in", name)
         for poll in polls:
             answered = self._read_answer(poll)
             for window, shown in self._first_shown.items():
@@ -61,7 +65,11 @@ class PlaceJudge:
                 self._expect("right", window in answered, window, "is undecided at the end")
         self._check_times()
         provable = {window: self._provable_at(window) for window in sorted(self._broken)}
-        return Outcome(self._tally, self._broken, fed, provable)
+        blocked_until = {
+            window: max((jam.back for jam in self._jammed_in_reach(window, window)), default=0)
+            for window in self._fleet.windows()
+        }
+        return Outcome(self._tally, self._broken, fed, provable, blocked_until)
 
     def _expect(self, check: str, holds: bool, *about: object) -> None:
         self._tally.expect(check, holds, self._rule.name, self._place.name, *about)

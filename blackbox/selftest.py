@@ -7,9 +7,10 @@ from copy import deepcopy
 from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from unittest.mock import patch
 
 from .judge import Judge
-from .logs import Json
+from .logs import Json, in_chunks
 from .tally import CHECKS
 
 History = dict[str, list[Json]]
@@ -180,6 +181,14 @@ class SelfTest(unittest.TestCase):
             seq = index + 1
             history["evidence"][index] = {"agent": "a", "expired": True, "first": seq, "last": seq}
             self.assertEqual(failed_checks(history, script), checks)
+
+    def test_lines_are_read_once_wherever_chunks_end(self) -> None:
+        with TemporaryDirectory() as folder:
+            path = Path(folder, "lines")
+            path.write_text("1\n22\n4444\n5\n")
+            for size in range(1, 8):
+                with patch("blackbox.logs.CHUNK_BYTES", size):
+                    self.assertEqual(sum(in_chunks(path, list), []), [1, 22, 4444, 5])
 
     def test_an_empty_history_fails(self) -> None:
         empty: History = {name: [] for name in right_history()}

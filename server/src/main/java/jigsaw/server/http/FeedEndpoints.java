@@ -18,10 +18,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class FeedEndpoints {
   private final MissionQueries queries;
   private final Supplier<VerdictJson> json;
+  private final Supplier<Tokens> tokens;
 
-  FeedEndpoints(MissionQueries queries, Supplier<VerdictJson> json) {
+  FeedEndpoints(MissionQueries queries, Supplier<VerdictJson> json, Supplier<Tokens> tokens) {
     this.queries = queries;
     this.json = json;
+    this.tokens = tokens;
   }
 
   void cursor(Context request, Reply reply) throws IOException {
@@ -29,7 +31,10 @@ final class FeedEndpoints {
     reply.document(Json.MAPPER.createObjectNode().put("cursor", cursor.text()));
   }
 
-  /** Streams until the reader goes. Each page is flushed as soon as it comes. */
+  /**
+   * Streams until the reader goes or its token is replaced. Each page is flushed as soon as it
+   * comes.
+   */
   void feed(Context request, Reply reply) throws IOException {
     Parameters parameters = new Parameters(request, "cursor", "format");
     String given = parameters.text("cursor");
@@ -60,6 +65,7 @@ final class FeedEndpoints {
       }
       reply.flush();
       page = Reply.awaitSilently(feed.next());
+      tokens.get().admit(request);
     }
   }
 

@@ -61,7 +61,7 @@ public final class HttpApi implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before("/v1/*", request -> tokens.get().admit(request));
-              route(config, node, services, selections, operator, disk);
+              route(config, node, services, selections, tokens, operator, disk);
               config.routes.post("/v1/backup", request -> Reply.serve(request, backup::backup));
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);
@@ -92,13 +92,14 @@ public final class HttpApi implements AutoCloseable {
       NodeFolder node,
       NodeServices services,
       Supplier<Selections> selections,
+      Supplier<Tokens> tokens,
       OperatorEndpoints operator,
       DiskForecast disk) {
     MissionQueries queries = services.queries();
     Administration administration = services.administration();
     Supplier<Configuration> current = administration::current;
     Supplier<VerdictJson> json = Derived.ofMission(current, VerdictJson::new);
-    FeedEndpoints feed = new FeedEndpoints(queries, json);
+    FeedEndpoints feed = new FeedEndpoints(queries, json, tokens);
     Supplier<Roster> roster = Derived.ofMission(current, Roster::new);
     Supplier<NodeEndpoints> self =
         new Derived<>(

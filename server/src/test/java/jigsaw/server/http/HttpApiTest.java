@@ -1,6 +1,7 @@
 package jigsaw.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -9,9 +10,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import jigsaw.client.ControlLine;
+import jigsaw.client.FeedRecord;
+import jigsaw.client.FeedSubscription;
 import jigsaw.client.OperatorTokens;
+import jigsaw.client.RefusedException;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
@@ -133,6 +139,24 @@ class HttpApiTest {
       }
       assertThat(send(cluster, "GET", "health", "admin").statusCode()).isEqualTo(200);
       assertThat(send(cluster, "POST", "health", "read").statusCode()).isEqualTo(403);
+    }
+  }
+
+  @Test
+  void renewingTheTokensEndsAFeedThatAnOldOneOpened(@TempDir Path temp) throws Exception {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      CompletableFuture<FeedRecord> heard = new CompletableFuture<>();
+      try (FeedSubscription feed = cluster.client.watch(cluster.client.now(), heard::complete)) {
+        ScriptedNode node = cluster.nodes.getFirst();
+        node.publish(0, ScriptedCluster.clear(0));
+        heard.get(30, TimeUnit.SECONDS);
+
+        OperatorTokens renewed = new OperatorTokens(5, OperatorTokens.sha256("admin"), "read");
+        node.commitSetting(OperatorTokens.SETTING, renewed.text());
+
+        assertThatThrownBy(() -> feed.ended().get(30, TimeUnit.SECONDS))
+            .hasCauseInstanceOf(RefusedException.class);
+      }
     }
   }
 

@@ -77,6 +77,19 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
   }
 
+  void commitSetting(String name, String value) {
+    Configuration now = current().withSetting(name, value);
+    configuration =
+        new Configuration(
+            now.revision() + 1,
+            now.mission(),
+            now.placement(),
+            now.unfilled(),
+            now.settings(),
+            now.keys(),
+            now.audit());
+  }
+
   void publish(int shard, Verdict verdict) {
     CompletableFuture<Boolean> waiting;
     synchronized (this) {

@@ -20,6 +20,7 @@ import jigsaw.files.InputException;
 import jigsaw.files.Times;
 import jigsaw.files.TrackCsv;
 import jigsaw.files.TrackTimes;
+import jigsaw.robot.importing.Silences;
 import jigsaw.robot.importing.StartingMission;
 import jigsaw.robot.importing.Tracks;
 import jigsaw.robot.mavlink.Tlog;
@@ -74,9 +75,10 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--max-gap",
-      paramLabel = "LENGTH",
+      paramLabel = "LENGTH|none",
       description =
-          "A longer silence is blind. By default 3s for .tlog files, and no limit for CSV.")
+          "A longer silence is blind. By default 3s for .tlog files; for CSV it asks, if a track"
+              + " has an unusual one.")
   private @Nullable String maxGap;
 
   @Option(
@@ -105,7 +107,7 @@ final class ImportCommand implements Callable<Integer> {
       }
       tracks.addAll(found);
     }
-    tracks.doubtSilences(maxGapMs());
+    tracks.doubtSilences(maxGapMs(tracks));
     if (live) {
       tracks.beginAt(InstantSource.system().millis());
     }
@@ -127,11 +129,16 @@ final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private long maxGapMs() {
+  private long maxGapMs(Tracks tracks) {
     if (maxGap == null) {
-      return files.stream().anyMatch(ImportCommand::isTlog)
-          ? AgentSettings.DEFAULT.silenceMs()
-          : Long.MAX_VALUE;
+      if (files.stream().anyMatch(ImportCommand::isTlog)) {
+        return AgentSettings.DEFAULT.silenceMs();
+      }
+      Silences.askAboutUnusual(tracks);
+      return Long.MAX_VALUE;
+    }
+    if (maxGap.equals("none")) {
+      return Long.MAX_VALUE;
     }
     try {
       return Durations.parse(maxGap);

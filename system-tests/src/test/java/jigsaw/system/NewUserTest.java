@@ -62,7 +62,9 @@ class NewUserTest {
   void publishedBusTracksReachVerdicts(@TempDir Path dir) throws Exception {
     Path buses = DATA.resolve("tracks/liverpool-buses.csv");
     assumeTrue(Files.exists(buses));
-    Jigsaw.succeed("import", buses, "-o", dir, "--time-zone", "Europe/London", "--at-most", 2);
+    String zone = "--time-zone=Europe/London";
+    assertThat(Jigsaw.run("import", buses, "-o", dir, zone).err()).contains("--max-gap none");
+    Jigsaw.succeed("import", buses, "-o", dir, zone, "--at-most", 2, "--max-gap", "none");
     assertThat(Files.readAllLines(dir.resolve("trace.jsonl"))).hasSize(1533);
     assertThat(Jigsaw.run("check", dir.resolve("mission.yaml"), dir.resolve("trace.jsonl")).out())
         .contains("VIOLATION  crowding at cell-1-1", "broken by 0 of 8 agents");

@@ -50,23 +50,45 @@ class ProtocolExamplesTest {
   private static final FromAgent.Hello HELLO = KEY.hello("harrowgate", "d-17", T, BINDING);
   private static final Credit CREDIT = new Credit(65_536, 131_072);
 
+  private static final FromAgent.Ask ASK = new FromAgent.Ask(0, 2048);
+
   private static final Map<String, FromAgent> FROM_AGENT =
       Map.of(
-          "hello", HELLO,
-          "ping", new FromAgent.Ping(),
-          "events", new FromAgent.Events(Lane.LIVE, true, new EventBatch(0, EVENTS)),
-          "markers", new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
+          "hello",
+          HELLO,
+          "ask",
+          ASK,
+          "ping",
+          new FromAgent.Ping(),
+          "events",
+          new FromAgent.Events(Lane.LIVE, true, new EventBatch(0, EVENTS)),
+          "markers",
+          new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
   private static final Map<String, ToAgent> TO_AGENT =
       Map.of(
-          "welcome", new ToAgent.Welcome(2, T, CREDIT),
-          "refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting"),
-          "ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT),
+          "welcome",
+          new ToAgent.Welcome(2, T, CREDIT),
+          "refused",
+          new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting"),
+          "ack",
+          new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT),
           "reject",
-              new ToAgent.Reject(
-                  ToAgent.Reject.Cause.CONFLICT, RangeSet.of(2, 2), new RangeSet(), T),
-          "hint", new ToAgent.Hint(0b100),
-          "nudge", new ToAgent.Nudge(2),
-          "pong", new ToAgent.Pong());
+          new ToAgent.Reject(ToAgent.Reject.Cause.CONFLICT, RangeSet.of(2, 2), new RangeSet(), T),
+          "hint",
+          new ToAgent.Hint(0b100),
+          "moved",
+          new ToAgent.Moved(
+              2,
+              List.of(
+                  new ToAgent.Moved.Replica(3, "n4", "d", 7400),
+                  new ToAgent.Moved.Replica(1, "n2", "b", 7400),
+                  new ToAgent.Moved.Replica(2, "n3", "c", 7400))),
+          "page",
+          new ToAgent.Page(2, ASK, 1, true, new byte[3]),
+          "nudge",
+          new ToAgent.Nudge(2),
+          "pong",
+          new ToAgent.Pong());
 
   @Test
   void framesAreAsDocumented() throws IOException {
@@ -80,7 +102,9 @@ class ProtocolExamplesTest {
     TO_AGENT.forEach(
         (name, message) -> {
           assertThat(message.encode()).as(name).isEqualTo(examples.get(name));
-          assertThat(ToAgent.decode(message.encode())).isEqualTo(message);
+          assertThat(ToAgent.decode(message.encode()))
+              .usingRecursiveComparison()
+              .isEqualTo(message);
         });
   }
 

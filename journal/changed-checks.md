@@ -1,6 +1,6 @@
 # Checks that changed after 0.1.0
 
-When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and someone who
+When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and a model that
 did not write the change reads it. This is that reading. It covers the whole diff since `b9b778a` of the existing tests, the
 simulation, the judge, the generator and the benchmark. Changes that only follow a new signature or add a case are left out.
 

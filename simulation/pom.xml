@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.swarmjigsaw</groupId>
     <artifactId>jigsaw-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>jigsaw-simulation</artifactId>
   <description>The whole system in a seeded, one-thread simulation</description>
@@ -40,6 +40,8 @@
     <profile>
       <id>dist</id>
       <build>
+        <!-- With no version, so that an earlier release's jar in target/ is never taken too. -->
+        <finalName>${project.artifactId}</finalName>
         <plugins>
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>

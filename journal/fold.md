@@ -33,3 +33,10 @@ at 1,000 events a second. Now one distance from a pivot passes most fixes.
 
 It hashed each event as it was read, which touched another agent's state for every line. Hashing a window's events
 together took 7.7 million lines from 18 s to 12 s, in one run each on a busy machine.
+
+## Lost evidence among detailed zones
+
+With 99 aircraft blind for most of an hour over the 1,179 Swiss zones, `check` took 8 minutes, and a shard runs the same
+code. The first guess was the distance to 220,000 edges. A tree over them gained only 1.5 to 5 times, with the same
+distances. The real cause was that a doubt comes again in every window that it lasts. A place that was already within
+reach now takes one distance, and the run takes 33 s, with 413 MB of records.

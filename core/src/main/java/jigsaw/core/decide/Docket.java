@@ -120,7 +120,7 @@ final class Docket {
 
     AgentSpec agent = mission.career(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
     long earliestMs =
-        rule.spec().scope() == RuleSpec.Scope.FLEET
+        rule.spec().scope() == RuleSpec.Scope.FLEET || wasInReachAlready(agent, doubt)
             ? 0
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
@@ -138,6 +138,21 @@ final class Docket {
                 doubt.cause()));
       }
     }
+  }
+
+  /**
+   * Whether the agent could be here before any window that can still change. A doubt comes again
+   * with each window that it lasts, and the exact distance to a detailed place is dear.
+   */
+  private boolean wasInReachAlready(AgentSpec agent, Doubt doubt) {
+    long openFromMs = mission.startOf(Math.min(settledTo, findings.reserved().nextPresent(0)));
+    return rulebook
+        .reach()
+        .isSurelyReached(
+            agent,
+            doubt.anchor(),
+            rule.places().shape(place),
+            Math.min(openFromMs, doubt.throughMs()));
   }
 
   /** Asks for all that bears on the windows which a ruled-out piece could change. */

@@ -15,12 +15,9 @@ import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /** The ground that a place covers, boundary included. Immutable and thread-safe. */
 public final class Shape {
-  /** Beyond this, a flat map around the position no longer finds an edge's nearest point. */
-  private static final double FAR = 5 * Geo.DEGREE;
-
   private final Geometry geometry;
   private final Box box;
-  private final List<Coordinate[]> outlines = new ArrayList<>();
+  private final List<Edges> edges;
 
   /** Null when the shape is its own box. */
   private final @Nullable Raster raster;
@@ -31,6 +28,7 @@ public final class Shape {
     box = new Box(bounds.getMinY(), bounds.getMaxY(), bounds.getMinX(), bounds.getMaxX());
     boolean isBox = geometry.isRectangle() || geometry.getNumPoints() == 1;
 
+    List<Coordinate[]> outlines = new ArrayList<>();
     if (geometry.getDimension() == 0) {
       for (Coordinate point : geometry.getCoordinates()) {
         outlines.add(new Coordinate[] {point, point});
@@ -39,6 +37,7 @@ public final class Shape {
     for (Object ring : LinearComponentExtracter.getLines(geometry)) {
       outlines.add(((LineString) ring).getCoordinates());
     }
+    edges = outlines.stream().map(outline -> new Edges(outline, 0, outline.length - 1)).toList();
     raster = isBox ? null : new Raster(geometry, outlines, box);
   }
 
@@ -56,12 +55,15 @@ public final class Shape {
       return 0;
     }
     double nearestM = Double.MAX_VALUE;
-    for (Coordinate[] outline : outlines) {
-      for (int i = 1; i < outline.length; i++) {
-        nearestM = Math.min(nearestM, edgeDistanceM(latE7, lonE7, outline[i - 1], outline[i]));
-      }
+    for (Edges outline : edges) {
+      nearestM = outline.nearestM(latE7, lonE7, nearestM);
     }
     return nearestM;
+  }
+
+  /** The distance to one of its points, so at least {@link #distanceM}. */
+  public double mostDistanceM(int latE7, int lonE7) {
+    return edges.isEmpty() ? Double.MAX_VALUE : edges.getFirst().middleM(latE7, lonE7);
   }
 
   /** The ground within the given distances of both shapes, rounded outwards; null if none. */
@@ -101,42 +103,5 @@ public final class Shape {
         && lon >= box.west()
         && lon <= box.east()
         && (raster == null || raster.covers(lat, lon));
-  }
-
-  private static double edgeDistanceM(double lat, double lon, Coordinate from, Coordinate to) {
-    double run = to.x - from.x;
-    double rise = to.y - from.y;
-    double east = Geo.wrapped(lon - (from.x + run / 2)) + run / 2;
-    double north = lat - from.y;
-    double aspect = Geo.eastM(lat) / Geo.northM(lat);
-    double lengthSquared = run * run * aspect * aspect + rise * rise;
-    double along =
-        lengthSquared == 0
-            ? 0
-            : Math.clamp((east * run * aspect * aspect + north * rise) / lengthSquared, 0, 1);
-    double flatM = distanceAlongM(lat, lon, from, to, along);
-    boolean far = Math.abs(east - along * run) > FAR || Math.abs(north - along * rise) > FAR;
-    return far && lengthSquared > 0 ? Math.min(flatM, searchEdgeM(lat, lon, from, to)) : flatM;
-  }
-
-  private static double searchEdgeM(double lat, double lon, Coordinate from, Coordinate to) {
-    double low = 0;
-    double high = 1;
-    for (int step = 0; step < 16; step++) {
-      double third = (high - low) / 3;
-      if (distanceAlongM(lat, lon, from, to, low + third)
-          < distanceAlongM(lat, lon, from, to, high - third)) {
-        high -= third;
-      } else {
-        low += third;
-      }
-    }
-    return distanceAlongM(lat, lon, from, to, (low + high) / 2);
-  }
-
-  private static double distanceAlongM(
-      double lat, double lon, Coordinate from, Coordinate to, double along) {
-    return Geo.distanceM(
-        lat, lon, from.y + along * (to.y - from.y), from.x + along * (to.x - from.x));
   }
 }

@@ -79,6 +79,14 @@ public final class Reach {
     return arrivalMs <= (double) byMs ? (long) Math.ceil(arrivalMs) : NEVER;
   }
 
+  /** True only if {@link #earliestMs} is by that time. It takes one distance. */
+  public boolean isSurelyReached(AgentSpec agent, @Nullable Fix anchor, Shape place, long byMs) {
+    return anchor != null
+        && agent.area() == AgentSpec.NO_AREA
+        && place.mostDistanceM(anchor.latE7(), anchor.lonE7())
+            < agent.maxSpeedMps() * (double) (byMs - anchor.timeMs()) / 1000;
+  }
+
   /** How far apart two honest fixes can be. */
   public double allowanceM(AgentSpec agent, long apartMs) {
     return agent.maxSpeedMps() * (double) apartMs / 1000 + mission.positionErrorM();

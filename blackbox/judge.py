@@ -108,6 +108,7 @@ class Judge(Tally):
         log, shown = self._fleet.agents[name].log, list(stored.seqs)
         is_true = all(0 < seq <= len(log) for seq in shown) and stored == log.only(shown)
         self.expect("stored", is_true, name, "has altered events", cases=len(shown))
+        self.expect("stored", shown == sorted(shown), name, "has events out of order")
         for run in expired:
             self.expect("stored", self.run["script"] == "retention", "with no retention:", run)
             named = [r for r in self._named[name] if r[0] <= run["last"] and run["first"] <= r[1]]

@@ -131,6 +131,7 @@ CORRUPTIONS: list[tuple[str, str, Callable[[History], object]]] = [
     ("run", "no lookups", lambda h: h["lookups"].clear()),
     ("stored", "a lost event", lambda h: h["evidence"].pop()),
     ("stored", "a repeated event", lambda h: h["evidence"].append(h["evidence"][-1])),
+    ("stored", "events out of order", lambda h: h["evidence"].reverse()),
     ("stored", "an altered event", lambda h: h["evidence"][1].update(amount=5)),
     ("stored", "an event absent for a while", lambda h: h["lookups"][0]["lines"].pop()),
     ("copies", "an acknowledgement by one node", lambda h: h["acks"][3].update(at=52_100)),

@@ -27,6 +27,9 @@ simulation, the judge, the generator and the benchmark. Changes that only follow
 | `NodeBackupTest` | restores an archive, not a copied folder | Same assertions, and one more |
 | `VicinityTest` | deleted with its class | `SpeedCheckTest` holds the replacement against all pairs |
 | oracle's `Track`, `AgentLog`, `Pieces` | a pivot's short cut; compact contents | Exact, by the triangle inequality. It shares that idea with `SpeedCheck`, but no code, and `GroundTest` holds it against all pairs |
+| black-box checker | rewritten to judge the standard load, with more scripts | The same faults, deadlines and margins. **Too loose** in one point: it no longer noticed evidence out of order. Restored |
+| black-box `progress` | skips a fault in which jammed agents surely block every place | Right: the contract forbids those Clears. A history with no case still fails |
+| `NewUserTest`, `ProtocolExamplesTest` | expect the new question of `import`; compare frames by fields | As strict |
 | generator | faster | The same load: with 240 agents, six presets give the same files as 0.1.0, byte for byte |
 | player | from 100 events a second, hands an agent 50 ms at once | The standard load is untouched. Waits count from the trace's time, but **it lowers the cost of an event**, so a figure at such a rate must say so |
 | bench's audit | reads long logs in their signed form | The same comparison. It no longer exercises `evidence` for them |

@@ -3,9 +3,58 @@
 A model wrote `blackbox/` from the specification and `docs/`, without reading the monitor's source.
 [promises.md](../docs/promises.md) describes its seven faults and eleven checks.
 
-## Runs
+## At the standard load
 
-These are all the runs that were made. Nodes, agents and readers shared 16 cores of a 32-core AMD EPYC machine with other
+The first checker kept an object for each event, which 36 million would not fit. It now reads events into columns, and judges
+each place on its own, on all cores. It still needs only Python's standard library.
+
+`python3 -m blackbox` ran once, on `03ee9f2`. Nodes, agents, relays and readers had 20 cores of a 32-core AMD EPYC machine, and
+one disk. Recording took 8 min 21 s, and judging 2 min 20 s on other, shared cores. All eleven checks held, over 36,401,447
+events, 268,320 verdicts and 6,593 timed windows of Violation.
+
+| from | timed | worst wait |
+|---|---|---|
+| the start | 19 | 28 ms |
+| the kill | 145 | 54 ms |
+| the pause | 222 | 40 ms |
+| the cut | 164 | 20 ms |
+| the cut and empty disk | 357 | 213 ms |
+| the old disk | 28 | 14 ms |
+| 20 s after the restart of all | 5,658 | 88 ms |
+
+A Violation that lasts counts once for each window. The faults were over after 125 of the 300 s. `swarm` played its lines
+358 ms late at p99 and 3.5 s at worst; no timed Violation shows that.
+
+A copy of that history was corrupted in five ways at once. Each was found, and nothing else failed:
+
+| corruption | failures |
+|---|---|
+| one stored event removed, and one moved by 3 ms | 2 of `stored` |
+| one Violation shown as Clear in the last query | 23 of `right` |
+| half a second's Violations shown 6 s later | 71 of `prompt` |
+| one of 168,285 records left out of the resumed feed | 1 of `feed` |
+
+## Retention, node changes and upgrades
+
+These had 300 agents at 5 events a second, and the first 600. They shared 12 cores with other work, at a load average of up to 82.
+
+| commit | `--script` | result |
+|---|---|---|
+| `0ac9b9a` | `faults`, 180 s | The last fault came after the load. `feed` failed: two readers had a true prefix when the checker ended them after 8 s. It now waits until the feed is quiet |
+| `0ac9b9a` | `operations`, 210 s | The same two, and so `progress`. Four Violations took 32 to 39 s: the agents connected up to 30 s late, and their first live events met the pause of two nodes |
+| `0ac9b9a` | `retention` | All held but `progress`, below. Half of the events expired. The first Violation of each rule was then proved, and `prove` refused an expired Clear |
+| `03ee9f2` | `operations` | All held but `progress`, below. The revoked and the drained node stopped themselves. The revoked one exited 2 when started again, also from its backup |
+| `03ee9f2` | `upgrade` from 0.1.0 | `prompt` failed once, at 9.2 s, and so did `progress`. `swarm` was up to 9.0 s late, and the Violation came within 0.5 s of its pieces' acknowledgement. The other checks held |
+| `cfc7a30` | the same | All held, with `swarm` at most 108 ms late. The worst wait was 62 ms |
+
+`progress` was wrong for so small a fleet: it asked for a Clear while jammed agents could reach every place. It now leaves out such
+a fault, and those two histories pass. The standard run passed its earlier form.
+
+The seven `blackbox.cases` passed on `0ac9b9a` and on `cfc7a30`.
+
+## Runs before 0.1.0
+
+These are all the runs that were made. The defaults were then 1,000 agents at 5 events a second, for 210 s. Nodes, agents and readers shared 16 cores of a 32-core AMD EPYC machine with other
 work, at a load average of 14 to 75, so the waits are no benchmark.
 
 | commit | options of `python3 -m blackbox` | events | checks | Violations timed | worst wait |

@@ -20,3 +20,29 @@ On 16 cores of an otherwise idle 32-core AMD EPYC virtual machine. The judge pas
 The baseline was never seen to pass five minutes with a node killed. Two such runs just before the tag, on a machine with
 a load average of 45 to 90, had all 268,320 verdicts right and every event stored once, but 18 and 30 Violations took over
 5 s, the slowest 14 s. That run first passed on a later commit, `086cda8`, with a worst wait of 502 ms.
+
+## The final code for five minutes
+
+Commit `03ee9f2`, on an idle 32-core AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has the
+commands and the other figures. These six runs are all that were made, in turn, and the judge passed each. Waits are the
+median, p99 and worst in ms, with the number of samples. The agents' lines were about 1 ms late at p99.
+
+| live wait, outside the fault | seed 501 | 502, the leader killed at 200 s | 503 |
+|---|---|---|---|
+| jigsaw, all windows | 7, 11, 18 (5,419) | 7, 53, 53 (4,700) | 8, 12, 19 (5,476) |
+| jigsaw, first windows | 6, 16, 18 (325) | 6, 15, 26 (318) | 6, 15, 19 (330) |
+| budget, all windows | 7, 16, 57 (1,918) | 8, 53, 171 (1,718) | 9, 16, 103 (1,960) |
+| budget, first windows | 9, 22, 23 (331) | 10, 23, 171 (301) | 10, 25, 103 (326) |
+| crowding, all windows | 6, 16, 36 (383) | 6, 17, 41 (358) | 6, 19, 82 (397) |
+| crowding, first windows | 6, 16, 36 (329) | 6, 13, 30 (309) | 6, 19, 82 (342) |
+
+Seed 502's 53 ms is the window that began at 240 s. The slowest calm waits of 502 and 503 came 123.7 to 123.9 s in, during
+the dark squad's replay.
+
+| a region's replay, 60 s | seed 511 | 512 | 513 |
+|---|---|---|---|
+| all that it blocked is decided, ms | 6,176 | 5,360 | 5,703 |
+| worst late Violation, ms | 1,845 | 1,442 | 1,322 |
+| live wait meanwhile, median and worst of the worst rule, ms | 51, 103 | 39, 82 | 27, 111 |
+| decided within 2 s, % | 96.2 | 95.5 | 97.5 |
+| cores | 3.61 | 3.48 | 3.37 |

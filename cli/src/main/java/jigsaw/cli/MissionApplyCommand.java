@@ -37,7 +37,9 @@ final class MissionApplyCommand implements Callable<Integer> {
   public Integer call() {
     ClusterFolder folder = order.folder();
     Mission stated = MissionFiles.read(file, System.err::println);
-    Roster roster = new Roster(ClusterClient.connect(folder).mission());
+    Mission current = ClusterClient.connect(folder).mission();
+    Roster roster = new Roster(current);
+    noteIgnoredKeys(stated, current, roster);
     List<String> keyless =
         stated.agents().stream()
             .filter(agent -> agent.key().isEmpty() && roster.agentNamed(agent.name()) < 0)
@@ -51,5 +53,19 @@ final class MissionApplyCommand implements Callable<Integer> {
     order.newKeys(keyless).forEach(fields.putObject("keys")::put);
     order.sendAndKeep("mission-apply", fields);
     return 0;
+  }
+
+  /** Otherwise an operator could believe that editing the roster has replaced a stolen key. */
+  private static void noteIgnoredKeys(Mission stated, Mission current, Roster roster) {
+    for (AgentSpec row : stated.agents()) {
+      int agent = roster.agentNamed(row.name());
+      if (agent >= 0
+          && !row.key().isEmpty()
+          && !row.key().equals(current.agents().get(agent).key())) {
+        System.err.printf(
+            "note: the roster's key for %s is ignored; only 'jigsaw key rotate' and 'key revoke' change it%n",
+            row.name());
+      }
+    }
   }
 }

@@ -106,6 +106,17 @@ class MissionChangeTest {
           .doesNotContain("violation");
       assertThat(Jigsaw.succeed("audit", "--cluster", dir))
           .containsSubsequence("agent-lose", "mission-apply", "agent-import", "agent-reenrol");
+
+      String otherKey = Posts.key(0).publicBase64();
+      write(
+          ROSTER
+              .replace("sensor_range", "sensor_range,key")
+              .replace(",50\n", ",50,\n")
+              .replace("radio,50,", "radio,50," + otherKey),
+          site("quay", 1));
+      assertThat(Jigsaw.run("mission", "apply", file, "--cluster", dir, "--dry-run").err())
+          .contains("key for ear is ignored")
+          .doesNotContain("key for eye");
     } finally {
       for (String name : List.copyOf(robots.keySet())) {
         stop(name);

@@ -56,6 +56,11 @@ Seed 530 lost acknowledged events to an old disk on one machine while another wa
 at once: a replica cannot tell an old disk from a restart, and the replaced machine's copy is not taken back when it
 returns. About 2% of seeds reach this overlap, and are excused from `ACKNOWLEDGED_SURVIVES` and from progress.
 
+Seed 7200224 with `--retention 1` fails `CLEAR_IS_COMPLETE` on `8bda896`. A retired robot restarted 26 s later, and its
+`blind` proved that it had stayed in a cell. The Clears before and after were contradicted, but one was not: two events
+of another agent in that stretch had expired two seconds earlier. That is the
+[stated limit](../docs/concepts.md#contradicted-clears) of a late piece. The check does not know it, and is unchanged.
+
 ## Sabotage
 
 Random faults alone missed things, and the patches showed where. Two of the first 23 survived 600 seeds at first. Mixed
@@ -110,6 +115,12 @@ All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
 | `5d13aa7` | 1,000,000 to 1,099,999 | nine fail: bugs 8 to 11. Seeds 1087504, 1096311 and 1097677 are bug 11 too | 248 hours |
 | `b94792c` | 2,000,000 to 2,099,999 | three fail, all in progress and none in safety: 2001985, 2059539, 2072809 | 244 hours |
 | `b94792c`, `--changes 1` | 2,100,000 to 2,109,999 | four fail: 2102034, 2103664, 2109202, 2109245 | 85 hours |
+| `03ee9f2` | 6,000,000 to 6,017,999 | all pass | 46 hours |
+| `03ee9f2`, `--changes 1` | 6,100,000 to 6,101,599 | all pass | 13 hours |
+| `03ee9f2`, `--retention 1` | 6,200,000 to 6,200,199 | all pass | 3 hours |
+| `8bda896` | 7,000,000 to 7,044,999 | all pass | 116 hours |
+| `8bda896`, `--changes 1` | 7,100,000 to 7,103,999 | all pass | 32 hours |
+| `8bda896`, `--retention 1` | 7,200,000 to 7,200,999 | 2 fail | 14 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

@@ -61,6 +61,10 @@ Seed 7200224 with `--retention 1` fails `CLEAR_IS_COMPLETE` on `8bda896`. A reti
 of another agent in that stretch had expired two seconds earlier. That is the
 [stated limit](../docs/concepts.md#contradicted-clears) of a late piece. The check does not know it, and is unchanged.
 
+Seed 7200902 with `--retention 1` fails `VIOLATION_IS_PROMPT` there too, and is open. After a lost spool came in, a broken
+budget window stayed Unknown with the cause `expired`. The check excuses that cause, but read a longer run, which names
+only its last window's blockers. Whether that evidence should have been kept was not traced.
+
 ## Sabotage
 
 Random faults alone missed things, and the patches showed where. Two of the first 23 survived 600 seeds at first. Mixed
@@ -120,7 +124,7 @@ All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
 | `03ee9f2`, `--retention 1` | 6,200,000 to 6,200,199 | all pass | 3 hours |
 | `8bda896` | 7,000,000 to 7,044,999 | all pass | 116 hours |
 | `8bda896`, `--changes 1` | 7,100,000 to 7,103,999 | all pass | 32 hours |
-| `8bda896`, `--retention 1` | 7,200,000 to 7,200,999 | 2 fail | 14 hours |
+| `8bda896`, `--retention 1` | 7,200,000 to 7,200,999 | two fail: 7200224, 7200902 | 14 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

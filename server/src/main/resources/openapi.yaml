@@ -96,6 +96,7 @@ paths:
       summary: An agent's durable events, from a replica of its squad
       parameters:
         - {name: agent, in: query, required: true, schema: {type: string}}
+        - {name: log, in: query, description: "Which log of an agent that was enrolled again; by default its latest", schema: {type: integer, minimum: 1}, example: 1}
         - {name: from_seq, in: query, schema: {type: integer, minimum: 1}, example: 1}
         - {name: to_seq, in: query, schema: {type: integer}, example: 100}
       responses:
@@ -108,6 +109,7 @@ paths:
       summary: An agent's log as it was signed, through its first marker from a window on
       parameters:
         - {name: agent, in: query, required: true, schema: {type: string}}
+        - {name: log, in: query, description: "Which log of an agent that was enrolled again; by default its latest", schema: {type: integer, minimum: 1}, example: 1}
         - {name: window, in: query, description: Counted from the epoch, schema: {type: integer}, example: 0}
       responses:
         "200":

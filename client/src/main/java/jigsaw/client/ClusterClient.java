@@ -225,7 +225,13 @@ public final class ClusterClient {
   public List<String> signedLog(int agent, long window) {
     String target =
         NodeRequests.target(
-            "log", "agent", mission.agents().get(agent).name(), "window", Long.toString(window));
+            "log",
+            "agent",
+            mission.agents().get(agent).name(),
+            "log",
+            Integer.toString(mission.logNumber(agent)),
+            "window",
+            Long.toString(window));
     return failover.ask(
         placement.squadReplicas().get(roster.squadOf(agent)),
         node -> {

@@ -101,6 +101,11 @@ class MissionChangeTest {
       assertThat(
               Jigsaw.succeed("evidence", "--cluster", dir, "--agent", "gone", "--log", 1, "--json"))
           .hasLineCount(1);
+      int firstLog = new Roster(folder.mission()).agentNamed("gone");
+      assertThat(client.signedLog(firstLog, Long.MAX_VALUE))
+          .as("the earlier log, from which its verdicts are proved")
+          .isNotEmpty()
+          .allMatch(line -> Json.MAPPER.readTree(line).path("agent").asInt() == firstLog);
       assertThat(Jigsaw.succeed("verdicts", "--cluster", dir, "--rollup", "squad", "--json"))
           .contains("\"east\"", "\"west\"")
           .doesNotContain("violation");

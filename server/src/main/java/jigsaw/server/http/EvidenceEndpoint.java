@@ -43,8 +43,7 @@ final class EvidenceEndpoint {
     if (name.isEmpty()) {
       throw ApiException.badRequest("the parameter 'agent' is needed");
     }
-    int log = parameters.parse("log", Integer::parseInt, 0);
-    int agent = log == 0 ? selections.agentNamed(name) : selections.logNamed(name, log);
+    int agent = chosenLog(parameters);
     long fromSeq = parameters.parse("from_seq", Long::parseLong, 1L);
     if (fromSeq < 1) {
       throw ApiException.badRequest("from_seq: events are numbered from 1");
@@ -76,8 +75,8 @@ final class EvidenceEndpoint {
    * The log as the agent signed it, through its first marker from a window on, or else its last.
    */
   void signedLog(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "agent", "window");
-    int agent = selections.agentNamed(parameters.text("agent"));
+    Parameters parameters = new Parameters(request, "agent", "log", "window");
+    int agent = chosenLog(parameters);
     long window = parameters.parse("window", Long::parseLong, Long.MAX_VALUE);
     // Only a reconciled replica of the squad answers this, so the markers below are all there are.
     page(agent, 1, 1, reply);
@@ -121,6 +120,13 @@ final class EvidenceEndpoint {
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  /** An agent that was enrolled again has several logs. Its latest is meant unless one is named. */
+  private int chosenLog(Parameters parameters) {
+    String name = parameters.text("agent");
+    int log = parameters.parse("log", Integer::parseInt, 0);
+    return log == 0 ? selections.agentNamed(name) : selections.logNamed(name, log);
   }
 
   private EvidencePage page(int agent, long fromSeq, long toSeq, Reply reply) throws IOException {

@@ -48,8 +48,9 @@ The week, on the node that lived through it. Each day adds about 170,000 events 
 | all data, MB | 6.2 | 6.2 | 7.6 | 6.8 | 7.0 |
 | live heap, MB | 29.5 | 31.1 | 36.5 | 33.5 | 34.1 |
 
-Most of those segments is what the lost agent keeps. The heap is not quite flat: its growth is mostly byte and long
-arrays, whose owners were not traced.
+Most of those segments is what the lost agent keeps. Heap dumps of a later run grew from 29.5 to 32.1 MB between the third
+and the last, and by 0.4 MB on the last day. That day's growth was buffers that are reused or bounded: unsent datagrams, entries
+since the last snapshot, and Jetty's header caches. Before it, zones' totals also grew by 0.5 MB.
 
 The standard load ran for 110 s with evidence kept for 16 s and lookbacks cut to 20 s, unjudged. Of 13,652,350 acknowledged
 events, 5,146,586 were then expired and 8,505,764 stored. Nothing went before the run's last ten seconds, probably because

@@ -84,6 +84,6 @@ that load's Violations meet an agent without a standby.
 - While all nodes restart into 12,000 handshakes, their Raft loops miss the 250 ms timeout, and the shard changes leader
   several times in the first 15 s.
 - The second fix was not enough for a cluster that is short of CPU. [What else it took](replay.md) has its own page.
-- The partitions on separate machines have not been repeated, so the missing standby is their likely cause, not a proven
-  one. The simulation did not reach the capped disk's 1.4 s, and it has no CPU to run short of.
+- The partitions and the capped disk [now take 0.3 to 0.5 s](scale.md#faults-and-changes-at-the-standard-load) on separate
+  machines. Much else changed in between, so the missing standby is their likely cause, not a proven one.
 - A backlog that an agent has already given to a cut-off node waits there until the node refuses the link, after 4 s.

@@ -50,8 +50,8 @@ from the last start.
 | a fair slice, a bounded tick, no expiry while queued; the shard's log applied in slices | 33 s, under load | 20 |
 
 So half the standard CPU still fails, but it no longer stays behind. On four cores a node, `--duration 70s --fault
-kill:all@15s+3s --fault kill:all@29s+10s` passed, and had caught up within 15 s of the second start. Neither was run on
-separate machines.
+kill:all@15s+3s --fault kill:all@29s+10s` passed, and had caught up within 15 s of the second start. On separate machines,
+that schedule [still fails](scale.md#faults-and-changes-at-the-standard-load).
 
 | loop | seen as | remedy |
 |---|---|---|

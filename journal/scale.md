@@ -38,6 +38,54 @@ return, and came back after the end. For the last row each node delayed all that
 reader, and `heartbeat_ms` was 80. Its waits are several round trips: the copy, the report, the commit, and for a budget
 the inquiry.
 
+## Faults and changes at the standard load
+
+Three nodes, two load machines and the reader, with the default configuration. Clocks were slewed every 5 s, by up to 3 ms. Runs 1 to 4
+are of 8c9810d, run 5 of 8c50eec, and runs 6 to 8 of d8c4ec8 with the fix to `prove` below. No run
+is left out. [failures.md](../docs/failures.md#on-separate-machines) has the waits. Times are seconds into the live part,
+and "the leader" is the shard's at that moment.
+
+| run | length | schedule | events | verdicts | cores | judge and both audits |
+|---|---|---|---|---|---|---|
+| 1 | 120 | no fault | 14,849,704 | 230,480 | 2.55 | passed |
+| 2 | 170 | the leader loses power at 30 and starts at 42; all lose power at 121 and start at 126, with promise 4 suspended for 35 s | 20,836,384 | 240,800 | 3.78 | passed |
+| 3 | 200 | the leader is cut off at 28, mute at 62 and deaf at 107, for 10 s each; its disk is slow from 146 to 166 | 24,428,614 | 247,680 | 2.86 | passed |
+| 4 | 150 | `mission apply` at 20, in force from 40; a backup at 45; a node added at 65; the leader drained at 90 | 18,441,926 | 237,360 | 2.94 | passed |
+| 5 | 120 | 40 ms between nodes; the leader is cut off from 60 until after the end | 14,849,704 | 230,480 | 2.50 | passed |
+| 6 | 210 | a spare from the start; the leader's machine is destroyed at 88 | 25,625,680 | 251,120 | 2.72 | passed |
+| 7 | 160 | all lose power at 80 and 94, and start at 83 and 104, with promise 4 suspended for 56 s | 19,639,127 | 240,800 | 4.79 | **failed**: 440 late Violations, up to 79 s. The audits passed |
+| 8 | 160 | run 7 under the profiler, to find the cause | 19,639,127 | 240,800 | 4.79 | **failed**: 657 late Violations, up to 84 s. The audits passed |
+
+The CPU of runs 4 and 6 leaves out the added node, and the judge of run 4 knows only the first mission's places.
+
+- Release 0.1.0 took 2.4 s for a cut, 4.0 s for a one-way partition and 1.4 s for a slow disk on such machines. It failed
+  the judge when all lost power twice in 14 s, with waits of up to 79 s. It passed a disk filled to the last byte, in
+  239 ms, which was not repeated.
+- Run 2 had little to spare: a Violation that was 23 s late came out 30 s after the start. Agents had been acknowledged
+  in full about 10 s before that.
+- Runs 7 and 8 show that the remedies in [replay.md](replay.md#a-restart-of-the-whole-cluster) are not enough here: 0.1.0
+  took as long. The machines were 80 to 90% busy, and their host took another 9%. For 30 s the cluster acknowledged about
+  1.25 times the live rate, and over twice that only in the last 10 s. In run 8, 14 to 34 s after the start, a node's four
+  cores went to its stripes (0.7 to 0.8), the optimising compiler (up to 0.7), the network's tunnel (0.7), the collector
+  (0.3 to 0.5) and the shard (0.3). No one method stood out in the stripes. So the likely cause is cold code on a machine with
+  no core to spare; nothing was tried against it.
+- Run 5 missed the target of 1 s. The new leader was elected 0.5 s after the cut, and a crowding Violation takes 0.3 s
+  there without a fault. The rest of the 1.4 s was not traced.
+- With no fault, `jigsaw_squads_short_of_copies` showed 1 to 4 for a few seconds at a time in run 6.
+
+### The operations page
+
+It was followed on 8c50eec with an operator's machine, five node machines and five robots: deployment, metrics, retention,
+enrolment, key rotation and revocation, new tokens and a new certificate, add, rebalance, drain, revoke, a rolling restart,
+a lost disk, and a backup restored on two of three nodes. Files went by HTTP in place of `scp`, and a restart was a kill
+and the unit's command. Every procedure worked, and the restored cluster gave the same verdicts. It found:
+
+| finding | remedy |
+|---|---|
+| After `agent reenrol`, `prove` of an earlier Violation ended in an internal error: it was given the agent's latest log | `/v1/log` takes `log` |
+| A robot that ran on while it was enrolled again got a `limits` Violation | The page says to stop it first |
+| `prove` rightly refuses an expired Clear of agents since declared lost, but says "not yet" in place of "expired" | none |
+
 ## Many processes
 
 | run | result |

@@ -46,3 +46,28 @@ the dark squad's replay.
 | live wait meanwhile, median and worst of the worst rule, ms | 51, 103 | 39, 82 | 27, 111 |
 | decided within 2 s, % | 96.2 | 95.5 | 97.5 |
 | cores | 3.61 | 3.48 | 3.37 |
+
+## The final code beside the baseline
+
+Three rounds on the same 16 cores of that machine: `baseline`, 1.8 million events a second, the product at `d8c4ec8`, and
+[the peer](peer.md#beside-the-final-code). The judge passed all twelve runs. Waits are the median and worst in ms, of
+first windows outside the fault.
+
+| 60 s | jigsaw | budget | crowding | decided within 2 s, % |
+|---|---|---|---|---|
+| `baseline`, seed 521 | 7, 72 | 11, 161 | 9, 274 | 99.4 |
+| `baseline`, 522, n1 killed | 7, 66 | 11, 95 | 10, 321 | 99.6 |
+| `baseline`, 523 | 8, 95 | 12, 142 | 12, 277 | 99.5 |
+| `d8c4ec8`, 521 | 7, 16 | 11, 161 | 6, 23 | 99.3 |
+| `d8c4ec8`, 522, n1 killed | 7, 12 | 11, 23 | 7, 14 | 99.6 |
+| `d8c4ec8`, 523 | 9, 51 | 15, 71 | 9, 106 | 99.3 |
+
+Seed 521's budget took 161 ms in both builds. That may be one breach with one cause, but it was not traced.
+
+| 6,000 agents × 300 events a second, 30 s | seed 531 | 532 | 533 |
+|---|---|---|---|
+| worst live wait, ms | 126 | 142 | 101 |
+| cluster; generator, cores | 6.95; 4.07 | 6.90; 3.89 | 6.57; 3.81 |
+| decided within 2 s, % | 96.5 | 97.9 | 99.0 |
+| late wait after the squad's 7.2 million events, s | 11.9 | 10.8 | 9.7 |
+| the generator's lateness, p99, ms | 1,409 | 709 | 500 |

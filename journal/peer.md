@@ -73,3 +73,15 @@ the replay also fell in the 10 s after it.
 probably waiting for that producer's 32 MB buffer. The median live wait was under 180 ms in both runs, and the cluster
 used 7 of the 16 cores. Larger batches and buffers, or a topic of their own for backlogs, are untried and should raise
 the figure.
+
+## Beside the final code
+
+On 16 cores of an idle machine of the same kind, with 12 gateways, alternating with the product.
+[docs/performance.md](../docs/performance.md#beside-kafka-with-flink) has the command and the ratios. The judge passed each
+run. Waits are the median and worst in ms, of first windows outside the fault.
+
+| run | jigsaw | budget | crowding | late wait after the replay, ms | memory of all four, MiB |
+|---|---|---|---|---|---|
+| 60 s, seed 521 | 61, 95 | 61, 106 | 61, 88 | 154 | 4,884 |
+| 60 s, 522, the controller's broker killed at 40 s | 63, 87 | 69, 84 | 63, 86 | 305 | 4,446 |
+| 60 s, 523 | 52, 84 | 53, 86 | 53, 105 | 129 | 4,839 |

@@ -71,3 +71,7 @@ Seed 521's budget took 161 ms in both builds. That may be one breach with one ca
 | decided within 2 s, % | 96.5 | 97.9 | 99.0 |
 | late wait after the squad's 7.2 million events, s | 11.9 | 10.8 | 9.7 |
 | the generator's lateness, p99, ms | 1,409 | 709 | 500 |
+
+Two more runs of `d8c4ec8` followed. The standard load for 180 s, seed 524, passed: first windows took 7, 28 (jigsaw), 10,
+29 (budget) and 7, 20 (crowding), and 99.0% were decided within 2 s. `--rate 400 --seed 534`, 2.4 million events a second,
+**failed**: 18 Violations were late, the worst by 19.5 s, with 9.7 cores for the cluster and 4.9 for the generator.

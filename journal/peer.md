@@ -85,3 +85,7 @@ run. Waits are the median and worst in ms, of first windows outside the fault.
 | 60 s, seed 521 | 61, 95 | 61, 106 | 61, 88 | 154 | 4,884 |
 | 60 s, 522, the controller's broker killed at 40 s | 63, 87 | 69, 84 | 63, 86 | 305 | 4,446 |
 | 60 s, 523 | 52, 84 | 53, 86 | 53, 105 | 129 | 4,839 |
+| 180 s, 524 | 61, 100 | 63, 95 | 63, 92 | 274 | 5,109 |
+
+The 180 s pair was added after the short ones had been seen, because their p99 is a single sample. It ran once, later and
+on another such machine.

@@ -215,7 +215,7 @@ final class Member {
 
   private void moveTowards(Goal wanted) {
     Goal goal = applier.goal();
-    Members next = Replacement.nextStep(node.state(), goal, readiness);
+    Members next = Replacement.nextStep(node.state(), goal, readiness, transport);
     Optional<Endpoint> successor = Replacement.successor(node.state(), goal, transport, random);
     Runnable done = () -> changing = false;
     changing = true;

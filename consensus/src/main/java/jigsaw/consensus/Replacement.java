@@ -9,9 +9,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's next step towards a {@link Goal}. The old member leaves first, because until then
- * any restart would wait for it at the gate, but not before a majority of those that stay have
- * whole ledgers. The new one then joins, catches up, fetches the ledger, and only then votes.
+ * The leader's next step towards a {@link Goal}. A new member joins, catches up, fetches the
+ * ledger, and only then votes. An old one that still works stays until then, or one failure would
+ * leave no majority. A silent one leaves first, because any restart would wait for it at the gate,
+ * but not before a majority of those that stay have whole ledgers.
  */
 final class Replacement {
   private static final int CAUGHT_UP_WITHIN_ENTRIES = 100;
@@ -19,7 +20,8 @@ final class Replacement {
   private Replacement() {}
 
   /** The members after the next change, or null if there is none to make yet. */
-  static @Nullable Members nextStep(RaftState state, Goal goal, Readiness readiness) {
+  static @Nullable Members nextStep(
+      RaftState state, Goal goal, Readiness readiness, Transport transport) {
     Members now = Members.of(state.effectiveGroupMembers());
     int self = Endpoint.nodeOf(state.localEndpoint());
     // A leader that is to leave hands over instead, unless it must first give a successor a vote.
@@ -39,7 +41,14 @@ final class Replacement {
     for (int node : without(now.all(), self)) {
       List<Integer> voters = without(now.voters(), node);
       long present = voters.stream().filter(v -> v == self || readiness.isReady(v, goal)).count();
-      if (!goal.members().contains(node) && voters.size() >= 2 && present > voters.size() / 2) {
+      boolean standsIn =
+          now.voters().contains(node)
+              && !voters.containsAll(goal.members())
+              && (readiness.isReady(node, goal) || isLevel(state, node, transport));
+      if (!goal.members().contains(node)
+          && !standsIn
+          && voters.size() >= 2
+          && present > voters.size() / 2) {
         return new Members(0, without(now.all(), node), voters);
       }
     }
@@ -69,6 +78,12 @@ final class Replacement {
             .filter(node -> state.isVotingMember(node) && transport.isReachable(node))
             .toList();
     return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(random.nextInt(fit.size())));
+  }
+
+  private static boolean isLevel(RaftState state, int node, Transport transport) {
+    Endpoint endpoint = new Endpoint(node);
+    return transport.isReachable(endpoint)
+        && state.leaderState().getFollowerState(endpoint).matchIndex() >= state.commitIndex();
   }
 
   private static boolean caughtUp(RaftState state, int node) {

@@ -159,6 +159,9 @@ class GroupTest {
 
     world().network().dropIf((from, to, topic, message) -> topic.equals("ledger") && to == 3);
     world().runFor(2_000);
+    assertThat(cluster.group(leader).status().voters()).containsOnly(leader, wiped, leaving);
+    world().machine(leaving).pause();
+    world().runFor(2_000);
     assertThat(cluster.group(leader).status().voters()).containsOnly(leader, wiped);
 
     world().network().dropIf((from, to, topic, message) -> false);
@@ -235,9 +238,12 @@ class GroupTest {
     int lagging = (forgetful + 1) % 3;
     assertThat(cluster.commit(30)).isTrue();
     world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    world().machine((forgetful + 2) % 3).pause();
     cluster.place(List.of(forgetful, lagging, 3));
     cluster.addMachine();
     world().runFor(2_000);
+    world().machine((forgetful + 2) % 3).resume();
+    assertThat(cluster.group(forgetful).status().voters()).containsOnly(forgetful, lagging);
     Drive.Image beforeTheVote = world().machine(forgetful).disk().image();
 
     // The two voters are cut apart just as the newcomer is ready, so it decides its own vote.
@@ -253,6 +259,21 @@ class GroupTest {
     assertThat(cluster.commit(1)).isFalse();
 
     world().machine(3).resume();
+    assertThat(cluster.commit(1)).isTrue();
+  }
+
+  @Test
+  void aGroupSurvivesAFailureWhileAWorkingMemberIsReplaced() {
+    cluster = new SimCluster(1, 20);
+    int leader = settle();
+    assertThat(cluster.commit(30)).isTrue();
+    // The newcomer cannot get its ledger, so the replacement stays half done.
+    world().network().dropIf((from, to, topic, message) -> topic.equals("ledger"));
+    cluster.place(List.of(leader, (leader + 1) % 3, 3));
+    cluster.addMachine();
+    world().runFor(2_000);
+
+    world().machine(leader).crash();
     assertThat(cluster.commit(1)).isTrue();
   }
 

@@ -34,6 +34,7 @@ simulation, the judge, the generator and the benchmark. Changes that only follow
 | player | from 100 events a second, hands an agent 50 ms at once | The standard load is untouched. Waits count from the trace's time, but **it lowers the cost of an event**, so a figure at such a rate must say so |
 | bench's audit | reads long logs in their signed form | The same comparison. It no longer exercises `evidence` for them |
 | bench's bytes into the mission tier | counts the live part only | Fair, and the total is still printed. **Not comparable with 0.1.0's figure** |
+| `GroupTest` | two cases staged a working member's removal before its replacement voted | One was as strict. The other was **too loose**: it passed with the ledger's safeguard off. It now also pauses the leaver |
 
 ## What no check covered
 

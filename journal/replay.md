@@ -53,6 +53,17 @@ So half the standard CPU still fails, but it no longer stays behind. On four cor
 kill:all@15s+3s --fault kill:all@29s+10s` passed, and had caught up within 15 s of the second start. On separate machines,
 that schedule [still fails](scale.md#faults-and-changes-at-the-standard-load).
 
+The two-core run was repeated on 0.2.0's code, once for each setting of the nodes' compiler. All three failed, and only on time.
+
+| compiler | late Violations |
+|---|---|
+| the default | 90 |
+| at normal priority | 64 |
+| `-XX:TieredStopAtLevel=1`, so no profiling and no optimising | 1 |
+
+So most of the lateness goes with profiling and optimising at the moment when there is least CPU. The third setting is no
+default, as it would give up optimised code for good. A cache of profiles from an earlier run is the next thing to try.
+
 | loop | seen as | remedy |
 |---|---|---|
 | After a restart each budget inquiry read its squad's last minute from disk, at live priority | a node's intake fell from 10,000 batches a second to under 10 when the shard came back | Checkpoints keep the events' numbers. Inquiries have their own queue, and slow jobs are charged for their time |

@@ -156,6 +156,11 @@ class GroupTest {
     cluster.addMachine();
     world().runFor(2_000);
     assertThat(cluster.group(leader).status().voters()).contains(leaving);
+    world().machine(leaving).pause();
+    world().runFor(2_000);
+    assertThat(cluster.group(leader).status().voters()).contains(leaving);
+    world().machine(leaving).resume();
+    world().runFor(1_000);
 
     world().network().dropIf((from, to, topic, message) -> topic.equals("ledger") && to == 3);
     world().runFor(2_000);

@@ -36,6 +36,7 @@ the bugs are also staged by hand where the table names a test.
 | 26 | 4800789, with changes | `NOTHING_IS_DROPPED` | **A drain lost acknowledged events.** They were on the drained node and on one that had just lost its disk, and the squad moved before that one had fetched them | A drain or rebalancing moves a squad only once its other nodes say that they have reconciled. A disk that is lost in the second before a move, while the third replica is behind, can still do it | `PlacementPlannerTest` |
 | 27 | 3320121, 3320293, 3320347, with retention | `EVIDENCE_EXPIRES` | False alarms. The check wanted evidence to expire up to a marker that a robot had sent before its spool was wiped, and whose events had not all arrived | It counts only markers that are durable with all their events | none |
 | 28 | 3342463, with changes | `VIOLATION_IS_PROVED` | A false alarm. Two open orders added the same name with different sensor ranges, and the oracle knows one row for each agent. Judged by the later row, the seed passes | The same name is drawn as the same robot | none |
+| 29 | 8072183 | `NOTHING_IS_DROPPED` | **A shard stopped with one machine out.** A node had come back just as it was replaced. It was removed first, though it worked, and one of the two voters left was cut off. A drain passed through the same state | A member that works stays until its replacement votes | `GroupTest` |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The
@@ -125,6 +126,9 @@ All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
 | `8bda896` | 7,000,000 to 7,044,999 | all pass | 116 hours |
 | `8bda896`, `--changes 1` | 7,100,000 to 7,103,999 | all pass | 32 hours |
 | `8bda896`, `--retention 1` | 7,200,000 to 7,200,999 | two fail: 7200224, 7200902 | 14 hours |
+| `311f006` | 8,000,000 to 8,099,999 | one fails: bug 29 | 257 hours |
+| `57cb80d` | the same | all pass | 257 hours |
+| `57cb80d`, `--changes 1` | 8,100,000 to 8,104,999 | all pass | 41 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

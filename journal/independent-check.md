@@ -8,7 +8,7 @@ A model wrote `blackbox/` from the specification and `docs/`, without reading th
 The first checker kept an object for each event, which 36 million would not fit. It now reads events into columns, and judges
 each place on its own, on all cores. It still needs only Python's standard library.
 
-`python3 -m blackbox` ran once, on `03ee9f2`. Nodes, agents, relays and readers had 20 cores of a 32-core AMD EPYC machine, and
+`python3 -m blackbox` first ran on `03ee9f2`. Nodes, agents, relays and readers had 20 cores of a 32-core AMD EPYC machine, and
 one disk. Recording took 8 min 21 s, and judging 2 min 20 s on other, shared cores. All eleven checks held, over 36,401,447
 events, 268,320 verdicts and 6,593 timed windows of Violation.
 
@@ -25,7 +25,10 @@ events, 268,320 verdicts and 6,593 timed windows of Violation.
 A Violation that lasts counts once for each window. The faults were over after 125 of the 300 s. `swarm` played its lines
 358 ms late at p99 and 3.5 s at worst; no timed Violation shows that.
 
-A copy of that history was corrupted in five ways at once. Each was found, and nothing else failed:
+The same command ran twice more: on `b5570fa`, and on the code of `57cb80d`, after the last fix. All eleven checks held both
+times. The worst waits were 461 and 387 ms, both in the cut that ends with an empty disk.
+
+A copy of the first history was corrupted in five ways at once. Each was found, and nothing else failed:
 
 | corruption | failures |
 |---|---|

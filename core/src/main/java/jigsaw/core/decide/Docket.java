@@ -3,7 +3,6 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -46,8 +45,7 @@ final class Docket {
   /** The window after the place's last. */
   private final long endWindow;
 
-  /** Violations that are not settled yet, or are reserved, by first window. */
-  private final NavigableMap<Long, Proof> violations = new TreeMap<>();
+  private final Violations violations = new Violations();
 
   /** The agents that the records of reserved windows name as declared lost. */
   private RangeSet namedAsLost = new RangeSet();
@@ -218,7 +216,7 @@ final class Docket {
         overturn(proof, limits, out);
       }
       if (proof.to() > settledTo) {
-        remember(new Proof(Math.max(proof.from(), settledTo), proof.to(), proof.events()));
+        violations.extend(new Proof(Math.max(proof.from(), settledTo), proof.to(), proof.events()));
       }
     }
     if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore) {
@@ -232,12 +230,12 @@ final class Docket {
 
   /** Whether a window from this one on is proved broken. */
   boolean brokenFrom(long window) {
-    return !violations.isEmpty() && violations.lastEntry().getValue().to() > window;
+    return violations.anyFrom(window);
   }
 
   /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
   void begin(long window, List<Verdict> out) {
-    if (window >= settledTo && proofAt(window) != null) {
+    if (window >= settledTo && violations.at(window) != null) {
       describe(window, window + 1, true, out::add);
     }
   }
@@ -274,7 +272,7 @@ final class Docket {
   List<Verdict> openViolations(long from, long to) {
     List<Verdict> records = new ArrayList<>();
     for (long window = Math.max(from, settledTo); window < to; window = nextChange(window)) {
-      Proof proof = proofAt(window);
+      Proof proof = violations.at(window);
       if (proof != null) {
         Verdict.Subject about = subject(window, Math.min(to, nextChange(window)));
         records.add(Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), List.of()));
@@ -310,7 +308,7 @@ final class Docket {
       Losses losses = coverage.losses(rule, place, from);
       long to = Math.min(reserved.nextAbsent(from), Math.min(losses.to(), nextChange(from)));
       // A window whose total is reached waits for its proof, and is settled when that comes.
-      long unproved = proofAt(from) == null ? findings.nextBroken(from) : Long.MAX_VALUE;
+      long unproved = violations.at(from) == null ? findings.nextBroken(from) : Long.MAX_VALUE;
       to = Math.min(to, Math.max(unproved, from + 1));
       if ((losses.missing().isEmpty() || !found.isEmpty()) && unproved > from) {
         conclude(from, to, losses, out);
@@ -354,7 +352,7 @@ final class Docket {
   /** Gives the settled record of windows that nobody blocks and that are all alike. */
   private void conclude(long from, long to, Losses losses, List<Verdict> out) {
     Verdict.Subject about = subject(from, to);
-    Proof proof = proofAt(from);
+    Proof proof = violations.at(from);
     List<Missing> missing = lost.at(from);
     if (losses.missing().isEmpty()) {
       findings.reserved().remove(from, to - 1);
@@ -371,11 +369,10 @@ final class Docket {
       out.add(Verdict.violation(about, evidence, proof.events(), missing));
       if (proof.to() <= settledTo
           && !findings.reserved().intersects(proof.from(), proof.to() - 1)) {
-        violations.remove(proof.from());
+        violations.remove(proof);
       }
     } else if (missing.isEmpty()) {
       out.add(Verdict.clear(about, false));
-
     } else {
       out.add(Verdict.unknown(about, Evidence.LOST, missing, atRisk(about, missing)));
     }
@@ -393,7 +390,7 @@ final class Docket {
       if (reserved.contains(from)) {
         Losses losses = coverage.losses(rule, place, from);
         to = Math.min(to, Math.min(losses.to(), reserved.nextAbsent(from)));
-        violations.put(from, new Proof(from, to, proof.events()));
+        violations.put(new Proof(from, to, proof.events()));
         conclude(from, to, losses, out);
         continue;
       }
@@ -412,7 +409,7 @@ final class Docket {
   /** Gives the records of unsettled windows, with their blockers as they are now. */
   private void describe(long from, long to, boolean withViolations, Consumer<Verdict> out) {
     for (; from < to; from = nextChange(from)) {
-      Proof proof = proofAt(from);
+      Proof proof = violations.at(from);
       if (proof == null || withViolations) {
         long last = Math.min(to, nextChange(from)) - 1;
         Verdict.Subject about = subject(from, last + 1);
@@ -448,23 +445,9 @@ final class Docket {
     return findings.state().atRisk(about.fromMs(), about.toMs(), List.copyOf(suspects.values()));
   }
 
-  private void remember(Proof proof) {
-    Proof before = proofAt(proof.from() - 1);
-    long from =
-        before != null && before.events().equals(proof.events()) ? before.from() : proof.from();
-    violations.put(from, new Proof(from, proof.to(), proof.events()));
-  }
-
-  private @Nullable Proof proofAt(long window) {
-    Map.Entry<Long, Proof> entry = violations.floorEntry(window);
-    return entry != null && entry.getValue().to() > window ? entry.getValue() : null;
-  }
-
   /** The first window after the given one with another proof or other lost evidence. */
   private long nextChange(long window) {
-    Proof proof = proofAt(window);
-    Long next = proof != null ? Long.valueOf(proof.to()) : violations.higherKey(window);
-    return Math.min(lost.nextChange(window), next == null ? Long.MAX_VALUE : next);
+    return Math.min(lost.nextChange(window), violations.nextChange(window));
   }
 
   private Verdict.Subject subject(long from, long to) {
@@ -473,8 +456,8 @@ final class Docket {
 
   void write(ByteWriter out) {
     out.varint(blockingSquad + 1L).varint(likeliestSquad);
-    findings.write(
-        out.varint(settledTo).varint(announcedTo).list(violations.values(), Proof::write));
+    violations.write(out.varint(settledTo).varint(announcedTo));
+    findings.write(out);
     lost.write(out);
     namedAsLost.write(out);
     out.bool(retrial != null);
@@ -489,7 +472,7 @@ final class Docket {
     likeliestSquad = in.index(Math.max(1, squads));
     settledTo = in.varint();
     announcedTo = in.varint();
-    in.list(Proof::read).forEach(proof -> violations.put(proof.from(), proof));
+    violations.restore(in);
     findings.restore(in, version);
     lost.restore(in);
     if (version > 1) {

@@ -35,6 +35,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A module's tests end before the optimising compiler pays. For long runs: -Dtest.jit= -->
     <test.jit>-XX:TieredStopAtLevel=1</test.jit>
+    <!-- .ci/run runs these too. By hand: -Dtest.excluded= -->
+    <test.excluded>slow</test.excluded>
   </properties>
 
   <dependencyManagement>
@@ -156,6 +158,7 @@
         <version>3.5.3</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC -Xms256m ${test.jit}</argLine>
+          <excludedGroups>${test.excluded}</excludedGroups>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

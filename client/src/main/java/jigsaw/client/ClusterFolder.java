@@ -132,7 +132,9 @@ public final class ClusterFolder extends SettingsFolder {
       }
     }
     return Arrays.equals(
-        MissionCodec.encode(stated.withAgents(agents)), MissionCodec.encode(mission()));
+            MissionCodec.encode(stated.withAgents(agents).withTolerance(mission().tolerance())),
+            MissionCodec.encode(mission()))
+        && mission().tolerance().isStatedBy(stated.tolerance());
   }
 
   /** The first mission, with the newest keys that this folder has heard of. */

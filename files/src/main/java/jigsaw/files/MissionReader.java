@@ -13,6 +13,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 
 /** Reads the mission file and the files that it names. */
 final class MissionReader {
@@ -26,6 +27,7 @@ final class MissionReader {
           "ends",
           "window",
           "position_error",
+          ToleranceYaml.KEY,
           "roster",
           "areas",
           "rules");
@@ -59,6 +61,7 @@ final class MissionReader {
     }
     long windowMs = top.optional("window", Values::wholeSecondsMs, DEFAULT_WINDOW_MS);
     double errorM = top.optional("position_error", Values::metres, DEFAULT_POSITION_ERROR_M);
+    Tolerance tolerance = ToleranceYaml.read(top);
 
     List<RuleSpec> rules = new ArrayList<>();
     top.sections("rules").forEach(section -> rule(section, windowMs).ifPresent(rules::add));
@@ -82,7 +85,8 @@ final class MissionReader {
     }
     findings.throwIfAny();
     return new Mission(
-        name, version, startsMs, endsMs, windowMs, errorM, agents, areas, List.copyOf(rules));
+            name, version, startsMs, endsMs, windowMs, errorM, agents, areas, List.copyOf(rules))
+        .withTolerance(tolerance);
   }
 
   private Optional<RuleSpec> rule(YamlSection rule, long windowMs) {

@@ -50,8 +50,9 @@ final class MissionWriter {
       top.put("ends", Times.format(mission.endsMs()));
     }
     top.put("window", Durations.format(mission.windowMs()))
-        .put("position_error", Values.format(mission.positionErrorM()) + "m")
-        .put("roster", save("roster", ".csv", roster()));
+        .put("position_error", Values.format(mission.positionErrorM()) + "m");
+    ToleranceYaml.write(mission.tolerance(), top);
+    top.put("roster", save("roster", ".csv", roster()));
     if (!mission.areas().isEmpty()) {
       top.put("areas", save("areas", ".geojson", features(mission.areas(), "", 0)));
     }

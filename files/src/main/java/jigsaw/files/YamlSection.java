@@ -106,6 +106,13 @@ final class YamlSection {
     return sections;
   }
 
+  /** The key's own keys and values, or null if it has anything else. */
+  @Nullable YamlSection section(String key) {
+    return value(key) instanceof MappingNode mapping
+        ? new YamlSection(file, mapping, findings)
+        : null;
+  }
+
   boolean isEmptyList(String key) {
     return value(key) instanceof SequenceNode list && list.getValue().isEmpty();
   }

@@ -163,15 +163,16 @@ final class ChangeHearing {
             .toList();
     Mission stated =
         new Mission(
-            mission.name(),
-            1,
-            mission.startsMs(),
-            mission.endsMs(),
-            mission.windowMs(),
-            mission.positionErrorM(),
-            firstRows,
-            mission.areas(),
-            Statement.rulesAt(mission, sinceMs));
+                mission.name(),
+                1,
+                mission.startsMs(),
+                mission.endsMs(),
+                mission.windowMs(),
+                mission.positionErrorM(),
+                firstRows,
+                mission.areas(),
+                Statement.rulesAt(mission, sinceMs))
+            .withTolerance(mission.tolerance());
     return new Reference(stated, new Oracle(truth(stated, false)), new Oracle(truth(stated, true)));
   }
 

@@ -293,15 +293,16 @@ final class ChangeRun {
     long joinsMs = mission.countsFromMs(agent);
     Mission part =
         new Mission(
-            mission.name(),
-            1,
-            joinsMs,
-            mission.endsMs(),
-            mission.windowMs(),
-            mission.positionErrorM(),
-            mission.agents(),
-            mission.areas(),
-            stage.mission().rules());
+                mission.name(),
+                1,
+                joinsMs,
+                mission.endsMs(),
+                mission.windowMs(),
+                mission.positionErrorM(),
+                mission.agents(),
+                mission.areas(),
+                stage.mission().rules())
+            .withTolerance(mission.tolerance());
     return stageWith(
         stage.setup().with(mission, RandomLog.trace(part, random, true, 3), placement));
   }

@@ -52,15 +52,16 @@ final class RandomChange {
               .withKey(Setup.key(agents.size()).publicBase64()));
     }
     return new Mission(
-        current.name(),
-        1,
-        current.startsMs(),
-        current.endsMs(),
-        current.windowMs(),
-        current.positionErrorM(),
-        agents,
-        current.areas(),
-        rules);
+            current.name(),
+            1,
+            current.startsMs(),
+            current.endsMs(),
+            current.windowMs(),
+            current.positionErrorM(),
+            agents,
+            current.areas(),
+            rules)
+        .withTolerance(current.tolerance());
   }
 
   private static RuleSpec changed(RuleSpec rule, Random random) {

@@ -22,6 +22,10 @@ public record Amendment(Mission mission, List<String> changes) {
 
     requireSame("window", current.windowMs(), stated.windowMs());
     requireSame("position_error", current.positionErrorM(), stated.positionErrorM());
+    if (!current.tolerance().isStatedBy(stated.tolerance())) {
+      throw new IllegalArgumentException(
+          "'tolerance' cannot change while the mission runs: its Clears rest on it");
+    }
     long edgeMs = changeEdge(current, fromMs);
     Draft draft = new Draft(current);
     if (stated.endsMs() < edgeMs) {

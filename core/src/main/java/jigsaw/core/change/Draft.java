@@ -86,7 +86,8 @@ final class Draft {
             List.copyOf(agents),
             List.copyOf(areas),
             List.copyOf(rules),
-            new History(List.copyOf(times), Map.copyOf(services)));
+            new History(List.copyOf(times), Map.copyOf(services)),
+            current.tolerance());
     String from = fromMs == Mission.NO_END ? "" : " from " + Instant.ofEpochMilli(fromMs);
     changes.addFirst("version " + next.version() + from);
     return new Amendment(next, List.copyOf(changes));

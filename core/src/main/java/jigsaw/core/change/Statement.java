@@ -27,15 +27,16 @@ public final class Statement {
       }
     }
     return new Mission(
-        mission.name(),
-        mission.version(),
-        mission.startsMs(),
-        mission.endsMs(),
-        mission.windowMs(),
-        mission.positionErrorM(),
-        agents,
-        areas.stream().map(mission.areas()::get).toList(),
-        rulesAt(mission, Event.MAX_TIME_MS));
+            mission.name(),
+            mission.version(),
+            mission.startsMs(),
+            mission.endsMs(),
+            mission.windowMs(),
+            mission.positionErrorM(),
+            agents,
+            areas.stream().map(mission.areas()::get).toList(),
+            rulesAt(mission, Event.MAX_TIME_MS))
+        .withTolerance(mission.tolerance());
   }
 
   public static List<RuleSpec> rulesAt(Mission mission, long timeMs) {

@@ -19,10 +19,11 @@ public record Mission(
     List<AgentSpec> agents,
     List<PlaceSpec> areas,
     List<RuleSpec> rules,
-    History history) {
+    History history,
+    Tolerance tolerance) {
   public static final long NO_END = Event.MAX_TIME_MS + 1;
 
-  /** A mission as its files state it. */
+  /** A mission that has had no changes, and has no tolerance. */
   public Mission(
       String name,
       int version,
@@ -43,7 +44,8 @@ public record Mission(
         agents,
         areas,
         rules,
-        History.NONE);
+        History.NONE,
+        Tolerance.NONE);
   }
 
   /** How many changes it has had. */
@@ -106,7 +108,23 @@ public record Mission(
         agents,
         areas,
         rules,
-        history);
+        history,
+        tolerance);
+  }
+
+  public Mission withTolerance(Tolerance newTolerance) {
+    return new Mission(
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        history,
+        newTolerance);
   }
 
   public long windowOf(long timeMs) {
@@ -140,6 +158,7 @@ public record Mission(
         newAgents,
         areas,
         rules,
-        history);
+        history,
+        tolerance);
   }
 }

@@ -10,15 +10,19 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKBWriter;
 
-/** The binary form of a mission, in which nodes and agents store and exchange it. */
+/**
+ * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance
+ * comes last, and only if there is one: missions that were stored without it keep their bytes, and
+ * so their digests, and agents that know nothing of it can read the rest.
+ */
 public final class MissionCodec {
   private static final int VERSION = 1;
 
   private MissionCodec() {}
 
   public static byte[] encode(Mission mission) {
-    return new ByteWriter()
-        .u8(VERSION)
+    ByteWriter out = new ByteWriter();
+    out.u8(VERSION)
         .text(mission.name())
         .varint(mission.version())
         .varint(mission.startsMs())
@@ -29,8 +33,12 @@ public final class MissionCodec {
         .list(mission.areas(), MissionCodec::writePlace)
         .list(mission.rules(), MissionCodec::writeRule)
         .list(mission.history().changesFromMs(), (fromMs, to) -> to.varint(fromMs))
-        .list(new TreeMap<>(mission.history().services()).entrySet(), MissionCodec::writeService)
-        .toBytes();
+        .list(new TreeMap<>(mission.history().services()).entrySet(), MissionCodec::writeService);
+    Tolerance tolerance = mission.tolerance();
+    if (!tolerance.isNone()) {
+      out.varint(tolerance.clockMs()).float64(tolerance.fixM()).varint(tolerance.silenceMs());
+    }
+    return out.toBytes();
   }
 
   public static Mission decode(byte[] bytes) {
@@ -46,7 +54,16 @@ public final class MissionCodec {
         in.list(MissionCodec::readAgent),
         in.list(MissionCodec::readPlace),
         in.list(MissionCodec::readRule),
-        new History(in.list(ByteReader::varint), readServices(in)));
+        new History(in.list(ByteReader::varint), readServices(in)),
+        in.remaining() == 0 ? Tolerance.NONE : readTolerance(in));
+  }
+
+  private static Tolerance readTolerance(ByteReader in) {
+    try {
+      return new Tolerance(in.varint(), in.float64(), in.varint());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
+    }
   }
 
   private static void writeService(Map.Entry<Integer, Service> entry, ByteWriter out) {

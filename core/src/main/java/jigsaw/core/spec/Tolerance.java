@@ -1,0 +1,44 @@
+package jigsaw.core.spec;
+
+/**
+ * How far the world may differ from the log. A Clear holds for every history within these bounds.
+ *
+ * @param clockMs an event happened within this of its stamp
+ * @param fixM the agent was within this of each fix
+ * @param silenceMs an agent that gives no fix for longer has none, from its last to its next
+ */
+public record Tolerance(long clockMs, double fixM, long silenceMs) {
+  /** The log is judged exactly as recorded: an agent stays at a fix until its next event. */
+  public static final Tolerance NONE = new Tolerance(0, 0, 0);
+
+  public static final Tolerance DEFAULT = new Tolerance(250, 5, 3_000);
+
+  public static final long MAX_CLOCK_MS = 60_000;
+  public static final long MAX_FIX_M = 10_000;
+  public static final long MAX_SILENCE_MS = 3_600_000;
+
+  public Tolerance {
+    boolean none = clockMs == 0 && fixM == 0 && silenceMs == 0;
+    boolean bounded =
+        (clockMs >= 0 && clockMs <= MAX_CLOCK_MS)
+            && (fixM >= 0 && fixM <= MAX_FIX_M)
+            && (silenceMs > 0 && silenceMs <= MAX_SILENCE_MS);
+    if (!none && !bounded) {
+      throw new IllegalArgumentException(
+          "a tolerance of %d ms, %s m and %d ms is out of range"
+              .formatted(clockMs, fixM, silenceMs));
+    }
+  }
+
+  public boolean isNone() {
+    return silenceMs == 0;
+  }
+
+  /**
+   * Whether a mission file that states that tolerance still describes a running mission with this
+   * one. A file from before there was a tolerance reads as the default, and its mission has none.
+   */
+  public boolean isStatedBy(Tolerance stated) {
+    return equals(stated) || (isNone() && stated.equals(DEFAULT));
+  }
+}

@@ -48,6 +48,11 @@ public final class Forwarding {
     }
 
     @Override
+    public WallClock clock() {
+      return host.clock();
+    }
+
+    @Override
     public RandomGenerator newRandom() {
       return host.newRandom();
     }

@@ -18,6 +18,9 @@ public interface Host {
   /** The named folder under this machine's data folder, created if absent. */
   Disk disk(String folder);
 
+  /** What {@link Loop#wallMs} reads, on every loop of this host. */
+  WallClock clock();
+
   /** A fresh generator for one loop's use. Not for keys. */
   RandomGenerator newRandom();
 }

@@ -14,7 +14,7 @@ public interface Loop extends Executor {
   /** Runs the task on this loop after the delay. Any thread may call this. */
   Timer schedule(long delayMicros, Runnable task);
 
-  /** Epoch milliseconds. May drift and step either way. */
+  /** Epoch milliseconds; on a node, the cluster's. May drift and step either way. */
   long wallMs();
 
   /** Never decreases; only differences mean anything. */

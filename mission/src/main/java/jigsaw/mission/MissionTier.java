@@ -1,4 +1,5 @@
 package jigsaw.mission;
+import java.util.stream.Stream;
 
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class MissionTier {
     this.settings = settings;
     this.placement = placement;
     loop = host.newLoop("queries");
+    new ClusterClock(host.clock(), loop, peers, () -> this.placement).start();
     Loop worker = host.newBackgroundWorker("roll-ups");
     queries =
         new QueryService(
@@ -97,9 +99,11 @@ public final class MissionTier {
 
   /** What this node's members wait for, for a person. It is empty when they all serve. */
   public List<String> awaited() {
-    return members.entrySet().stream()
+    Stream<String> shards = members.entrySet().stream()
         .filter(member -> isPlaced(member.getKey()))
-        .map(member -> member.getValue().awaited())
+        .map(member -> member.getValue().awaited());
+    String time = host.clock().isAgreed() ? "" : "the time: no other node's clock has confirmed this one's";
+    return Stream.concat(shards, Stream.of(time))
         .filter(text -> !text.isEmpty())
         .toList();
   }

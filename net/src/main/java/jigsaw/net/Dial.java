@@ -1,4 +1,5 @@
 package jigsaw.net;
+import java.util.concurrent.CompletableFuture;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -71,12 +72,19 @@ final class Dial implements Link.Handler {
       Consumer<? super Connection> opened,
       Link.Handler handler) {
     Dial dial = new Dial(terms, nodeName, loop, opened, handler);
-    loop.execute(() -> dial.connect(address));
+    CompletableFuture<?> _ =
+        loop.names()
+            .resolve(address)
+            .whenComplete((found, _) -> loop.execute(() -> dial.connect(found)));
     return dial::abandon;
   }
 
-  private void connect(SocketAddress address) {
+  private void connect(@Nullable SocketAddress address) {
     if (abandoned) {
+      return;
+    }
+    if (address == null) {
+      handler.onClose();
       return;
     }
     ChannelFuture connecting =

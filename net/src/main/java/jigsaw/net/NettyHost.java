@@ -1,4 +1,6 @@
 package jigsaw.net;
+import java.net.InetAddress;
+import jigsaw.host.WallClock;
 
 import io.netty.util.concurrent.Future;
 import java.nio.file.Path;
@@ -23,6 +25,8 @@ public final class NettyHost implements Host, AutoCloseable {
   private final Path dataFolder;
   private final Consumer<Throwable> onFailure;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+  private final WallClock clock = new WallClock(System::currentTimeMillis, System::nanoTime);
+  private final NameLookups names;
   private final SecureRandom seeds = new SecureRandom();
 
   /** A failed sync, or a task that throws, halts the process. */
@@ -32,6 +36,11 @@ public final class NettyHost implements Host, AutoCloseable {
 
   /** For a program that must outlive such a failure. It must stop using the host. */
   public NettyHost(Path dataFolder, Consumer<Throwable> onFailure) {
+    this(dataFolder, onFailure, InetAddress::getByName);
+  }
+
+  NettyHost(Path dataFolder, Consumer<Throwable> onFailure, NameLookups.Resolver resolver) {
+    this.names = new NameLookups(resolver);
     this.dataFolder = dataFolder;
     this.onFailure = onFailure;
   }
@@ -60,6 +69,11 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   @Override
+  public WallClock clock() {
+    return clock;
+  }
+
+  @Override
   public RandomGenerator newRandom() {
     return new SplittableRandom(seeds.nextLong());
   }
@@ -74,7 +88,7 @@ public final class NettyHost implements Host, AutoCloseable {
   }
 
   private NettyLoop start(String name, boolean carriesSockets) {
-    NettyLoop loop = new NettyLoop(name, carriesSockets, onFailure);
+    NettyLoop loop = new NettyLoop(name, carriesSockets, clock, names, onFailure);
     loops.add(loop);
     return loop;
   }

@@ -1,4 +1,5 @@
 package jigsaw.net;
+import jigsaw.host.WallClock;
 
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -19,10 +20,14 @@ final class NettyLoop implements Loop {
   private static final ThreadLocal<NettyLoop> CURRENT = new ThreadLocal<>();
 
   private final EventLoop events;
+  private final WallClock clock;
+  private final NameLookups names;
   private final Consumer<Throwable> onFailure;
   private volatile boolean stopped;
 
-  NettyLoop(String name, boolean carriesSockets, Consumer<Throwable> onFailure) {
+  NettyLoop(String name, boolean carriesSockets, WallClock clock, NameLookups names, Consumer<Throwable> onFailure) {
+    this.clock = clock;
+ this.names = names;
     this.onFailure = onFailure;
     ThreadFactory threads =
         body -> {
@@ -54,6 +59,10 @@ final class NettyLoop implements Loop {
     return CURRENT.get();
   }
 
+  NameLookups names() {
+ return names;
+}
+
   EventLoop events() {
     return events;
   }
@@ -80,7 +89,7 @@ final class NettyLoop implements Loop {
 
   @Override
   public long wallMs() {
-    return System.currentTimeMillis();
+    return clock.nowMs();
   }
 
   @Override

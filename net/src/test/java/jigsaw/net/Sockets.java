@@ -24,7 +24,11 @@ final class Sockets implements AutoCloseable {
   private final List<NettyHost> hosts = new ArrayList<>();
 
   NettyHost newHost() {
-    hosts.add(new NettyHost(Path.of("unused"), failures::add));
+    return newHost(InetAddress::getByName);
+  }
+
+  NettyHost newHost(NameLookups.Resolver resolver) {
+    hosts.add(new NettyHost(Path.of("unused"), failures::add, resolver));
     return hosts.getLast();
   }
 

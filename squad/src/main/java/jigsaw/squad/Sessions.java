@@ -237,6 +237,8 @@ final class Sessions {
         refuse(Refused.Cause.WRONG_MISSION, "this cluster monitors another mission");
       } else if (logs.isFull()) {
         refuse(Refused.Cause.BUSY, "this node's disk is full");
+      } else if (!stripe.clock().isAgreed()) {
+        refuse(Refused.Cause.BUSY, "this node does not know the cluster's time yet");
       } else if (agent.squad.peersHeard(stripe.nowMs()) == 0) {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {

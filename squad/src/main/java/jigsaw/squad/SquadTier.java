@@ -90,6 +90,7 @@ public final class SquadTier {
           new StripeContext(
               index,
               loop,
+              host.clock(),
               peers,
               authority,
               new AtomicReference<>(rulebook),

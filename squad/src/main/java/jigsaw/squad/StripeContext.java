@@ -1,4 +1,5 @@
 package jigsaw.squad;
+import jigsaw.host.WallClock;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,6 +13,7 @@ import jigsaw.host.Peers;
 record StripeContext(
     int index,
     Loop loop,
+    WallClock clock,
     Peers peers,
     PlacementAuthority authority,
     AtomicReference<Rulebook> followed,

@@ -1,4 +1,5 @@
 package jigsaw.mission.shard;
+import jigsaw.host.WallClock;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class Leadership {
   private final Group group;
   private final Loop loop;
   private final ShardState state;
-  private final ShardClock clock;
+  private final WallClock clock;
   private final InputReader input;
   private final Intake intake;
   private final Briefings briefings;
@@ -60,7 +61,7 @@ final class Leadership {
       FromShard.Leader self,
       Group group,
       ShardState state,
-      ShardClock clock,
+      WallClock clock,
       Stripes stripes,
       Runnable onFailure) {
     this.group = group;
@@ -122,7 +123,7 @@ final class Leadership {
   private void enqueue(Intake.Waiting waiting) {
     reports.add(waiting);
     reportBytes += waiting.bytes();
-    if (triage.admit(waiting.report().report(), waiting.urgent(), clock::nowMs)
+    if (triage.admit(waiting.report().report(), waiting.urgent(), this::timeMs)
         || reportBytes > LINGERING_BYTES) {
       pressed = true;
       considerSoon();
@@ -152,7 +153,7 @@ final class Leadership {
 
   private void consider() {
     while (!ended && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
-      long nowMs = clock.nowMs();
+      long nowMs = timeMs();
 
       long dueMs = state.decider().nextDueMs();
       boolean timeIsDue =
@@ -213,6 +214,11 @@ final class Leadership {
     }
   }
 
+  /** A shard's time never goes back, so a clock that nobody has confirmed must not set it. */
+  private long timeMs() {
+    return clock.isAgreed() ? Math.max(0, clock.nowMs()) : 0;
+  }
+
   private void wake() {
     if (!ended) {
       briefings.update(loop.monotonicNanos());
@@ -226,7 +232,7 @@ final class Leadership {
     if (alarm != null) {
       alarm.cancel();
     }
-    long nowMs = clock.nowMs();
+    long nowMs = timeMs();
     long dueMs = state.decider().nextDueMs();
     boolean awaitingCommit = dueMs <= nowMs && entriesInFlight > 0;
     long sleepMs =

@@ -1,4 +1,5 @@
 package jigsaw.mission.shard;
+import jigsaw.host.WallClock;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -35,7 +36,7 @@ public final class ShardMember implements StateMachine {
   private final Stripes stripes;
   private final ShardState state;
   private final LedgerRepair repair;
-  private final ShardClock clock;
+  private final WallClock clock;
   private final QueryServer queries;
   private @Nullable Leadership leadership;
   private long beats;
@@ -77,7 +78,7 @@ public final class ShardMember implements StateMachine {
     repair =
         new LedgerRepair(
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
-    clock = new ShardClock(shard, group.loop(), peers, others);
+    clock = host.clock();
     queries =
         new QueryServer(
             shard,
@@ -231,7 +232,6 @@ public final class ShardMember implements StateMachine {
     if (closed) {
       return;
     }
-    clock.tellOthers();
     edicts.advance();
     if (!preparing) {
       preparing = true;

@@ -1,4 +1,5 @@
 package jigsaw.host.sim;
+import jigsaw.host.WallClock;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class SimHost implements Host {
   private final Machine machine;
   private final SplittableRandom random;
   private final SimPeers peers;
+  private final WallClock clock;
   private final List<SimLoop> loops = new ArrayList<>();
   private final long monotonicOriginNanos;
   private long stoppedAtMicros = Long.MAX_VALUE;
@@ -36,6 +38,7 @@ public final class SimHost implements Host {
     this.machine = machine;
     this.random = random;
     monotonicOriginNanos = random.nextLong(-1L << 50, 1L << 50);
+    clock = new WallClock(() -> Math.floorDiv(machine.wallMicros(), 1000), this::monotonicNanos);
     peers = new SimPeers(world.network(), this, random.nextLong(1, Long.MAX_VALUE));
   }
 
@@ -54,6 +57,11 @@ public final class SimHost implements Host {
   @Override
   public Disk disk(String folder) {
     return new SimDisk(this, machine.disk(), machine.disk().folder(folder));
+  }
+
+  @Override
+  public WallClock clock() {
+    return clock;
   }
 
   @Override

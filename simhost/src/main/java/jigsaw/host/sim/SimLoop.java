@@ -41,7 +41,7 @@ final class SimLoop implements Loop {
 
   @Override
   public long wallMs() {
-    return Math.floorDiv(host.machine().wallMicros(), 1000);
+    return host.clock().nowMs();
   }
 
   @Override

@@ -1,0 +1,113 @@
+package jigsaw.mission;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
+import jigsaw.wire.Placement;
+
+/**
+ * Holds a node's time to the median of all nodes' clocks, so that one wrong clock neither delays a
+ * verdict nor brings one early. A round trip bounds each other clock. The node's own counts while
+ * it could be the median; otherwise the earliest time that the median could be does.
+ */
+final class ClusterClock {
+  private static final String TOPIC = "clock";
+  private static final long TICK_MICROS = 50_000;
+  private static final int TICKS_PER_ROUND = 10;
+
+  /** What rounding and drift can add to a reading within one round. */
+  private static final long SLACK_MS = 2;
+
+  /** Two clocks this close need no third to say which is right. */
+  private static final long AGREEMENT_MS = 250;
+
+  /** The least and most that a node's clock is ahead of this node's monotonic one. */
+  private record Reading(long least, long most) {
+    /** A slow answer says less than earlier ones did, unless it shows that the clock has stepped. */
+    Reading narrowedBy(Reading earlier) {
+      long low = Math.max(least, earlier.least - SLACK_MS);
+      long high = Math.min(most, earlier.most + SLACK_MS);
+      return low <= high ? new Reading(low, high) : this;
+    }
+  }
+
+  private final WallClock clock;
+  private final Loop loop;
+  private final Peers peers;
+  private final Supplier<Placement> placement;
+
+  /** A dead node's reading stays, since it still tells which of two living clocks is wrong. */
+  private final Map<Integer, Reading> readings = new HashMap<>();
+
+  private long ticks;
+
+  ClusterClock(WallClock clock, Loop loop, Peers peers, Supplier<Placement> placement) {
+    this.clock = clock;
+    this.loop = loop;
+    this.peers = peers;
+    this.placement = placement;
+  }
+
+  void start() {
+    clock.holdTo(WallClock.Bounds.UNHEARD);
+    peers.listen(TOPIC, loop, (node, _, message) -> receive(node, new ByteReader(message)));
+    loop.execute(this::tick);
+  }
+
+  private void tick() {
+    if (ticks++ % TICKS_PER_ROUND == 0 || !clock.isAgreed()) {
+      byte[] question =
+          new ByteWriter().bool(false).int64(peers.incarnation()).signed(clock.monotonicMs()).toBytes();
+      others().forEach(node -> peers.send(node, TOPIC, question));
+    }
+    loop.schedule(TICK_MICROS, this::tick);
+  }
+
+  private void receive(int node, ByteReader in) {
+    boolean isAnswer = in.bool();
+    long asker = in.int64();
+    long askedMs = in.signed();
+    if (!isAnswer) {
+      ByteWriter answer = new ByteWriter().bool(true).int64(asker).signed(askedMs);
+      peers.send(node, TOPIC, answer.signed(clock.machineMs()).toBytes());
+    } else if (asker == peers.incarnation()) {
+      long theirsMs = in.signed();
+      Reading fresh =
+          new Reading(theirsMs - clock.monotonicMs() - 1, theirsMs - askedMs + SLACK_MS);
+      readings.merge(node, fresh, (earlier, later) -> later.narrowedBy(earlier));
+      clock.holdTo(bounds());
+    }
+  }
+
+  private WallClock.Bounds bounds() {
+    List<Reading> known = others().filter(readings::containsKey).mapToObj(readings::get).toList();
+    if (known.isEmpty()) {
+      return WallClock.Bounds.UNHEARD;
+    }
+    long[] least = known.stream().mapToLong(Reading::least).sorted().toArray();
+    long[] most = known.stream().mapToLong(Reading::most).sorted().toArray();
+    // The lower median of these and our own is our own, kept between two neighbours of these.
+    int above = known.size() / 2;
+    if (above > 0) {
+      return new WallClock.Bounds(least[above - 1], most[above], least[above], true);
+    }
+    long own = clock.machineMs() - clock.monotonicMs();
+    boolean agreed = own >= most[0] - AGREEMENT_MS && own <= least[0] + AGREEMENT_MS;
+    return agreed || clock.isAgreed()
+        ? new WallClock.Bounds(Long.MIN_VALUE, most[0], least[0], true)
+        : WallClock.Bounds.UNHEARD;
+  }
+
+  private IntStream others() {
+    List<Placement.Node> nodes = placement.get().nodes();
+    return IntStream.range(0, nodes.size())
+        .filter(node -> node != peers.self() && !nodes.get(node).isRevoked());
+  }
+}

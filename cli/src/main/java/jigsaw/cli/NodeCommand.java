@@ -1,6 +1,8 @@
 package jigsaw.cli;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import jigsaw.client.NodeFolder;
@@ -13,6 +15,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "node", description = "Runs one node in the foreground, until it is signalled.")
 final class NodeCommand implements Callable<Integer> {
+  /** EX_TEMPFAIL. Unlike 2, it lets a supervisor start the node again. */
+  private static final int TRY_AGAIN = 75;
+
   @Parameters(
       paramLabel = "NODE_DIR",
       description = "The node's folder, such as DIR/nodes/n1, as 'cluster init' wrote it.")
@@ -26,7 +31,24 @@ final class NodeCommand implements Callable<Integer> {
     if (logJson) {
       JsonLogs.select();
     }
-    NodeProcess.run(NodeFolder.open(dir), FaultyHost::ifAskedFor);
-    return 0;
+    try {
+      NodeProcess.run(NodeFolder.open(dir), FaultyHost::ifAskedFor);
+      return 0;
+    } catch (IOException | RuntimeException e) {
+      if (!mayPass(e)) {
+        throw e;
+      }
+      System.err.println("jigsaw: the node cannot start now: " + e.getMessage());
+      return TRY_AGAIN;
+    }
+  }
+
+  /** A busy port or a full disk may pass by itself. A wrong folder does not. */
+  private static boolean mayPass(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException _, AccessDeniedException _ -> false;
+      case IOException _ -> true;
+      default -> failure.getCause() != null && mayPass(failure.getCause());
+    };
   }
 }

@@ -31,7 +31,9 @@ public final class InputException extends RuntimeException {
           case AccessDeniedException _ -> "permission denied";
           default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
         };
-    return new InputException(file, 0, cause);
+    InputException refusal = new InputException(file, 0, cause);
+    refusal.initCause(failure);
+    return refusal;
   }
 
   public List<Problem> problems() {

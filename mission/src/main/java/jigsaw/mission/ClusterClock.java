@@ -30,7 +30,9 @@ final class ClusterClock {
 
   /** The least and most that a node's clock is ahead of this node's monotonic one. */
   private record Reading(long least, long most) {
-    /** A slow answer says less than earlier ones did, unless it shows that the clock has stepped. */
+    /**
+     * A slow answer says less than earlier ones did, unless it shows that the clock has stepped.
+     */
     Reading narrowedBy(Reading earlier) {
       long low = Math.max(least, earlier.least - SLACK_MS);
       long high = Math.min(most, earlier.most + SLACK_MS);
@@ -64,7 +66,11 @@ final class ClusterClock {
   private void tick() {
     if (ticks++ % TICKS_PER_ROUND == 0 || !clock.isAgreed()) {
       byte[] question =
-          new ByteWriter().bool(false).int64(peers.incarnation()).signed(clock.monotonicMs()).toBytes();
+          new ByteWriter()
+              .bool(false)
+              .int64(peers.incarnation())
+              .signed(clock.monotonicMs())
+              .toBytes();
       others().forEach(node -> peers.send(node, TOPIC, question));
     }
     loop.schedule(TICK_MICROS, this::tick);

@@ -1,11 +1,11 @@
 package jigsaw.mission;
-import java.util.stream.Stream;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupSettings;
 import jigsaw.core.rule.Rulebook;
@@ -99,13 +99,13 @@ public final class MissionTier {
 
   /** What this node's members wait for, for a person. It is empty when they all serve. */
   public List<String> awaited() {
-    Stream<String> shards = members.entrySet().stream()
-        .filter(member -> isPlaced(member.getKey()))
-        .map(member -> member.getValue().awaited());
-    String time = host.clock().isAgreed() ? "" : "the time: no other node's clock has confirmed this one's";
-    return Stream.concat(shards, Stream.of(time))
-        .filter(text -> !text.isEmpty())
-        .toList();
+    Stream<String> shards =
+        members.entrySet().stream()
+            .filter(member -> isPlaced(member.getKey()))
+            .map(member -> member.getValue().awaited());
+    String time =
+        host.clock().isAgreed() ? "" : "the time: no other node's clock has confirmed this one's";
+    return Stream.concat(shards, Stream.of(time)).filter(text -> !text.isEmpty()).toList();
   }
 
   /** This node's Raft members, for their status and for the operator's override of the gate. */

@@ -1,6 +1,6 @@
 package jigsaw.net;
-import io.netty.util.NetUtil;
 
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;

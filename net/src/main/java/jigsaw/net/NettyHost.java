@@ -1,8 +1,7 @@
 package jigsaw.net;
-import java.net.InetAddress;
-import jigsaw.host.WallClock;
 
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,5 +1,4 @@
 package jigsaw.net;
-import jigsaw.host.WallClock;
 
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /** A real thread. Netty would log a task's exception and carry on; this loop fails instead. */
@@ -25,9 +25,14 @@ final class NettyLoop implements Loop {
   private final Consumer<Throwable> onFailure;
   private volatile boolean stopped;
 
-  NettyLoop(String name, boolean carriesSockets, WallClock clock, NameLookups names, Consumer<Throwable> onFailure) {
+  NettyLoop(
+      String name,
+      boolean carriesSockets,
+      WallClock clock,
+      NameLookups names,
+      Consumer<Throwable> onFailure) {
     this.clock = clock;
- this.names = names;
+    this.names = names;
     this.onFailure = onFailure;
     ThreadFactory threads =
         body -> {
@@ -60,8 +65,8 @@ final class NettyLoop implements Loop {
   }
 
   NameLookups names() {
- return names;
-}
+    return names;
+  }
 
   EventLoop events() {
     return events;

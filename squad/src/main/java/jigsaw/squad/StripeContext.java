@@ -1,5 +1,4 @@
 package jigsaw.squad;
-import jigsaw.host.WallClock;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -8,6 +7,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
 
 /** What all the parts of one stripe share. Only its loop may use it. */
 record StripeContext(

@@ -3,6 +3,8 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +45,27 @@ class ClusterCommandsTest {
         {"type":"FeatureCollection","features":[{"type":"Feature","id":"gate","geometry":
           {"type":"Polygon","coordinates":[[[8,50],[8.001,50],[8.001,50.001],[8,50.001],[8,50]]]}}]}
         """);
+  }
+
+  @Test
+  void aNodeWhosePortIsBusyAsksToBeStartedAgain() throws Exception {
+    Path dir = temp.resolve("cluster");
+    try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Jigsaw.succeed(
+          "cluster",
+          "init",
+          dir,
+          "--mission",
+          mission,
+          "--hosts",
+          "127.0.0.1,127.0.0.2,127.0.0.3",
+          "--base-port",
+          busy.getLocalPort());
+      Jigsaw.Outcome node = Jigsaw.run("node", dir.resolve("nodes/n1"));
+      assertThat(node.err()).contains("cannot start now", "" + busy.getLocalPort());
+      assertThat(node.status()).isEqualTo(75);
+    }
+    assertThat(Jigsaw.run("node", temp).status()).as("a wrong folder").isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,4 @@
 package jigsaw.mission.shard;
-import jigsaw.host.WallClock;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import jigsaw.consensus.Group;
 import jigsaw.core.report.Testimony;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;

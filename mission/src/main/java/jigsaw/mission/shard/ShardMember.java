@@ -1,5 +1,4 @@
 package jigsaw.mission.shard;
-import jigsaw.host.WallClock;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,6 +12,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.ledger.LedgerRepair;
 import jigsaw.mission.query.Fencing;

@@ -1,5 +1,4 @@
 package jigsaw.host.sim;
-import jigsaw.host.WallClock;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import jigsaw.host.Host;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a process on a {@link Machine}. */

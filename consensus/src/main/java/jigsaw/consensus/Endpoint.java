@@ -7,12 +7,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A node as MicroRaft sees it. A record's hash is stable, which keeps simulations repeatable. */
 record Endpoint(int node) implements RaftEndpoint {
+  /**
+   * A voter that never answers. MicroRaft commits with half of an even number of voters, and such a
+   * half can miss a majority of the voters before or after. With this one the number is odd, and
+   * every quorum is a majority of the real voters.
+   */
+  static final Endpoint ABSENT = new Endpoint(Integer.MAX_VALUE);
+
   static int nodeOf(@Nullable RaftEndpoint endpoint) {
     return endpoint == null ? Group.NO_LEADER : ((Endpoint) endpoint).node;
   }
 
   static List<Integer> nodesOf(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream().map(Endpoint::nodeOf).sorted().toList();
+    return endpoints.stream()
+        .filter(e -> !e.equals(ABSENT))
+        .map(Endpoint::nodeOf)
+        .sorted()
+        .toList();
   }
 
   static List<RaftEndpoint> of(List<Integer> nodes) {

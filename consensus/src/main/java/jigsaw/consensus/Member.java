@@ -235,6 +235,9 @@ final class Member {
       throw new IllegalStateException(
           "MicroRaft stopped group " + node.getGroupId() + "; see the log");
     }
+    if (node.state().logReplicationQuorumSize() != node.state().leaderElectionQuorumSize()) {
+      throw new IllegalStateException("group " + node.getGroupId() + " would commit with half");
+    }
     resignations.announce();
     SnapshotEntry snapshot = node.state().log().snapshotEntry();
     if (snapshots.isNew(snapshot)) {

@@ -5,6 +5,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.report.RaftGroupMembers;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -33,8 +34,8 @@ record Members(long index, List<Integer> all, List<Integer> voters) {
     return Entries.MODELS
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(index)
-        .setMembers(Endpoint.of(all))
-        .setVotingMembers(Endpoint.of(voters))
+        .setMembers(padded(all))
+        .setVotingMembers(padded(voters))
         .build();
   }
 
@@ -45,11 +46,19 @@ record Members(long index, List<Integer> all, List<Integer> voters) {
   UpdateRaftGroupMembersOp toChange() {
     return Entries.MODELS
         .createUpdateRaftGroupMembersOpBuilder()
-        .setMembers(Endpoint.of(all))
-        .setVotingMembers(Endpoint.of(voters))
+        .setMembers(padded(all))
+        .setVotingMembers(padded(voters))
         .setEndpoint(new Endpoint(Group.NO_LEADER))
         .setMode(MembershipChangeMode.ADD_LEARNER)
         .build();
+  }
+
+  private List<RaftEndpoint> padded(List<Integer> nodes) {
+    List<RaftEndpoint> endpoints = new ArrayList<>(Endpoint.of(nodes));
+    if (voters.size() % 2 == 0) {
+      endpoints.add(Endpoint.ABSENT);
+    }
+    return endpoints;
   }
 
   void write(ByteWriter out) {

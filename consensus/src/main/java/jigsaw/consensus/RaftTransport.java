@@ -50,7 +50,7 @@ final class RaftTransport implements Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (isUseless(message)) {
+    if (target.equals(Endpoint.ABSENT) || isUseless(message)) {
       return;
     }
     // A silent follower gets empty requests, not the same backlog at every retry.

@@ -23,6 +23,8 @@ import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * #write} and {@link #restore}. Queries change no later record.
  */
 public final class Decider {
-  private static final int VERSION = 2;
+  /** Of the saved state, and of the way in which input is decided. */
+  public static final int VERSION = 3;
 
   /** A squad is asked for its agents' own entries so many windows before they can matter. */
   private static final int NEAR_LEAD_WINDOWS = 3;
@@ -47,6 +50,7 @@ public final class Decider {
   private final LimitsDocket limits;
   private final Dockets dockets;
   private Calendar now;
+  private int decidesAs = VERSION;
 
   /** Nothing is decided from this window on, while a change of the mission may be on its way. */
   private long fenceWindow = Long.MAX_VALUE;
@@ -73,6 +77,14 @@ public final class Decider {
     shownTo = now.begun();
   }
 
+  /**
+   * Decides from here on as that version did. An old log's records have been shown, so its replay
+   * must give the same ones, right or wrong.
+   */
+  public void decideAs(int version) {
+    decidesAs = version;
+  }
+
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
     report.breaches().forEach(limits::accept);
@@ -80,7 +92,7 @@ public final class Decider {
       if (doubt.cause() == Doubt.RULED_OUT) {
         retry(doubt);
       } else {
-        dockets.accept(doubt);
+        dockets.accept(doubt, limitsDuring(doubt));
       }
     }
     report.facts().forEach(dockets::accept);
@@ -90,6 +102,11 @@ public final class Decider {
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
     }
+  }
+
+  private AgentSpec limitsDuring(Doubt doubt) {
+    Career career = mission.career(doubt.agent());
+    return decidesAs < 3 ? career.latest() : career.loosestSince(doubt.fromMs(), doubt.anchor());
   }
 
   /** Every tier still has the state of the latest windows, so a piece there needs no retrial. */
@@ -376,7 +393,7 @@ public final class Decider {
     dockets.finishSaving();
     dockets.writePlaceCounts(out.now().u8(VERSION).signed(now.nowMs()));
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
-    out.now().signed(keptFrom).varint(agenda.turn()).varint(fenceWindow);
+    out.now().signed(keptFrom).varint(agenda.turn()).varint(fenceWindow).u8(decidesAs);
     coverage.write(out);
     limits.write(out.now());
     dockets.write(out, agenda.chores());
@@ -394,6 +411,7 @@ public final class Decider {
     keptFrom = in.signed();
     agenda.resumeAt(in.index());
     fenceWindow = in.varint();
+    decidesAs = version < 3 ? version : in.u8();
     coverage.restore(in, version > 1);
     limits.restore(in);
     dockets.restore(
@@ -402,6 +420,7 @@ public final class Decider {
         savedPlaces,
         (i, chores) -> {
           agenda.add(i, chores);
+          dockets.get(i).endServices(now);
           index(i);
         });
     hints.anyMayBeHot();

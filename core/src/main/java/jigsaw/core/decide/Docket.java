@@ -228,6 +228,14 @@ final class Docket {
     }
   }
 
+  /** Takes back what was proved ahead of time by agents that have since left. */
+  void endServices(Calendar now) {
+    if (findings.state().endServices()) {
+      findings.retractFrom(now.begun());
+      violations.removeFrom(now.begun());
+    }
+  }
+
   /** Whether a window from this one on is proved broken. */
   boolean brokenFrom(long window) {
     return violations.anyFrom(window);

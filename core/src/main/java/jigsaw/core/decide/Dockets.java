@@ -16,6 +16,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -107,14 +108,12 @@ final class Dockets {
   /**
    * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
    */
-  void accept(Doubt doubt) {
+  void accept(Doubt doubt, AgentSpec limits) {
     Rule rule = rulebook.rules().get(doubt.rule());
     Box reach =
         rule.spec().scope() == RuleSpec.Scope.FLEET
             ? Box.EVERYWHERE
-            : rulebook
-                .reach()
-                .box(mission.agents().get(doubt.agent()), doubt.anchor(), doubt.throughMs());
+            : rulebook.reach().box(limits, doubt.anchor(), doubt.throughMs());
     forEachIn(reach, rule, number -> toChange(number).accept(doubt));
   }
 

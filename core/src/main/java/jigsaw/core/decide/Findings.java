@@ -95,6 +95,12 @@ final class Findings {
     }
   }
 
+  /** Judges anew the windows from this one on, of which no record has been given. */
+  void retractFrom(long window) {
+    changed.addAll(broken.within(window, Long.MAX_VALUE));
+    broken.remove(window, Long.MAX_VALUE - 1);
+  }
+
   void noteUnbroken(long from, long to) {
     unbroken.add(from, to - 1);
     if (unbroken.rangeCount() > REMEMBERED_RUNS) {

@@ -24,6 +24,14 @@ final class Violations {
     byFirstWindow.put(proof.from(), proof);
   }
 
+  void removeFrom(long window) {
+    byFirstWindow.tailMap(window).clear();
+    Proof across = at(window);
+    if (across != null) {
+      put(new Proof(across.from(), window, across.events()));
+    }
+  }
+
   void remove(Proof proof) {
     byFirstWindow.remove(proof.from());
   }

@@ -18,6 +18,14 @@ public interface PlaceState {
   /** Whether merging the fact would add nothing. */
   boolean knows(Fact fact);
 
+  /**
+   * Drops what agents promised for a time that a change has since put after their service, and says
+   * whether there was any.
+   */
+  default boolean endServices() {
+    return false;
+  }
+
   /** What proves the rule broken in the window, or null if nothing does. */
   @Nullable Finding judge(long window);
 

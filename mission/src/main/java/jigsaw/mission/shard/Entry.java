@@ -3,6 +3,7 @@ package jigsaw.mission.shard;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
@@ -11,7 +12,9 @@ import jigsaw.wire.report.StreamPosition;
 /** One entry of a shard's log: its input since the last one, then a decision at this time. */
 record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
   static final int FIRST_FORMAT = 1;
-  private static final int FORMAT = 2;
+
+  /** An entry says by its format how it is decided. */
+  private static final int FORMAT = Decider.VERSION;
 
   /**
    * A report and its place in its stream.

@@ -151,6 +151,7 @@ final class ShardState implements ShardView {
       return;
     }
     Entry entry = Entry.read(edition.rules(), encoded);
+    decider.decideAs(encoded[0]);
     timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.begin(timeMs), timeMs);
     show.run();

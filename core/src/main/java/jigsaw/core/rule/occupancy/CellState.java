@@ -37,7 +37,8 @@ final class CellState implements PlaceState {
   @Override
   public void merge(Fact fact, Span changed) {
     Presence presence = (Presence) fact;
-    for (Stay stay : presence.stays()) {
+    for (Stay reported : presence.stays()) {
+      Stay stay = inService(presence.agent(), reported);
       List<Stay> held = agents.computeIfAbsent(presence.agent(), _ -> new ArrayList<>());
       if (!covered(held, stay)) {
         if (stay.open() && !held.isEmpty() && held.getLast().toMs() == stay.toMs()) {
@@ -54,7 +55,30 @@ final class CellState implements PlaceState {
   public boolean knows(Fact fact) {
     Presence presence = (Presence) fact;
     List<Stay> held = agents.get(presence.agent());
-    return held != null && presence.stays().stream().allMatch(stay -> covered(held, stay));
+    return held != null
+        && presence.stays().stream()
+            .allMatch(stay -> covered(held, inService(presence.agent(), stay)));
+  }
+
+  @Override
+  public boolean endServices() {
+    boolean shortened = false;
+    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
+      if (mission.service(entry.getKey()).leaves()) {
+        List<Stay> stays = new ArrayList<>();
+        for (Stay held : entry.getValue()) {
+          Stay stay = inService(entry.getKey(), held);
+          shortened |= !stay.equals(held);
+          Stay.addTo(stays, stay);
+        }
+        entry.setValue(stays);
+      }
+    }
+    return shortened;
+  }
+
+  private Stay inService(int agent, Stay stay) {
+    return stay.inServiceUntil(mission.service(agent).leavesMs());
   }
 
   @Override

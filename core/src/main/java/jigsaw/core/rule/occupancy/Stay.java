@@ -8,9 +8,18 @@ import jigsaw.core.report.Columns;
 /**
  * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
  *
+ * @param seenToMs the end of what its events show. The rest rests on a marker or on an `off`
  * @param open whether the agent was still inside at the last of the events
  */
-record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
+record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, boolean open) {
+  /** No stay is this long, so in place of a length it says that two follow. */
+  private static final int TWO_LENGTHS = 0;
+
+  /** One that events show from end to end. */
+  Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
+    this(fromMs, toMs, toMs, firstSeq, lastSeq, open);
+  }
+
   /** Adds the stay to a list in time order, joined with those that the same events continue. */
   static void addTo(List<Stay> stays, Stay added) {
     int at = stays.size();
@@ -27,7 +36,14 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
   }
 
   Stay prolongedTo(long untilMs) {
-    return new Stay(fromMs, untilMs, firstSeq, lastSeq, open);
+    return new Stay(fromMs, seenToMs, untilMs, firstSeq, lastSeq, open);
+  }
+
+  /** Without what was only promised for the time after the agent's service. */
+  Stay inServiceUntil(long leavesMs) {
+    return toMs <= leavesMs
+        ? this
+        : new Stay(fromMs, seenToMs, Math.max(seenToMs, leavesMs), firstSeq, lastSeq, open);
   }
 
   /**
@@ -38,6 +54,7 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
     return !touches(other)
         && fromMs <= other.fromMs
         && other.toMs <= toMs
+        && other.seenToMs <= seenToMs
         && (!other.open || other.lastSeq < firstSeq);
   }
 
@@ -52,15 +69,30 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
   void write(Columns columns, ByteWriter out) {
     columns.timeMs.write(fromMs, out);
     columns.seq.write(firstSeq, out);
-    out.varint(toMs - fromMs).varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
+    if (seenToMs < toMs) {
+      out.varint(TWO_LENGTHS).varint(toMs - seenToMs);
+    }
+    out.varint(seenToMs - fromMs).varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
   }
 
   static Stay read(Columns columns, ByteReader in) {
     long fromMs = columns.timeMs.read(in);
     long firstSeq = columns.seq.read(in);
-    long toMs = fromMs + in.varint();
+    long lengthMs = in.varint();
+    long promisedMs = 0;
+    if (lengthMs == TWO_LENGTHS) {
+      promisedMs = in.varint();
+      lengthMs = in.varint();
+    }
+    long seenToMs = fromMs + lengthMs;
     long rest = in.varint();
-    return new Stay(fromMs, toMs, firstSeq, firstSeq + (rest >>> 1), (rest & 1) != 0);
+    return new Stay(
+        fromMs,
+        seenToMs,
+        seenToMs + promisedMs,
+        firstSeq,
+        firstSeq + (rest >>> 1),
+        (rest & 1) != 0);
   }
 
   private boolean endsAfter(Stay other) {
@@ -77,6 +109,7 @@ record Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
   private Stay joined(Stay other) {
     return new Stay(
         Math.min(fromMs, other.fromMs),
+        Math.max(seenToMs, other.seenToMs),
         Math.max(toMs, other.toMs),
         Math.min(firstSeq, other.firstSeq),
         Math.max(lastSeq, other.lastSeq),

@@ -70,7 +70,7 @@ final class StayFolder implements Folder {
       report(
           agent,
           rule.places().holding(last),
-          new Stay(last.timeMs(), untilMs, last.seq(), last.seq(), true),
+          new Stay(last.timeMs(), last.timeMs() + 1, untilMs, last.seq(), last.seq(), true),
           true);
     }
   }

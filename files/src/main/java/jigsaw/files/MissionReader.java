@@ -14,6 +14,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Unicode;
 
 /** Reads the mission file and the files that it names. */
 final class MissionReader {
@@ -146,10 +147,10 @@ final class MissionReader {
     if (rule.isEmptyList("kinds")) {
       rule.error("kinds", "kinds: a rule needs at least one kind");
     }
-    if (new HashSet<>(kinds).size() < kinds.size()) {
+    if (Unicode.composed(kinds).size() < kinds.size()) {
       rule.error("kinds", "kinds: a kind is listed twice");
     }
-    kinds.forEach(kind -> ruleOfKind.putIfAbsent(kind, rule));
+    kinds.forEach(kind -> ruleOfKind.putIfAbsent(Unicode.composed(kind), rule));
     return kinds;
   }
 
@@ -194,7 +195,7 @@ final class MissionReader {
     if (text.equals(Names.LIMITS)) {
       throw new IllegalArgumentException("'limits' is the name of the built-in rule");
     }
-    if (!ruleNames.add(Values.name(text))) {
+    if (!ruleNames.add(Unicode.composed(Values.name(text)))) {
       throw new IllegalArgumentException("another rule is named '" + text + "'");
     }
     return text;

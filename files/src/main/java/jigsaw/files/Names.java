@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Verdict;
 
 /** Turns a mission's rules, places and agents from indexes into names and back. Thread-safe. */
@@ -68,10 +70,14 @@ public final class Names {
   public Verdict.Subject subjectNamed(String ruleName, String placeName, long fromMs, long toMs) {
     for (int rule = 0; mission.edition() > 0 && rule < mission.rules().size(); rule++) {
       List<PlaceSpec> held =
-          rule(rule).equals(ruleName) ? mission.rules().get(rule).places() : List.of();
-      Integer latest = held.isEmpty() ? null : places.get(rule).get(placeName);
+          Unicode.same(rule(rule), ruleName) ? mission.rules().get(rule).places() : List.of();
+      Integer latest =
+          held.isEmpty()
+              ? null
+              : places.get(rule).get(spelling(places.get(rule).keySet(), placeName));
       for (int place = latest == null ? -1 : latest; place >= 0; place--) {
-        if (held.get(place).span().holds(fromMs) && held.get(place).name().equals(placeName)) {
+        if (held.get(place).span().holds(fromMs)
+            && Unicode.same(held.get(place).name(), placeName)) {
           return new Verdict.Subject(rule, place, fromMs, toMs);
         }
       }
@@ -99,11 +105,21 @@ public final class Names {
   }
 
   private static int find(Map<String, Integer> indexes, String what, String name) {
-    Integer index = indexes.get(name);
+    Integer index =
+        indexes.containsKey(name)
+            ? indexes.get(name)
+            : indexes.get(spelling(indexes.keySet(), name));
     if (index == null) {
       throw new IllegalArgumentException(Spelling.unknown(what, name, indexes.keySet()));
     }
     return index;
+  }
+
+  /** The known name of which this is a form, or else this. */
+  public static String spelling(Collection<String> known, String name) {
+    return known.contains(name)
+        ? name
+        : known.stream().filter(each -> Unicode.same(each, name)).findFirst().orElse(name);
   }
 
   private static <T> Map<String, Integer> index(List<T> items, Function<T, String> name) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import tools.jackson.databind.JsonNode;
@@ -50,7 +51,7 @@ final class PlacesReader {
       try {
         String name = name(feature.json());
         label += " ('" + name + "')";
-        Integer earlier = numberOfName.putIfAbsent(name, i + 1);
+        Integer earlier = numberOfName.putIfAbsent(Unicode.composed(name), i + 1);
         if (earlier != null) {
           throw new IllegalArgumentException(
               "a duplicate name: feature " + earlier + " has it too");

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the roster. */
@@ -48,6 +49,7 @@ final class RosterReader {
   private final Map<String, Integer> columns = new HashMap<>();
   private final Map<String, Long> lineOfAgent = new HashMap<>();
   private final Map<String, Long> lineOfKind = new LinkedHashMap<>();
+  private final Map<String, String> groupSpellings = new HashMap<>();
   private boolean decimalCommas;
 
   /** The areas are null if they could not be read; references to them then go unchecked. */
@@ -101,7 +103,7 @@ final class RosterReader {
     return List.copyOf(agents);
   }
 
-  /** The kinds that the agents carry. */
+  /** The kinds that the agents carry, composed. */
   Set<String> kinds() {
     return lineOfKind.keySet();
   }
@@ -139,17 +141,18 @@ final class RosterReader {
 
   private AgentSpec agent(CsvTable.Row row) {
     String name = required(row, "agent", Values::name, "");
-    Long earlier = name.isEmpty() ? null : lineOfAgent.putIfAbsent(name, row.line());
+    Long earlier =
+        name.isEmpty() ? null : lineOfAgent.putIfAbsent(Unicode.composed(name), row.line());
     if (earlier != null) {
       findings.error(file, row.line(), "the agent '" + name + "' is already on line " + earlier);
     }
     List<String> kinds = optional(row, "kinds", RosterReader::splitKinds, List.of());
-    kinds.forEach(kind -> lineOfKind.putIfAbsent(kind, row.line()));
+    kinds.forEach(kind -> lineOfKind.putIfAbsent(Unicode.composed(kind), row.line()));
     Function<String, Double> size = text -> Values.atMost(number(text), 40_000_000);
     return new AgentSpec(
         name,
-        required(row, "squad", Values::name, ""),
-        required(row, "region", Values::name, ""),
+        required(row, "squad", this::group, ""),
+        required(row, "region", this::group, ""),
         start(row),
         required(row, "max_speed", size, 0.0),
         kinds,
@@ -159,6 +162,11 @@ final class RosterReader {
         optional(row, "max_emit", text -> Values.integer(text, 0), AgentSpec.UNLIMITED),
         optional(row, "area", this::area, AgentSpec.NO_AREA),
         optional(row, "key", RosterReader::key, ""));
+  }
+
+  /** A squad or a region, as it was first spelt. */
+  private String group(String text) {
+    return groupSpellings.computeIfAbsent(Unicode.composed(Values.name(text)), _ -> text);
   }
 
   private @Nullable Fix start(CsvTable.Row row) {
@@ -182,7 +190,7 @@ final class RosterReader {
     if (areaNames == null) {
       return AgentSpec.NO_AREA;
     }
-    int area = areaNames.indexOf(name);
+    int area = Unicode.indexOf(areaNames, name);
     if (area < 0) {
       throw new IllegalArgumentException(
           areaNames.isEmpty()

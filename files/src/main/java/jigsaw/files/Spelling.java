@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import java.text.Normalizer;
 import java.util.Collection;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ public final class Spelling {
    */
   static @Nullable String misspelt(String name, Collection<String> known) {
     String nearest = nearest(name, known, Math.min(2, name.length() / 5));
-    if (nearest == null || known.contains(name)) {
+    if (nearest == null || known.contains(Names.spelling(known, name))) {
       return null;
     }
     String series = "(\\d+|[-_.][A-Za-z])$";
@@ -43,9 +44,11 @@ public final class Spelling {
     return siblings ? null : nearest;
   }
 
-  /** The name without letter case and separators. */
+  /** The name without letter case, separators, invisible characters and variant forms. */
   static String plain(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[\\s_-]", "");
+    return Normalizer.normalize(name, Normalizer.Form.NFKC)
+        .toLowerCase(Locale.ROOT)
+        .replaceAll("[\\s\\p{Cf}_-]", "");
   }
 
   static @Nullable String nearest(String name, Collection<String> known, int maxEdits) {

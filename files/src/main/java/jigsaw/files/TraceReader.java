@@ -166,7 +166,7 @@ public final class TraceReader implements TraceSource {
     String label = event.label();
     if (event.timeMs() >= mission.endOf(mission.lastWindow())) {
       remark("events from here on are after the mission's end, and have no verdicts");
-    } else if (event.type() == EventType.COLLECT && !kinds.contains(label)) {
+    } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER
         && remarked.size() < MAX_REMARKS

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ public record TrackCsv(
     List<Problem> problems = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
       try {
-        String name = Values.name(agent == ABSENT ? stem : cell(row, agent));
+        String name = Unicode.composed(Values.name(agent == ABSENT ? stem : cell(row, agent)));
         Event event = position(times.parse(cell(row, time)), cell(row, lat), cell(row, lon));
         tracks.computeIfAbsent(name, _ -> new ArrayList<>()).add(event);
         progress.accept(event.timeMs());

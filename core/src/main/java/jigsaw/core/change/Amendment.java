@@ -6,6 +6,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Service;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Amendment(Mission mission, List<String> changes) {
   /** Makes the rules, places and roster those that the files state, from the given time. */
   public static Amendment apply(Mission current, Mission stated, long fromMs) {
-    requireSame("name", current.name(), stated.name());
+    requireSame("name", Unicode.composed(current.name()), Unicode.composed(stated.name()));
     requireSame("starts", current.startsMs(), stated.startsMs());
 
     requireSame("window", current.windowMs(), stated.windowMs());

@@ -3,12 +3,12 @@ package jigsaw.core.change;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.TreeSet;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Service;
+import jigsaw.core.spec.Unicode;
 
 /** Adds, amends and retires agents so that the roster is the stated one. */
 record RosterChanges(Draft draft, long fromMs) {
@@ -26,7 +26,7 @@ record RosterChanges(Draft draft, long fromMs) {
         listed.set(agent);
         // A file that still lists a lost agent does not bring it back: only enrolling does.
         if (!draft.service(agent).isOverBy(fromMs)) {
-          amend(agent, spec);
+          amend(agent, spec.speltAs(draft.agents.get(agent)));
         }
       }
     }
@@ -46,7 +46,7 @@ record RosterChanges(Draft draft, long fromMs) {
     compare("squad", held.squad(), stated.squad(), differences);
     compare("region", held.region(), stated.region(), differences);
     compare("max_speed", held.maxSpeedMps(), stated.maxSpeedMps(), differences);
-    compare("kinds", new TreeSet<>(held.kinds()), new TreeSet<>(stated.kinds()), differences);
+    compare("kinds", Unicode.composed(held.kinds()), Unicode.composed(stated.kinds()), differences);
     compare("sensor_range", held.sensorRangeM(), stated.sensorRangeM(), differences);
     compare("max_emit", emitLimit(held), emitLimit(stated), differences);
     if (held.area() != stated.area()) {
@@ -62,7 +62,7 @@ record RosterChanges(Draft draft, long fromMs) {
   private int areaIndex(PlaceSpec area) {
     for (int held = 0; held < draft.areas.size(); held++) {
       PlaceSpec known = draft.areas.get(held);
-      if (known.name().equals(area.name()) && known.shape().equalsExact(area.shape())) {
+      if (Unicode.same(known.name(), area.name()) && known.shape().equalsExact(area.shape())) {
         return held;
       }
     }

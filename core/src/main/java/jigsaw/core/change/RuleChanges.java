@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
+import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the places that differ from the stated ones, and adds those after them. A place that is
@@ -23,7 +24,7 @@ record RuleChanges(Draft draft, long fromMs) {
       }
     }
     for (RuleSpec rule : stated) {
-      Integer held = inForce.remove(rule.name());
+      Integer held = takeOut(inForce, rule.name());
       if (held != null && sameTerms(draft.rules.get(held), rule)) {
         changePlaces(held, rule.places());
       } else if (held != null || !rule.places().isEmpty()) {
@@ -53,7 +54,7 @@ record RuleChanges(Draft draft, long fromMs) {
       }
     }
     for (PlaceSpec place : stated) {
-      Integer held = inForce.remove(place.name());
+      Integer held = takeOut(inForce, place.name());
       String about = " place " + place.name() + " of " + rule.name();
       if (held == null) {
         places.add(added(place));
@@ -78,6 +79,16 @@ record RuleChanges(Draft draft, long fromMs) {
     draft.rules.set(index, rule.withPlaces(List.copyOf(places)));
   }
 
+  private static @Nullable Integer takeOut(Map<String, Integer> inForce, String name) {
+    return inForce.remove(
+        inForce.containsKey(name)
+            ? name
+            : inForce.keySet().stream()
+                .filter(held -> Unicode.same(held, name))
+                .findFirst()
+                .orElse(name));
+  }
+
   private void end(int index) {
     RuleSpec rule = draft.rules.get(index);
     draft.rules.set(index, rule.withPlaces(rule.places().stream().map(this::ended).toList()));
@@ -96,6 +107,6 @@ record RuleChanges(Draft draft, long fromMs) {
     return one.type().equals(other.type())
         && one.scope() == other.scope()
         && one.withinMs() == other.withinMs()
-        && Set.copyOf(one.kinds()).equals(Set.copyOf(other.kinds()));
+        && Unicode.composed(one.kinds()).equals(Unicode.composed(other.kinds()));
   }
 }

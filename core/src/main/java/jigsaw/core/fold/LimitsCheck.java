@@ -15,6 +15,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
 
@@ -122,7 +123,7 @@ final class LimitsCheck {
   }
 
   private void checkCollect(Event event, AgentSpec spec) {
-    if (!spec.kinds().contains(event.label())) {
+    if (!Unicode.contains(spec.kinds(), event.label())) {
       report(Limit.KIND, event, 0);
     }
     for (Rule rule : rulebook.rules()) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
 
 /**
  * Finds one rule's places by name or position. An event is in no place that had ended by its time.
@@ -41,7 +42,8 @@ public final class Places {
     endsMs = specs.stream().mapToLong(spec -> spec.span().toMs()).toArray();
     for (int place = 0; place < shapes.length; place++) {
       alone[place] = new int[] {place};
-      byName.put(specs.get(place).name(), with(named(specs.get(place).name()), place));
+      String name = specs.get(place).name();
+      byName.put(Unicode.composed(name), with(named(name), place));
       Box box = shapes[place].box();
       for (int row = row(box.south()); row <= row(box.north()); row++) {
         for (int column = column(box.west()); column <= column(box.east()); column++) {
@@ -61,7 +63,8 @@ public final class Places {
 
   /** The places that have ever had this name, oldest first. */
   public int[] named(String name) {
-    return byName.getOrDefault(name, NONE);
+    int[] asWritten = byName.get(name);
+    return asWritten != null ? asWritten : byName.getOrDefault(Unicode.composed(name), NONE);
   }
 
   /** The places that hold the event's position, ascending; none if it had no fix. */

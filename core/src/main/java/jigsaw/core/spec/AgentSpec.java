@@ -35,6 +35,21 @@ public record AgentSpec(
         name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, newArea, key);
   }
 
+  /** This row with the other's spelling of each name that differs only in its Unicode form. */
+  public AgentSpec speltAs(AgentSpec other) {
+    return new AgentSpec(
+        Unicode.same(name, other.name) ? other.name : name,
+        Unicode.same(squad, other.squad) ? other.squad : squad,
+        Unicode.same(region, other.region) ? other.region : region,
+        start,
+        maxSpeedMps,
+        kinds,
+        sensorRangeM,
+        maxEmit,
+        area,
+        key);
+  }
+
   public AgentSpec withKey(String newKey) {
     return new AgentSpec(
         name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, newKey);

@@ -13,6 +13,7 @@ import java.util.Objects;
  */
 public final class Roster {
   private final Map<String, Integer> agentsByName = new HashMap<>();
+  private final Map<String, Integer> agentsByComposedName = new HashMap<>();
   private final List<String> squadNames;
   private final List<List<Integer>> members = new ArrayList<>();
   private final int[] squadOfAgent;
@@ -25,6 +26,7 @@ public final class Roster {
     for (int agent = 0; agent < squadOfAgent.length; agent++) {
       AgentSpec spec = mission.agents().get(agent);
       agentsByName.put(spec.name(), agent);
+      agentsByComposedName.put(Unicode.composed(spec.name()), agent);
       String home = mission.homeSquad(agent);
       if (squads.putIfAbsent(home, squads.size()) == null) {
         members.add(new ArrayList<>());
@@ -39,7 +41,10 @@ public final class Roster {
 
   /** The index of the latest log of that name, or -1 if it is not on the roster. */
   public int agentNamed(String name) {
-    return agentsByName.getOrDefault(name, -1);
+    Integer asWritten = agentsByName.get(name);
+    return asWritten != null
+        ? asWritten
+        : agentsByComposedName.getOrDefault(Unicode.composed(name), -1);
   }
 
   public int squadCount() {

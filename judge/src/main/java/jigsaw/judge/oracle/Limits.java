@@ -10,6 +10,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +100,7 @@ public final class Limits {
   }
 
   private void checkCollect(Event event, boolean first, List<Event> events) {
-    if (!agent.kinds().contains(event.label())) {
+    if (!Unicode.contains(agent.kinds(), event.label())) {
       add(Limit.KIND, event, true);
     }
     for (Rule rule : rules) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
 
 /** Where each agent's events count under one rule, and what any part of them proves. */
@@ -90,7 +91,8 @@ public final class Pieces {
 
   private void addSightings(int agent, long window, List<Event> events, List<Bounded> visits) {
     for (Event event : events) {
-      if (event.type() == EventType.COLLECT && rule.spec().kinds().contains(event.label())) {
+      if (event.type() == EventType.COLLECT
+          && Unicode.contains(rule.spec().kinds(), event.label())) {
         Visit visit = new Visit(agent, window, (int) event.seq(), (int) event.seq());
         for (int site : rule.sitesOf(event, mission.agents().get(agent).sensorRangeM())) {
           addBounded(site, visit, visits);
@@ -150,7 +152,7 @@ public final class Pieces {
       long t = event.timeMs();
       switch (rule.type()) {
         case COLLECTION ->
-            tally.add(t, t + withinMs + 1, rule.spec().kinds().indexOf(event.label()), 1);
+            tally.add(t, t + withinMs + 1, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);
         case BUDGET -> {
           // The contract's whole second s stands here for the second that ends at s.
           if (event.value() > 0) {

@@ -1,9 +1,9 @@
 package jigsaw.judge.oracle;
 
-import java.util.Collections;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 
@@ -34,7 +34,8 @@ final class Reach {
   boolean able(int agent) {
     AgentSpec spec = oracle.mission().agents().get(agent);
     return switch (rule.type()) {
-      case COLLECTION -> !Collections.disjoint(spec.kinds(), rule.spec().kinds());
+      case COLLECTION ->
+          spec.kinds().stream().anyMatch(kind -> Unicode.contains(rule.spec().kinds(), kind));
       case BUDGET -> spec.maxEmit() > 0;
       case OCCUPANCY -> true;
     };

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.index.strtree.STRtree;
 
@@ -30,7 +31,7 @@ public final class Rule {
     type = Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new Shape(place.shape())).toList();
     for (int place = 0; place < shapes.size(); place++) {
-      placesByName.put(spec.places().get(place).name(), place);
+      placesByName.put(Unicode.composed(spec.places().get(place).name()), place);
       boxes.insert(shapes.get(place).box(), place);
     }
     boxes.build();
@@ -50,7 +51,7 @@ public final class Rule {
 
   /** The place's index, or -1 if the rule does not know it. */
   int placeNamed(String name) {
-    return placesByName.getOrDefault(name, -1);
+    return placesByName.getOrDefault(Unicode.composed(name), -1);
   }
 
   /** The weight at which the place's rule is broken: kinds, emitted amount or agents. */

@@ -12,6 +12,7 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Unicode;
 import jigsaw.files.Json;
 import jigsaw.files.Names;
 import jigsaw.files.Spelling;
@@ -158,7 +159,7 @@ public final class ReportRows {
     if (!rule.isEmpty() && !places.containsKey(rule)) {
       throw new RefusedException(Spelling.unknown("rule", rule, places.keySet()));
     }
-    places.keySet().removeIf(name -> !rule.isEmpty() && !name.equals(rule));
+    places.keySet().removeIf(name -> !rule.isEmpty() && !Unicode.same(name, rule));
     List<List<String>> subjects = new ArrayList<>();
     places.forEach(
         (name, all) ->

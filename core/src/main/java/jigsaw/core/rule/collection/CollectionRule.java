@@ -1,7 +1,6 @@
 package jigsaw.core.rule.collection;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,6 +18,7 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 
 /** Broken when every kind has been collected for a site within the lookback. */
 public final class CollectionRule extends Rule {
@@ -33,7 +33,12 @@ public final class CollectionRule extends Rule {
 
   @Override
   public boolean concerns(AgentSpec agent) {
-    return !Collections.disjoint(agent.kinds(), spec().kinds());
+    for (String kind : agent.kinds()) {
+      if (Unicode.contains(spec().kinds(), kind)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -96,7 +101,7 @@ public final class CollectionRule extends Rule {
   }
 
   int kindOf(Event event) {
-    return event.type() == EventType.COLLECT ? spec().kinds().indexOf(event.label()) : -1;
+    return event.type() == EventType.COLLECT ? Unicode.indexOf(spec().kinds(), event.label()) : -1;
   }
 
   int[] sitesOf(Event event, AgentSpec agent) {
@@ -117,7 +122,7 @@ public final class CollectionRule extends Rule {
   }
 
   private boolean bearsName(int site, Event event) {
-    return spec().places().get(site).name().equals(event.site());
+    return Unicode.same(spec().places().get(site).name(), event.site());
   }
 
   /** Whether the rule knows the event's site by the time that this one comes into force. */

@@ -15,6 +15,7 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ final class SiteState implements PlaceState {
                 mission.career(suspect.agent()).loosestSince(suspect.sinceMs()).kinds()));
     List<NavigableMap<Long, Sighting>> needed = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
-      if (!carried.contains(rule.spec().kinds().get(kind))) {
+      if (!Unicode.contains(List.copyOf(carried), rule.spec().kinds().get(kind))) {
         needed.add(kinds.get(kind));
       }
     }

@@ -1,0 +1,52 @@
+package jigsaw.files;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+
+/** Writes a small mission into a folder, and checks a trace against it. */
+record Checked(Path folder) {
+  static final String HEADER = "agent,squad,region,lat,lon,max_speed,kinds,sensor_range\n";
+
+  /** A mission of one window with one rule, whose places are in places.geojson. */
+  Mission mission(String rule, String roster, String features, Consumer<Problem> notes)
+      throws IOException {
+    Files.writeString(folder.resolve("roster.csv"), roster);
+    Files.writeString(folder.resolve("places.geojson"), features);
+    String yaml =
+        "{name: m, starts: 0, ends: 10000, roster: roster.csv, rules: [{places: places.geojson, %s}]}";
+    return MissionFiles.read(
+        Files.writeString(folder.resolve("mission.yaml"), yaml.formatted(rule)), notes);
+  }
+
+  /** The rules that the trace breaks. */
+  static List<String> broken(Mission mission, String trace) {
+    List<Verdict> verdicts = new ArrayList<>();
+    Checker checker = new Checker(mission, verdicts::add);
+    InputStream in = new ByteArrayInputStream(trace.getBytes(StandardCharsets.UTF_8));
+    try (TraceReader reader = TraceReader.open(in, "trace", mission, _ -> {})) {
+      for (TraceLine line = reader.next(); line != null; line = reader.next()) {
+        if (line instanceof TraceLine.Recorded(int agent, Event event)) {
+          checker.accept(agent, event);
+        }
+      }
+    }
+    checker.finish();
+    return verdicts.stream()
+        .filter(verdict -> verdict.answer() == Answer.VIOLATION)
+        .map(verdict -> new Names(mission).rule(verdict.rule()))
+        .distinct()
+        .toList();
+  }
+}

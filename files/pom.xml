@@ -27,6 +27,12 @@
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
+    <!-- The JDK's gzip reader passes over whatever follows the compressed data. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
     <!-- Read directly, because Jackson's tree does not keep line numbers. -->
     <dependency>
       <groupId>org.snakeyaml</groupId>

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import jigsaw.agent.AgentSettings;
 import jigsaw.core.log.Event;
+import jigsaw.files.Compression;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
 import jigsaw.files.Times;
@@ -70,7 +71,8 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--column",
       paramLabel = "ROLE=HEADING",
-      description = "Names the column for agent, time, lat or lon.")
+      description =
+          "Names the column for agent, time, lat, lon or fix; fix=none takes every row as a fix.")
   private Map<String, String> headings = new LinkedHashMap<>();
 
   @Option(
@@ -148,6 +150,6 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private static boolean isTlog(Path file) {
-    return file.toString().toLowerCase(Locale.ROOT).endsWith(".tlog");
+    return Compression.unpackedName(file).toLowerCase(Locale.ROOT).endsWith(".tlog");
   }
 }

@@ -25,7 +25,11 @@ record CsvTable(char separator, List<String> above, Row header, Iterable<Row> ro
   private static final int MAX_TITLE_LINES = 50;
 
   /** The stripped cells of the row that starts at this line. */
-  record Row(long line, List<String> cells) {}
+  record Row(long line, List<String> cells) {
+    String cell(int column) {
+      return column < cells.size() ? cells.get(column) : "";
+    }
+  }
 
   /** Reads the table whose header is the first line with two or more cells that are columns. */
   static CsvTable read(Path file, Predicate<String> isColumn, String expected) {

@@ -15,6 +15,9 @@ final class FeatureFile {
   /** A feature, not yet checked. */
   record Feature(long line, JsonNode json) {}
 
+  private static final List<String> TOTALS =
+      List.of("numberMatched", "totalFeatures", "context/matched");
+
   private FeatureFile() {}
 
   /** The features of a FeatureCollection, or the file's one Feature. Throws InputException. */
@@ -48,6 +51,7 @@ final class FeatureFile {
       long line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
       throw new InputException(file.toString(), line, "not valid JSON: " + Json.cause(e));
     }
+    refuseOnePageOfSeveral(file, top, features.size());
     if (top.has("geometry")) {
       features.add(new Feature(1, top));
     }
@@ -56,5 +60,36 @@ final class FeatureFile {
           file.toString(), 1, "it has no features; expected a GeoJSON FeatureCollection");
     }
     return features;
+  }
+
+  /** ArcGIS, WFS and OGC API servers cut a long answer short, and say so beside the features. */
+  private static void refuseOnePageOfSeveral(Path file, JsonNode top, int count) {
+    String sign = null;
+    boolean counted = false;
+    for (String total : TOTALS) {
+      long stated = top.at("/" + total).asLong(-1);
+      counted |= stated >= 0;
+      if (stated > count) {
+        sign = "'%s' is %d, and it holds %d".formatted(total, stated, count);
+      }
+    }
+    if (top.findValues("exceededTransferLimit").stream().anyMatch(flag -> flag.asBoolean(false))) {
+      sign = "'exceededTransferLimit' is true";
+    } else if (!counted && hasNextPage(top)) {
+      sign = "it links to the 'next' one";
+    }
+    if (sign != null) {
+      throw new InputException(
+          file.toString(),
+          1,
+          "it is one page of several: " + sign + "; fetch all its features into one file");
+    }
+  }
+
+  private static boolean hasNextPage(JsonNode top) {
+    return !top.path("next").stringValue("").isEmpty()
+        || top.path("links")
+            .valueStream()
+            .anyMatch(link -> link.path("rel").stringValue("").equals("next"));
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import java.util.stream.Stream;
 import org.locationtech.jts.geom.Coordinate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -25,6 +26,13 @@ final class Geozones {
   static boolean isZone(JsonNode feature) {
     return feature.path("properties").has("identifier")
         && feature.path("properties").has("country");
+  }
+
+  /** ED-269 says so under "restriction", and ED-318 under "type". */
+  static boolean restrictsNothing(JsonNode feature) {
+    return Stream.of("restriction", "type")
+        .map(key -> Spelling.plain(feature.path("properties").path(key).stringValue("")))
+        .anyMatch("norestriction"::equals);
   }
 
   /** An ED-269 zone as an ED-318 feature, and anything else as it is. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 
 /** Cuts a plain or gzipped stream into lines of bytes, without copying or decoding them. */
 final class LineSplitter {
@@ -21,12 +20,9 @@ final class LineSplitter {
   private long number;
 
   LineSplitter(InputStream raw) throws IOException {
-    PushbackInputStream peeked = new PushbackInputStream(raw, UTF8_MARK.length);
+    PushbackInputStream peeked =
+        new PushbackInputStream(Compression.unpacked(raw), UTF8_MARK.length);
     byte[] head = peek(peeked);
-    if (head.length > 1 && head[0] == 0x1F && head[1] == (byte) 0x8B) {
-      peeked = new PushbackInputStream(new GZIPInputStream(peeked, CHUNK_BYTES), UTF8_MARK.length);
-      head = peek(peeked);
-    }
     if (Arrays.equals(head, UTF8_MARK)) {
       peeked.skipNBytes(UTF8_MARK.length);
     } else if (head.length > 1 && (head[0] & head[1] & 0xFE) == 0xFE) {

@@ -13,7 +13,7 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import tools.jackson.databind.JsonNode;
 
-/** Reads a mission's sites, zones, cells and areas. Every feature is used, or refused by name. */
+/** Reads a mission's sites, zones, cells and areas. Every feature is used, or else named. */
 final class PlacesReader {
   static final long NO_LIMIT = -1;
 
@@ -41,7 +41,7 @@ final class PlacesReader {
       findings.note(
           file,
           0,
-          "heights and active hours are ignored: each zone applies at all heights, always");
+          "heights and active hours are ignored, as are a restriction's conditions: each zone applies at all heights, always");
     }
     List<PlaceSpec> places = new ArrayList<>();
     Map<String, Integer> numberOfName = new HashMap<>();
@@ -57,21 +57,40 @@ final class PlacesReader {
               "a duplicate name: feature " + earlier + " has it too");
         }
         String subject = label + ": ";
+        JsonNode properties = feature.json().path("properties");
+        long limit = limit(properties, rule, ruleLimit);
+        if (rule.hasLimit() && Geozones.restrictsNothing(feature.json())) {
+          // Only a ban that comes from the rule contradicts the zone. Any other limit is the user's
+          // own.
+          boolean banned = limit == 0 && !properties.hasNonNull(rule.limitKey());
+          findings.note(
+              file,
+              feature.line(),
+              subject
+                  + (banned
+                      ? "it is left out, because its restriction is NO_RESTRICTION"
+                      : "its restriction, NO_RESTRICTION, is ignored"));
+          if (banned) {
+            continue;
+          }
+        }
         Geometry shape =
             new ShapeReader(remark -> findings.note(file, feature.line(), subject + remark))
-                .read(feature.json().path("geometry"));
+                .read(feature.json());
         if (shape.getDimension() == 0 && !rule.allowsPoints()) {
           throw new IllegalArgumentException(
               "it is a point, and only a collection rule's sites may be points");
         }
-        places.add(
-            new PlaceSpec(name, shape, limit(feature.json().path("properties"), rule, ruleLimit)));
+        places.add(new PlaceSpec(name, shape, limit));
         extents
             .computeIfAbsent(file, any -> new Envelope())
             .expandToInclude(shape.getEnvelopeInternal());
       } catch (IllegalArgumentException e) {
         findings.error(file, feature.line(), label + ": " + e.getMessage());
       }
+    }
+    if (places.isEmpty() && !findings.anyErrorIn(file)) {
+      findings.error(file, 1, "every zone has NO_RESTRICTION, so there is nothing to judge");
     }
     return List.copyOf(places);
   }

@@ -50,7 +50,7 @@ final class RosterReader {
   private final Map<String, Long> lineOfAgent = new HashMap<>();
   private final Map<String, Long> lineOfKind = new LinkedHashMap<>();
   private final Map<String, String> groupSpellings = new HashMap<>();
-  private boolean decimalCommas;
+  private TableNumbers numbers = new TableNumbers(',', List.of());
 
   /** The areas are null if they could not be read; references to them then go unchecked. */
   RosterReader(Path file, Findings findings, long startsMs, @Nullable List<PlaceSpec> areas) {
@@ -70,7 +70,6 @@ final class RosterReader {
       findings.errors(e);
       return List.of();
     }
-    decimalCommas = table.separator() != ',';
     if (table.above().stream()
         .anyMatch(line -> line.chars().anyMatch(Character::isLetterOrDigit))) {
       findings.note(
@@ -82,6 +81,10 @@ final class RosterReader {
     if (!table.rows().iterator().hasNext()) {
       findings.error(file, table.header().line(), "the roster has no agents");
     }
+    numbers =
+        new TableNumbers(
+            table.separator(),
+            table.stream().flatMap(row -> Stream.of(cell(row, "lat"), cell(row, "lon"))).toList());
     int width = table.header().cells().size();
     List<AgentSpec> agents = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
@@ -148,7 +151,7 @@ final class RosterReader {
     }
     List<String> kinds = optional(row, "kinds", RosterReader::splitKinds, List.of());
     kinds.forEach(kind -> lineOfKind.putIfAbsent(Unicode.composed(kind), row.line()));
-    Function<String, Double> size = text -> Values.atMost(number(text), 40_000_000);
+    Function<String, Double> size = text -> Values.atMost(numbers.quantity(text), 40_000_000);
     return new AgentSpec(
         name,
         required(row, "squad", this::group, ""),
@@ -173,8 +176,8 @@ final class RosterReader {
     if (cell(row, "lat").isEmpty() && cell(row, "lon").isEmpty()) {
       return null;
     }
-    double lat = required(row, "lat", this::number, 0.0);
-    double lon = required(row, "lon", this::number, 0.0);
+    double lat = required(row, "lat", numbers::degrees, 0.0);
+    double lon = required(row, "lon", numbers::degrees, 0.0);
     try {
       Degrees.check(lat, lon);
     } catch (IllegalArgumentException e) {
@@ -200,10 +203,6 @@ final class RosterReader {
     return area;
   }
 
-  private double number(String text) {
-    return Values.number(decimalCommas ? text.replace(',', '.') : text);
-  }
-
   private <T> T required(CsvTable.Row row, String column, Function<String, T> parse, T standIn) {
     if (cell(row, column).isEmpty()) {
       findings.error(file, row.line(), "'" + column + "' is empty");
@@ -222,8 +221,7 @@ final class RosterReader {
   }
 
   private String cell(CsvTable.Row row, String column) {
-    int at = columns.getOrDefault(column, Integer.MAX_VALUE);
-    return at < row.cells().size() ? row.cells().get(at) : "";
+    return row.cell(columns.getOrDefault(column, Integer.MAX_VALUE));
   }
 
   private static List<String> splitKinds(String text) {

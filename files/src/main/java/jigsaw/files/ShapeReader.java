@@ -11,8 +11,8 @@ import org.locationtech.jts.geom.LinearRing;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Turns a GeoJSON geometry into the shape of a {@link PlaceSpec}. It throws
- * IllegalArgumentException for one that it cannot use, and reports what it repairs.
+ * Turns a GeoJSON feature into the shape of a {@link PlaceSpec}. It throws IllegalArgumentException
+ * for one that it cannot use, and reports what it repairs.
  */
 final class ShapeReader {
   private final Consumer<String> notes;
@@ -21,9 +21,14 @@ final class ShapeReader {
     this.notes = notes;
   }
 
-  Geometry read(JsonNode geometry) {
+  Geometry read(JsonNode feature) {
+    JsonNode geometry = feature.path("geometry");
     if (typeOf(geometry).equals("point") && !geometry.has("extent")) {
-      return Shapes.FACTORY.createPoint(position(geometry.path("coordinates")));
+      Coordinate centre = position(geometry.path("coordinates"));
+      double radiusM = StatedRadius.metres(feature, notes);
+      return radiusM > 0
+          ? polygon(Geozones.circle(centre, radiusM))
+          : Shapes.FACTORY.createPoint(centre);
     }
     List<Geometry> parts = new ArrayList<>();
     addPolygons(geometry, parts);

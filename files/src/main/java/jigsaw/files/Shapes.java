@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -11,6 +12,9 @@ import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.geom.util.PolygonExtracter;
+import org.locationtech.jts.noding.IntersectionAdder;
+import org.locationtech.jts.noding.MCIndexNoder;
+import org.locationtech.jts.noding.SegmentStringUtil;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.overlayng.PrecisionReducer;
@@ -26,6 +30,11 @@ final class Shapes {
 
   /** About 3 cm: enough that rounding a repaired outline's new corners takes no ground away. */
   private static final double MARGIN_E7 = 3;
+
+  /** A repair's cost grows with the square of these. */
+  private static final int MAX_REPAIRED_CORNERS = 10_000;
+
+  private static final int MAX_REPAIRED_CROSSINGS = 2000;
 
   private Shapes() {}
 
@@ -48,6 +57,18 @@ final class Shapes {
     if (flaw == null) {
       return polygon;
     }
+    Coordinate at = flaw.getCoordinate();
+    String fault =
+        "%s near longitude %s, latitude %s"
+            .formatted(
+                flaw.getMessage().toLowerCase(Locale.ROOT),
+                Degrees.format(Math.round(at.x)),
+                Degrees.format(Math.round(at.y)));
+    if (polygon.getNumPoints() > MAX_REPAIRED_CORNERS || crossesItselfTooOften(polygon)) {
+      throw new IllegalArgumentException(
+          "%s; only a polygon with up to %d corners and %d crossings is repaired, so correct it in a map editor"
+              .formatted(fault, MAX_REPAIRED_CORNERS, MAX_REPAIRED_CROSSINGS));
+    }
     Geometry ground = enclosedBy(polygon.getExteriorRing());
     for (int i = 0; i < polygon.getNumInteriorRing(); i++) {
       Polygon hole = FACTORY.createPolygon(polygon.getInteriorRingN(i));
@@ -58,16 +79,21 @@ final class Shapes {
     if (ground.isEmpty()) {
       throw new IllegalArgumentException("it encloses no ground");
     }
-    Coordinate at = flaw.getCoordinate();
-    notes.accept(
-        flaw.getMessage().toLowerCase(Locale.ROOT)
-            + " near longitude "
-            + Degrees.format(Math.round(at.x))
-            + ", latitude "
-            + Degrees.format(Math.round(at.y))
-            + "; repaired so that it covers no less ground");
+    notes.accept(fault + "; repaired so that it covers no less ground");
     Geometry withOutline = FACTORY.buildGeometry(List.of(ground, polygon.getExteriorRing()));
     return PrecisionReducer.reducePrecision(withOutline.buffer(MARGIN_E7, 2), WHOLE_UNITS);
+  }
+
+  private static boolean crossesItselfTooOften(Polygon polygon) {
+    IntersectionAdder crossings =
+        new IntersectionAdder(new RobustLineIntersector()) {
+          @Override
+          public boolean isDone() {
+            return numInteriorIntersections > MAX_REPAIRED_CROSSINGS;
+          }
+        };
+    new MCIndexNoder(crossings).computeNodes(SegmentStringUtil.extractNodedSegmentStrings(polygon));
+    return crossings.isDone();
   }
 
   private static Geometry enclosedBy(LinearRing ring) {

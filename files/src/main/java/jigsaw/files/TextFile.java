@@ -1,13 +1,18 @@
 package jigsaw.files;
 
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
@@ -15,20 +20,22 @@ import java.util.zip.ZipFile;
 final class TextFile {
   static final int MAX_BYTES = 256 << 20;
 
+  private static final byte[] ZIP_START = {'P', 'K', 3, 4};
+  private static final int ZIP_END = 0x504B0506;
+  private static final int ZIP_END_BYTES = 22;
+
   private TextFile() {}
 
   /** The text without its byte-order mark, and with every line break as {@code \n}. */
   static String read(Path file) {
     byte[] bytes;
-    try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(MAX_BYTES + 1);
-      if (bytes.length > 3
-          && bytes[0] == 'P'
-          && bytes[1] == 'K'
-          && bytes[2] == 3
-          && bytes[3] == 4) {
-        bytes = unzip(file);
-      }
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      in.mark(ZIP_START.length);
+      boolean zipped = Arrays.equals(in.readNBytes(ZIP_START.length), ZIP_START);
+      in.reset();
+      bytes = zipped ? unzip(file) : Compression.unpacked(in).readNBytes(MAX_BYTES + 1);
+    } catch (EOFException _) {
+      throw new InputException(file.toString(), 0, "the compressed file is cut short");
     } catch (IOException e) {
       throw InputException.of(file.toString(), e);
     }
@@ -54,7 +61,12 @@ final class TextFile {
 
   /** Authorities publish large zone files zipped. */
   private static byte[] unzip(Path file) throws IOException {
-    try (ZipFile zip = new ZipFile(file.toFile())) {
+    try (ZipFile zip = new ZipFile(file.toFile(), StandardCharsets.ISO_8859_1);
+        RandomAccessFile raw = new RandomAccessFile(file.toFile(), "r")) {
+      raw.seek(raw.length() - ZIP_END_BYTES - Objects.toString(zip.getComment(), "").length());
+      if (raw.readInt() != ZIP_END) {
+        throw new IOException("more follows the end of the zip archive");
+      }
       List<? extends ZipEntry> entries =
           zip.stream().filter(entry -> !entry.isDirectory()).toList();
       if (entries.size() != 1) {

@@ -16,6 +16,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.files.LineFields.Field;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Streams a trace, plain or gzipped. At the first bad line it reads on to gather further problems,
@@ -168,13 +169,16 @@ public final class TraceReader implements TraceSource {
       remark("events from here on are after the mission's end, and have no verdicts");
     } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
-    } else if (event.type() == EventType.OTHER
-        && remarked.size() < MAX_REMARKS
-        && remarked.add(label)) {
-      String meant = Spelling.nearest(label, ACTION_TYPES, label.length() / 3);
-      if (meant != null) {
-        remark("the type '" + label + "' counts only as a position; did you mean '" + meant + "'?");
-      }
+    } else if (event.type() == EventType.OTHER) {
+      vetOtherType(label, Json.MAPPER.readTree(event.extra()));
+    }
+  }
+
+  private void vetOtherType(String type, JsonNode rest) {
+    ActionLookalikes.refuse(type, rest, kinds);
+    String meant = rest.has("amount") ? "emit" : Spelling.suggestion(type, ACTION_TYPES);
+    if (meant != null) {
+      remark("the type '" + type + "' counts only as a position; did you mean '" + meant + "'?");
     }
   }
 

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a table of positions, one to a row, in any order.
  *
- * @param headings the user's choice of a column for agent, time, lat or lon
+ * @param headings the user's choice of a column for agent, time, lat, lon or fix
  */
 public record TrackCsv(
     Map<String, String> headings, @Nullable ZoneId zone, TrackTimes.@Nullable DateOrder dateOrder) {
@@ -25,26 +26,31 @@ public record TrackCsv(
   private static final Map<String, List<String>> USUAL =
       Map.of(
           "agent",
-              List.of(
-                  "agent",
-                  "vehicleid",
-                  "vehicle",
-                  "droneid",
-                  "drone",
-                  "robotid",
-                  "robot",
-                  "deviceid",
-                  "device",
-                  "icao24",
-                  "mmsi",
-                  "serial",
-                  "callsign",
-                  "trackid",
-                  "name",
-                  "id"),
-          "time", List.of("timestamp", "datetime", "basedatetime", "time", "t", "date"),
-          "lat", List.of("lat", "latitude"),
-          "lon", List.of("lon", "longitude", "lng", "long"));
+          List.of(
+              "agent",
+              "vehicleid",
+              "vehicle",
+              "droneid",
+              "drone",
+              "robotid",
+              "robot",
+              "deviceid",
+              "device",
+              "icao24",
+              "mmsi",
+              "serial",
+              "callsign",
+              "trackid",
+              "name",
+              "id"),
+          "time",
+          List.of("timestamp", "datetime", "basedatetime", "time", "t", "date"),
+          "fix",
+          List.of(),
+          "lat",
+          List.of("lat", "latitude"),
+          "lon",
+          List.of("lon", "longitude", "lng", "long"));
 
   private static final Pattern DEGREES = Pattern.compile("[-+]?\\d*[.,]?\\d+([eE][-+]?\\d+)?");
   private static final int MAX_PROBLEMS = 20;
@@ -67,26 +73,35 @@ public record TrackCsv(
     int time = column(file, table, "time");
     int lat = column(file, table, "lat");
     int lon = column(file, table, "lon");
+    List<FixColumn> fixColumns = fixColumns(file, table);
+    Map<String, Integer> denials = new TreeMap<>();
     CsvTable.Row header = table.header();
-    String stem = String.valueOf(file.getFileName()).replaceFirst("\\.[^.]*$", "");
+    String stem = Compression.unpackedName(file).replaceFirst("\\.[^.]*$", "");
     String agents =
         agent == ABSENT
             ? "one agent, as no column names any (see --column)"
-            : "agents from '" + cell(header, agent) + "'";
+            : "agents from '" + header.cell(agent) + "'";
     notes.accept(
         new Problem(
             file.toString(),
             header.line(),
             "%s; times from '%s'; positions from '%s' and '%s'"
-                .formatted(agents, cell(header, time), cell(header, lat), cell(header, lon))));
+                .formatted(agents, header.cell(time), header.cell(lat), header.cell(lon))));
 
-    TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(row -> cell(row, time)));
+    TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(row -> row.cell(time)));
     Map<String, List<Event>> tracks = new TreeMap<>();
     List<Problem> problems = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
       try {
-        String name = Unicode.composed(Values.name(agent == ABSENT ? stem : cell(row, agent)));
-        Event event = position(times.parse(cell(row, time)), cell(row, lat), cell(row, lon));
+        String name = Unicode.composed(Values.name(agent == ABSENT ? stem : row.cell(agent)));
+        long timeMs = times.parse(row.cell(time));
+        Optional<FixColumn> denial =
+            fixColumns.stream().filter(column -> column.deniesFix(row)).findFirst();
+        denial.ifPresent(column -> denials.merge(column.heading(), 1, Integer::sum));
+        Event event =
+            denial.isPresent()
+                ? Event.position(timeMs, 0, 0)
+                : position(timeMs, row.cell(lat), row.cell(lon));
         tracks.computeIfAbsent(name, _ -> new ArrayList<>()).add(event);
         progress.accept(event.timeMs());
       } catch (IllegalArgumentException e) {
@@ -108,9 +123,16 @@ public record TrackCsv(
           file.toString(),
           header.line(),
           "'"
-              + cell(header, agent)
+              + header.cell(agent)
               + "' differs in every row. Which column names the agent? Add --column agent=HEADING");
     }
+    denials.forEach(
+        (heading, rows) ->
+            notes.accept(
+                new Problem(
+                    file.toString(),
+                    header.line(),
+                    "rows with no fix, by the column '" + heading + "': " + rows)));
     return tracks;
   }
 
@@ -146,8 +168,17 @@ public record TrackCsv(
     return found;
   }
 
-  private static String cell(CsvTable.Row row, int column) {
-    return column < row.cells().size() ? row.cells().get(column) : "";
+  private List<FixColumn> fixColumns(Path file, CsvTable table) {
+    String chosen = headings.get("fix");
+    if (chosen != null && !chosen.equals("none")) {
+      column(file, table, "fix");
+    }
+    try {
+      return FixColumn.allIn(table, chosen);
+    } catch (IllegalArgumentException e) {
+      throw new InputException(
+          file.toString(), table.header().line(), String.valueOf(e.getMessage()));
+    }
   }
 
   private static Event position(long timeMs, String latText, String lonText) {

@@ -2,12 +2,25 @@ package jigsaw.files;
 
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Parses the small values of a mission's files. Each throws IllegalArgumentException. */
 final class Values {
   static final int MAX_NAME_CHARS = 200;
 
+  private static final Pattern GROUPED = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}(?!\\d).*");
+
   private Values() {}
+
+  /** Refuses a number whose one mark may be a decimal mark or a thousands separator. */
+  static String withOneReading(String text) {
+    if (GROUPED.matcher(text.strip()).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' has two readings; write it with no thousands separator, as %s, or with other than three decimals"
+              .formatted(text, text.replaceAll("[.,]", "")));
+    }
+    return text;
+  }
 
   static String name(String text) {
     if (text.isBlank()
@@ -33,7 +46,7 @@ final class Values {
   static long integer(String text, long min) {
     long value;
     try {
-      value = decimal(text).longValueExact();
+      value = decimal(withOneReading(text)).longValueExact();
     } catch (ArithmeticException e) {
       throw new IllegalArgumentException("'" + text + "' is not a whole number below 2^63", e);
     }
@@ -55,7 +68,7 @@ final class Values {
 
   /** A duration of at least one second, and a whole number of them. */
   static long wholeSecondsMs(String text) {
-    long lengthMs = Durations.parse(text);
+    long lengthMs = Durations.parse(withOneReading(text));
     if (lengthMs == 0 || lengthMs % 1000 != 0) {
       throw new IllegalArgumentException(
           "'" + text + "' is not a whole number of seconds, from 1s up");

@@ -25,9 +25,10 @@ record Checked(Path folder) {
     Files.writeString(folder.resolve("roster.csv"), roster);
     Files.writeString(folder.resolve("places.geojson"), features);
     String yaml =
-        "{name: m, starts: 0, ends: 10000, roster: roster.csv, rules: [{places: places.geojson, %s}]}";
-    return MissionFiles.read(
-        Files.writeString(folder.resolve("mission.yaml"), yaml.formatted(rule)), notes);
+        "{name: m, starts: 0, ends: 10000, roster: roster.csv, rules: [{places: places.geojson, "
+            + rule
+            + "}]}";
+    return MissionFiles.read(Files.writeString(folder.resolve("mission.yaml"), yaml), notes);
   }
 
   /** The rules that the trace breaks. */

@@ -99,11 +99,11 @@ class TraceTest {
 
   @Test
   void pointsOutATypeThatLooksLikeAnAction() {
-    read(bytes(TRACE.replace("\"emit\"", "\"Emit\"")));
+    read(bytes(TRACE.replace("\"emit\"", "\"refuel\"")));
     assertThat(notes)
         .containsExactly(
             new Problem(
-                "trace", 3, "the type 'Emit' counts only as a position; did you mean 'emit'?"));
+                "trace", 3, "the type 'refuel' counts only as a position; did you mean 'emit'?"));
   }
 
   @Test

@@ -36,9 +36,10 @@ class UnicodeNamesTest {
                   _ -> {});
       String line =
           """
-          {"agent":"%1$s","t":5000,"type":"collect","kind":"%1$s","site":"%1$s"}""";
+          {"agent":"%1$s","t":5000,"type":"collect","kind":"%1$s","site":"%1$s"}"""
+              .formatted(inTrace);
 
-      assertThat(Checked.broken(mission, line.formatted(inTrace))).containsExactly("r");
+      assertThat(Checked.broken(mission, line)).containsExactly("r");
       assertThat(new Names(mission).placeNamed(0, inTrace)).isZero();
       assertThat(mission.agents().getFirst().name()).as("kept as written").isEqualTo(inRoster);
     }

@@ -153,7 +153,12 @@ paths:
     get:
       summary: Incidents, newest first
       parameters:
-        - {name: id, in: query, schema: {type: string}}
+        - {name: id, in: query, description: An incident's or an alert's, schema: {type: string}}
+        - {name: open, in: query, schema: {type: boolean}, example: true}
+        - {name: rule, in: query, schema: {type: string}}
+        - {name: place, in: query, description: "A place, an agent or a squad", schema: {type: string}}
+        - {name: agent, in: query, description: One that it names, schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
         - {name: kind, in: query, description: Kinds with commas between, schema: {type: string}, example: "breach,blocked"}
         - {name: offset, in: query, description: The last page's next_offset, schema: {type: integer}, example: 0}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}, example: 10}
@@ -164,8 +169,21 @@ paths:
             application/json:
               schema:
                 allOf: [{$ref: "#/components/schemas/Page"}]
-                required: [incidents]
+                required: [now_ms, open, incidents]
                 properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/time:
+    get:
+      summary: The cluster's time, and every node's console
+      responses:
+        "200":
+          description: It answers while shards are away
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [now_ms, node, nodes]
+                properties: {nodes: {type: array, items: {type: object, required: [node, console]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/alerts:
     get:

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterClient;
 import jigsaw.files.Json;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,6 +55,12 @@ final class AlertsCommand {
         description = "The time between heartbeats (default: 60s).")
     private String heartbeat = "60s";
 
+    @Option(
+        names = "--hold",
+        paramLabel = "TIME",
+        description = "How long an alert fires at least (default: 6m for alertmanager, else 0s).")
+    private @Nullable String hold;
+
     @Mixin private OrderOptions order = new OrderOptions();
 
     @Override
@@ -62,6 +69,9 @@ final class AlertsCommand {
           Json.MAPPER.createObjectNode().put("name", name).put("url", url).put("format", format);
       rules.forEach(route.putArray("rules")::add);
       regions.forEach(route.putArray("regions")::add);
+      if (hold != null) {
+        route.put("hold", hold);
+      }
       order.send(
           "alerts-add", route.put("unknown_after", unknownAfter).put("heartbeat", heartbeat));
       return 0;

@@ -3,10 +3,16 @@ package jigsaw.files;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.Locale;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
 
 /** Times as users write and read them. */
 public final class Times {
+  private static final Pattern RELATIVE = Pattern.compile("(?:now)?([+-])(.+)");
+
   private Times() {}
 
   /**
@@ -30,6 +36,20 @@ public final class Times {
               : "'" + time + "' is not a time; write 2027-01-05T06:00:00Z or epoch milliseconds",
           e);
     }
+  }
+
+  /** As {@link #parse(String)}, and also {@code now}, {@code -1h} or {@code +5m} by the clock. */
+  public static long parse(String text, LongSupplier clockMs) {
+    String time = text.strip().toLowerCase(Locale.ROOT);
+    if (time.equals("now")) {
+      return clockMs.getAsLong();
+    }
+    Matcher relative = RELATIVE.matcher(time);
+    if (!relative.matches()) {
+      return parse(text);
+    }
+    long lengthMs = Durations.parse(relative.group(2));
+    return inRange(clockMs.getAsLong() + (relative.group(1).equals("-") ? -lengthMs : lengthMs));
   }
 
   /** RFC 3339 in UTC, with milliseconds unless they are zero. */

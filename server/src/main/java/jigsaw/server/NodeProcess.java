@@ -143,7 +143,8 @@ public final class NodeProcess {
             node::awaited,
             node::groups,
             node::groupStatuses,
-            node.administration()),
+            node.administration(),
+            System::currentTimeMillis),
         data);
   }
 

@@ -21,7 +21,7 @@ public interface Feed {
 
   /** A block of one shard's records. Those before the cursor are not part of the page. */
   record Part(int shard, FeedBlock block, Cursor after) {
-    private Stream<Item> items() {
+    public Stream<Item> items() {
       List<Verdict> records = block.records();
       long first = block.firstPosition();
       return LongStream.range(after.positions().get(shard), block.endPosition())

@@ -1,22 +1,20 @@
 package jigsaw.operator.alert;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.files.Json;
 import jigsaw.host.Disk;
-import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.operator.SavedState;
-import jigsaw.operator.incident.Acknowledgements;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentDesk;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Dispatcher {
   private static final long ROUND_MS = 250;
   private static final long COMPARE_EVERY_MS = 1000;
+  private static final long CHECK_NODES_EVERY_MS = 2000;
   private static final long SAVE_EVERY_MS = 10_000;
 
   private final int self;
@@ -43,7 +42,8 @@ public final class Dispatcher {
   private final Map<Route, Courier> couriers = new ConcurrentHashMap<>();
   private final Map<Courier, Thread> rounds = new HashMap<>();
   private final Map<Integer, Long> copiedThrough = new ConcurrentHashMap<>();
-  private @Nullable HttpClient http;
+  private final NodeWatch nodes = new NodeWatch();
+  private final LongSupplier clockMs;
 
   /** The routes that an earlier member is serving; null until the others have been asked. */
   private volatile @Nullable Set<String> servedElsewhere;
@@ -53,7 +53,9 @@ public final class Dispatcher {
       IncidentDesk desk,
       Supplier<Configuration> configuration,
       Supplier<ClusterClient> cluster,
+      LongSupplier clockMs,
       Disk disk) {
+    this.clockMs = clockMs;
     this.self = self;
     this.desk = desk;
     this.configuration = configuration;
@@ -68,11 +70,8 @@ public final class Dispatcher {
     for (Route route : Route.in(configuration.get())) {
       Courier courier = couriers.get(route);
       String failure = courier == null ? "" : courier.failure();
-      routes.add(
-          route
-              .describe()
-              .put("failure", failure)
-              .put("able", failure.isEmpty() && desk.isCurrent()));
+      boolean able = (courier == null || courier.isAble()) && desk.isCurrent();
+      routes.add(route.describe().put("failure", failure).put("able", able));
     }
     deliveries.describeAfter(after, document);
     return document;
@@ -91,7 +90,7 @@ public final class Dispatcher {
               .toList();
       couriers.keySet().retainAll(own);
       rounds.values().removeIf(round -> !round.isAlive());
-      if (!own.isEmpty() && desk.isCurrent()) {
+      if (!own.isEmpty()) {
         startRounds(own, now);
       }
     }
@@ -116,31 +115,39 @@ public final class Dispatcher {
     }
   }
 
+  /** Checks the nodes, while there is a route to tell, until the thread is interrupted. */
+  public void watchNodes() throws InterruptedException {
+    while (true) {
+      if (routesOf(configuration.get()).isEmpty()) {
+        nodes.forget();
+      } else {
+        nodes.check(cluster.get(), clockMs.getAsLong());
+      }
+      Thread.sleep(CHECK_NODES_EVERY_MS);
+    }
+  }
+
   private List<Route> routesOf(Configuration now) {
     return now.placement().controlMembers().contains(self) ? Route.in(now) : List.of();
   }
 
   private void startRounds(List<Route> routes, Configuration now) {
-    List<Incident> incidents = desk.incidents();
-    Map<String, AuditEntry> acknowledged = Acknowledgements.in(now);
+    long nowMs = clockMs.getAsLong();
+    // A shard that is away must not silence the others' breaches, nor the news of dead nodes.
+    List<Incident> incidents = desk.isCaughtUp() ? desk.incidents() : List.of();
+    News news =
+        new News(incidents, desk.acknowledgements(), nodes.nodes(nowMs), desk.isCurrent(), nowMs);
     for (Route route : routes) {
       Courier courier = couriers.computeIfAbsent(route, _ -> newCourier(route, now));
-      rounds.computeIfAbsent(
-          courier,
-          _ ->
-              Thread.startVirtualThread(
-                  () -> courier.deliver(incidents, acknowledged, System.currentTimeMillis())));
+      rounds.computeIfAbsent(courier, _ -> Thread.startVirtualThread(() -> courier.deliver(news)));
     }
   }
 
   private Courier newCourier(Route route, Configuration now) {
-    if (http == null) {
-      http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    }
+
     return new Courier(
         route,
         deliveries,
-        http,
         now.mission().name(),
         now.placement().nodes().get(self).consoleAddress());
   }

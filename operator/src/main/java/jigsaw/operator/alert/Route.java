@@ -1,7 +1,5 @@
 package jigsaw.operator.alert;
 
-import java.net.URI;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
@@ -26,18 +24,25 @@ import tools.jackson.databind.node.ObjectNode;
  * @param rules empty for all. A squad's alert has no rule, and goes to every route of its region
  * @param regions empty for all
  * @param addedMs incidents that were over before then are not sent
+ * @param holdMs how long an alert fires at least
+ * @param serial tells this receiver's deliveries from those of an earlier one under the same name
  */
 public record Route(
     String name,
     Format format,
-    URI url,
+    String url,
     List<String> rules,
     List<String> regions,
     long unknownAfterMs,
     long heartbeatMs,
-    long addedMs) {
+    long addedMs,
+    long holdMs,
+    String serial) {
   public static final List<String> FIELDS =
-      List.of("name", "format", "url", "rules", "regions", "unknown_after", "heartbeat");
+      List.of("name", "format", "url", "rules", "regions", "unknown_after", "heartbeat", "hold");
+
+  /** By default Alertmanager looks at a group every five minutes. */
+  private static final String ALERTMANAGER_HOLD = "6m";
 
   private static final String SETTING = "alert-route-1/";
 
@@ -50,24 +55,42 @@ public record Route(
   public static List<Route> in(Configuration configuration) {
     return configuration.settings().entrySet().stream()
         .filter(setting -> setting.getKey().startsWith(SETTING) && !setting.getValue().isEmpty())
-        .map(setting -> Json.MAPPER.readValue(setting.getValue(), Route.class))
+        .map(setting -> read(setting.getValue()))
         .toList();
+  }
+
+  /** A route that 0.2.0 stored has neither a hold nor a serial. */
+  private static Route read(String stored) {
+    ObjectNode json = (ObjectNode) Json.MAPPER.readTree(stored);
+    Format format = Json.MAPPER.treeToValue(json.get("format"), Format.class);
+    json.put("holdMs", json.path("holdMs").asLong(Durations.parse(usualHold(format))));
+    return Json.MAPPER.treeToValue(
+        json.put("serial", json.path("serial").asString("")), Route.class);
+  }
+
+  private static String usualHold(Format format) {
+    return format == Format.ALERTMANAGER ? ALERTMANAGER_HOLD : "0s";
   }
 
   public static Administration.Change adding(JsonNode body) {
     String name = body.path("name").asString("");
-    URI url = URI.create(body.path("url").asString(""));
-    if (name.isBlank()
-        || url.getHost() == null
-        || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-      throw new IllegalArgumentException(
-          "a route needs a name, and a URL that starts with http:// or https://");
+    if (name.isBlank()) {
+      throw new IllegalArgumentException("a route needs a name");
     }
+    String url = body.path("url").asString("").strip();
+    String host = new Receiver(url).host();
     Format format =
         Json.constant(Format.values(), body.path("format").asString("webhook"), "format");
     long unknownAfterMs = duration(body, "unknown_after", IncidentBook.LEAST_WAIT_MS);
     long heartbeatMs = duration(body, "heartbeat", 1000);
+    long holdMs = Durations.parse(body.path("hold").asString(usualHold(format)));
     return (current, nowMs) -> {
+      String serial =
+          in(current).stream()
+              .filter(was -> was.name.equals(name) && was.url.equals(url) && was.format == format)
+              .map(Route::serial)
+              .findFirst()
+              .orElse(Long.toString(nowMs, Character.MAX_RADIX));
       Mission mission = current.mission();
       Stream<String> rules =
           Stream.concat(mission.rules().stream().map(RuleSpec::name), Stream.of(Names.LIMITS));
@@ -80,10 +103,12 @@ public record Route(
               known(body, "region", mission.agents().stream().map(AgentSpec::region)),
               unknownAfterMs,
               heartbeatMs,
-              nowMs);
+              nowMs,
+              holdMs,
+              serial);
       return new Outcome(
           current.withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
-          List.of("alerts go to " + name + " at " + url.getHost()));
+          List.of("alerts go to " + name + " at " + host));
     };
   }
 
@@ -101,20 +126,23 @@ public record Route(
 
   boolean carries(Incident incident) {
     return (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
-        && (regions.isEmpty()
-            || incident.regions().isEmpty()
-            || !Collections.disjoint(regions, incident.regions()));
+        && (regions.isEmpty() || incident.concerns(regions));
   }
 
-  /** Leaves out the URL's path and query, which often hold a secret. */
+  Receiver receiver() {
+    return new Receiver(url);
+  }
+
+  /** Leaves out the URL's password, path and query, which often hold a secret. */
   public ObjectNode describe() {
     ObjectNode json =
         Json.MAPPER.createObjectNode().put("name", name).put("format", Json.word(format));
-    json.put("host", url.getHost());
+    json.put("host", receiver().host());
     rules.forEach(json.putArray("rules")::add);
     regions.forEach(json.putArray("regions")::add);
     return json.put("unknown_after", Durations.format(unknownAfterMs))
-        .put("heartbeat", Durations.format(heartbeatMs));
+        .put("heartbeat", Durations.format(heartbeatMs))
+        .put("hold", Durations.format(holdMs));
   }
 
   private static long duration(JsonNode body, String field, long leastMs) {

@@ -4,13 +4,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.HotPlaces;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.verdict.Verdict;
 
 /**
@@ -38,26 +38,32 @@ final class Blockages {
         .map(held -> held.having(nowMs - oldestMs.getOrDefault(held.place(), nowMs)));
   }
 
-  /** Takes an Unknown at risk and one of its blockers. */
-  void waitFor(AgentSpec blocker, Verdict unknown, long firstEndMs, long nowMs) {
+  /** Takes an Unknown at risk, and the incident that it would open for one squad. */
+  void waitFor(Incident fresh, Verdict unknown, long firstEndMs) {
+    String squad = fresh.place();
     Map<String, Wait> bySquad = waits.computeIfAbsent(keyOf(unknown), _ -> new TreeMap<>());
-    Wait held = bySquad.get(blocker.squad());
-    bySquad.put(
-        blocker.squad(), new Wait(held == null ? firstEndMs : held.firstEndMs(), unknown.toMs()));
-    placesWaiting.merge(blocker.squad(), held == null ? 1 : 0, Integer::sum);
-    open.compute(
-        blocker.squad(),
-        (squad, incident) ->
-            incident != null
-                ? incident.including(unknown)
-                : Incident.opened(
-                    Incident.Kind.BLOCKED,
-                    "",
-                    squad,
-                    List.of(blocker.region()),
-                    unknown.fromMs(),
-                    unknown.toMs(),
-                    nowMs));
+    Wait held = bySquad.get(squad);
+    bySquad.put(squad, new Wait(held == null ? firstEndMs : held.firstEndMs(), unknown.toMs()));
+    placesWaiting.merge(squad, held == null ? 1 : 0, Integer::sum);
+    // Those awaited in the latest window come first, and those of earlier ones are dropped.
+    open.merge(
+        squad,
+        fresh,
+        (was, _) ->
+            fresh.toMs() > was.toMs()
+                ? was.including(fresh).on(fresh.grounds())
+                : was.including(fresh));
+  }
+
+  /** Whoever does not block a place's latest window blocks no earlier one either. */
+  void waitOnlyFor(Set<String> squads, Verdict unknown, long nowMs, Consumer<Incident> ended) {
+    Map<String, Wait> bySquad = waits.getOrDefault(keyOf(unknown), Map.of());
+    for (Map.Entry<String, Wait> entry : Map.copyOf(bySquad).entrySet()) {
+      if (!squads.contains(entry.getKey()) && entry.getValue().lastEndMs() <= unknown.toMs()) {
+        noteWait(entry.getKey(), entry.getValue(), nowMs);
+        release(bySquad, entry.getKey(), nowMs, ended);
+      }
+    }
   }
 
   /** Takes a settled record, and gives the incidents that nothing waits on any more. */
@@ -69,20 +75,29 @@ final class Blockages {
     for (Map.Entry<String, Wait> entry : List.copyOf(bySquad.entrySet())) {
       String squad = entry.getKey();
       Wait wait = entry.getValue();
-      open.computeIfPresent(squad, (_, incident) -> incident.having(nowMs - wait.firstEndMs()));
+      noteWait(squad, wait, nowMs);
       if (wait.lastEndMs() > record.toMs()) {
         bySquad.put(
             squad,
             new Wait(Math.max(wait.firstEndMs(), record.toMs() + windowMs), wait.lastEndMs()));
       } else {
-        bySquad.remove(squad);
-        if (placesWaiting.merge(squad, -1, Integer::sum) == 0) {
-          ended.accept(Objects.requireNonNull(open.remove(squad)).resolvedAt(nowMs));
-        }
+        release(bySquad, squad, nowMs, ended);
       }
     }
     if (bySquad.isEmpty()) {
       waits.remove(keyOf(record));
+    }
+  }
+
+  private void noteWait(String squad, Wait wait, long nowMs) {
+    open.computeIfPresent(squad, (_, incident) -> incident.having(nowMs - wait.firstEndMs()));
+  }
+
+  private void release(
+      Map<String, Wait> bySquad, String squad, long nowMs, Consumer<Incident> ended) {
+    bySquad.remove(squad);
+    if (placesWaiting.merge(squad, -1, Integer::sum) == 0) {
+      ended.accept(Objects.requireNonNull(open.remove(squad)).resolvedAt(nowMs));
     }
   }
 
@@ -100,8 +115,9 @@ final class Blockages {
         });
   }
 
-  void restore(ByteReader in) {
-    in.list(Incident::read).forEach(incident -> open.put(incident.place(), incident));
+  void restore(ByteReader in, int version) {
+    in.list(from -> Incident.read(from, version))
+        .forEach(incident -> open.put(incident.place(), incident));
     for (int places = in.count(); places > 0; places--) {
       Map<String, Wait> bySquad = waits.computeIfAbsent(in.varint(), _ -> new TreeMap<>());
       for (int squads = in.count(); squads > 0; squads--) {

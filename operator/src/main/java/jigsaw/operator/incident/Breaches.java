@@ -1,77 +1,149 @@
 package jigsaw.operator.incident;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 
-/** The breaches that no Clear has ended yet, one at most for each rule and place. */
+/**
+ * The breaches that no Clear has ended yet, one at most for each rule and place. Two Violations are
+ * one breach unless they are more than {@link #QUIET_MS} apart with a Clear between them.
+ */
 final class Breaches {
+  static final long QUIET_MS = 120_000;
+
   /**
    * A breach so far.
    *
    * @param firstMs the window that named it, with which the id stays if a late Clear splits it
    * @param broken the milliseconds of its Violations, between which windows may be Unknown
+   * @param pieces at a site, the collections for which it was last raised
    */
-  private record Open(Incident incident, long firstMs, RangeSet broken) {}
+  private record Open(Incident incident, long firstMs, RangeSet broken, List<EventRange> pieces) {
+    /** The part of it that the given Violations make up. */
+    Open part(RangeSet within, long nowMs) {
+      long fromMs = within.first(0);
+      long toMs = within.max() + 1;
+      if (within.contains(firstMs)) {
+        return new Open(incident.over(fromMs, toMs), firstMs, within, pieces);
+      }
+      Incident other =
+          Incident.opened(
+              incident.kind(),
+              incident.rule(),
+              incident.place(),
+              incident.regions(),
+              fromMs,
+              toMs,
+              incident.grounds().at(fromMs),
+              nowMs);
+      return new Open(other, fromMs, within, pieces);
+    }
+  }
 
+  private final Archive archive;
   private final Map<List<String>, Open> open = new LinkedHashMap<>();
+
+  /** The end of each place's latest Clear. */
+  private final Map<List<String>, Long> clearedToMs = new HashMap<>();
+
+  Breaches(Archive archive) {
+    this.archive = archive;
+  }
 
   Stream<Incident> incidents() {
     return open.values().stream().map(Open::incident);
   }
 
-  /** Takes a Violation, given as the incident that it would open. */
-  void violated(Incident fresh) {
+  /**
+   * Takes a Violation, given as the incident that it would open.
+   *
+   * @param pieces its events if they go on breaking the rule for a long lookback, so that a whole
+   *     new set of them is news; otherwise empty
+   */
+  void violated(Incident fresh, List<EventRange> pieces) {
     List<String> key = List.of(fresh.rule(), fresh.place());
-    Open held = open.getOrDefault(key, new Open(fresh, fresh.fromMs(), new RangeSet()));
-    held.broken().add(fresh.fromMs(), fresh.toMs() - 1);
-    open.put(key, part(held, held.broken(), fresh.foundMs()));
+    long nowMs = fresh.foundMs();
+    Open held = open.get(key);
+    List<Incident> near = archive.takeNear(fresh, QUIET_MS);
+    boolean over =
+        fresh.toMs() < clearedToMs.getOrDefault(key, 0L)
+            && (held == null || fresh.toMs() + QUIET_MS < held.incident().fromMs());
+    if (over) {
+      Incident first = near.isEmpty() ? fresh.resolvedAt(nowMs) : near.getFirst();
+      archive.put(archive.merge(first, near, nowMs).including(fresh));
+      return;
+    }
+    if (held == null) {
+      Incident first = near.isEmpty() ? fresh : near.getFirst().renewedAt(nowMs);
+      held = new Open(first, first.fromMs(), new RangeSet(), pieces);
+    } else if (fresh.toMs() > held.incident().toMs() && areAllNew(pieces, held.pieces())) {
+      Incident renewed = held.incident().renewedAt(nowMs).on(fresh.grounds());
+      held = new Open(renewed, held.firstMs(), held.broken(), pieces);
+    }
+    RangeSet broken = held.broken();
+    Stream.concat(near.stream(), Stream.of(fresh))
+        .forEach(part -> broken.add(part.fromMs(), part.toMs() - 1));
+    Incident whole = archive.merge(held.incident(), near, nowMs).including(fresh);
+    open.put(
+        key,
+        new Open(whole, held.firstMs(), broken, held.pieces().isEmpty() ? pieces : held.pieces()));
   }
 
-  /** Takes a Clear, and returns the incident that it ends, if any. */
-  Optional<Incident> cleared(String rule, String place, Verdict clear, long nowMs) {
+  /**
+   * Takes a Clear. The first one ends a breach. One that has come back flickers, and ends only when
+   * it has stayed away.
+   */
+  void cleared(String rule, String place, Verdict clear, long endsMs, long nowMs) {
     List<String> key = List.of(rule, place);
+    clearedToMs.merge(key, clear.toMs(), Math::max);
     Open held = open.get(key);
     if (held == null || clear.toMs() <= held.incident().fromMs()) {
-      return Optional.empty();
+      return;
     }
     RangeSet later = held.broken().within(clear.toMs(), Long.MAX_VALUE);
+    RangeSet earlier = held.broken().minus(later);
+    long quietToMs = earlier.max() + 1 + QUIET_MS;
     if (later.isEmpty()) {
+      boolean flickers = held.incident().course().reopenings() > 0;
+      if (flickers && clear.toMs() <= quietToMs && clear.toMs() < endsMs) {
+        return;
+      }
       open.remove(key);
+    } else if (later.first(0) > quietToMs) {
+      open.put(key, held.part(later, nowMs));
     } else {
-      open.put(key, part(held, later, nowMs));
+      return;
     }
-    return Optional.of(part(held, held.broken().minus(later), nowMs).incident().resolvedAt(nowMs));
+    archive.put(held.part(earlier, nowMs).incident().resolvedAt(nowMs));
   }
 
-  List<Incident> endAllBut(Set<List<String>> rulesAndPlaces, long nowMs) {
-    List<Incident> ended =
-        open.entrySet().stream()
-            .filter(entry -> !rulesAndPlaces.contains(entry.getKey()))
-            .map(entry -> entry.getValue().incident().resolvedAt(nowMs))
-            .toList();
+  void endAllBut(Set<List<String>> rulesAndPlaces, long nowMs) {
+    open.forEach(
+        (key, held) -> {
+          if (!rulesAndPlaces.contains(key)) {
+            archive.put(held.incident().resolvedAt(nowMs));
+          }
+        });
     open.keySet().retainAll(rulesAndPlaces);
-    return ended;
   }
 
-  private static Open part(Open whole, RangeSet broken, long nowMs) {
-    Incident was = whole.incident();
-    long fromMs = broken.first(0);
-    long toMs = broken.max() + 1;
-    return broken.contains(whole.firstMs())
-        ? new Open(was.over(fromMs, toMs), whole.firstMs(), broken)
-        : new Open(
-            Incident.opened(
-                was.kind(), was.rule(), was.place(), was.regions(), fromMs, toMs, nowMs),
-            fromMs,
-            broken);
+  private static boolean areAllNew(List<EventRange> pieces, List<EventRange> known) {
+    return !known.isEmpty()
+        && pieces.stream().noneMatch(piece -> known.stream().anyMatch(old -> overlap(piece, old)));
+  }
+
+  private static boolean overlap(EventRange one, EventRange other) {
+    return one.agent() == other.agent()
+        && one.first() <= other.last()
+        && other.first() <= one.last();
   }
 
   void write(ByteWriter out) {
@@ -80,13 +152,28 @@ final class Breaches {
         (held, to) -> {
           held.incident().write(to);
           held.broken().write(to.varint(held.firstMs()));
+          to.list(held.pieces(), EventRange::write);
         });
+    out.list(
+        clearedToMs.entrySet(),
+        (entry, to) ->
+            to.text(entry.getKey().getFirst())
+                .text(entry.getKey().getLast())
+                .varint(entry.getValue()));
   }
 
-  void restore(ByteReader in) {
-    for (Open held :
-        in.list(from -> new Open(Incident.read(from), from.varint(), RangeSet.read(from)))) {
+  void restore(ByteReader in, int version) {
+    for (int left = in.count(); left > 0; left--) {
+      Open held =
+          new Open(
+              Incident.read(in, version),
+              in.varint(),
+              RangeSet.read(in),
+              version > 1 ? in.list(EventRange::read) : List.of());
       open.put(List.of(held.incident().rule(), held.incident().place()), held);
+    }
+    for (int left = version > 1 ? in.count() : 0; left > 0; left--) {
+      clearedToMs.put(List.of(in.text(), in.text()), in.varint());
     }
   }
 }

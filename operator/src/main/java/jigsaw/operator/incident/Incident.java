@@ -1,10 +1,11 @@
 package jigsaw.operator.incident;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,9 +17,6 @@ import tools.jackson.databind.node.ObjectNode;
  * @param rule empty where the matter is a squad's
  * @param place the place, the agent or the squad
  * @param regions those of the agents in its first record
- * @param foundMs when the shard decided its first record
- * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
- * @param waitedMs for a squad, the longest that a verdict at risk has waited for it
  */
 public record Incident(
     String id,
@@ -28,16 +26,16 @@ public record Incident(
     List<String> regions,
     long fromMs,
     long toMs,
-    long foundMs,
-    long resolvedMs,
-    long waitedMs) {
+    Grounds grounds,
+    Course course) {
   private static final int ID_DIGITS = 12;
+  private static final int AGENTS_IN_SUMMARY = 5;
 
   /** What the matter is. */
   public enum Kind {
-    /** Violations at one place with no Clear between them. */
+    /** Violations at one place with no lasting Clear between them. */
     BREACH,
-    /** An agent's limits Violations in consecutive windows. */
+    /** An agent's limits Violations that lie close together. */
     LIMITS,
     /** Clears of one place that were proved wrong. */
     CONTRADICTION,
@@ -52,6 +50,24 @@ public record Incident(
     }
   }
 
+  /**
+   * What has happened to an incident, by the shards' time.
+   *
+   * @param foundMs when its first record was decided
+   * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
+   * @param waitedMs for a squad, the longest that a verdict at risk has waited for it
+   * @param reopenings how often it has come back after it was resolved
+   * @param renewedMs when it last came back or gained a new cause, or 0
+   * @param mergedInto the incident that late evidence made it a part of, or empty
+   */
+  public record Course(
+      long foundMs,
+      long resolvedMs,
+      long waitedMs,
+      int reopenings,
+      long renewedMs,
+      String mergedInto) {}
+
   static Incident opened(
       Kind kind,
       String rule,
@@ -59,52 +75,103 @@ public record Incident(
       List<String> regions,
       long fromMs,
       long toMs,
+      Grounds grounds,
       long foundMs) {
     byte[] identity = new ByteWriter().choice(kind).text(rule).text(place).varint(fromMs).toBytes();
     String id =
         UUID.nameUUIDFromBytes(identity).toString().replace("-", "").substring(0, ID_DIGITS);
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, foundMs, 0, 0);
+    Course course = new Course(foundMs, 0, 0, 0, 0, "");
+    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, course);
+  }
+
+  public long foundMs() {
+    return course.foundMs;
+  }
+
+  public long resolvedMs() {
+    return course.resolvedMs;
+  }
+
+  public long waitedMs() {
+    return course.waitedMs;
+  }
+
+  public boolean isMerged() {
+    return !course.mergedInto.isEmpty();
+  }
+
+  public boolean involves(String agent) {
+    return grounds.agents().contains(agent) || (kind == Kind.LIMITS && place.equals(agent));
+  }
+
+  /** One that names no region is everybody's concern. */
+  public boolean concerns(List<String> someRegions) {
+    return regions.isEmpty() || !Collections.disjoint(regions, someRegions);
+  }
+
+  /** What it is about. Incidents of one subject follow each other in time. */
+  List<Object> subject() {
+    return List.of(kind, rule, place);
   }
 
   Incident over(long newFromMs, long newToMs) {
-    return new Incident(
-        id, kind, rule, place, regions, newFromMs, newToMs, foundMs, resolvedMs, waitedMs);
+    return new Incident(id, kind, rule, place, regions, newFromMs, newToMs, grounds, course);
   }
 
-  Incident including(Verdict record) {
-    return over(Math.min(fromMs, record.fromMs()), Math.max(toMs, record.toMs()));
+  Incident including(Incident other) {
+    return over(Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs))
+        .on(grounds.plus(other.grounds));
+  }
+
+  Incident on(Grounds newGrounds) {
+    return new Incident(id, kind, rule, place, regions, fromMs, toMs, newGrounds, course);
   }
 
   Incident resolvedAt(long timeMs) {
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, foundMs, timeMs, waitedMs);
+    return with(timeMs, waitedMs(), course.reopenings, course.renewedMs, course.mergedInto);
   }
 
   Incident having(long waitMs) {
-    return new Incident(
-        id,
-        kind,
-        rule,
-        place,
-        regions,
-        fromMs,
-        toMs,
-        foundMs,
-        resolvedMs,
-        Math.max(waitedMs, waitMs));
+    long longestMs = Math.max(waitedMs(), waitMs);
+    return with(resolvedMs(), longestMs, course.reopenings, course.renewedMs, course.mergedInto);
+  }
+
+  /** Earlier acknowledgements no longer cover it. One that was resolved is open again. */
+  Incident renewedAt(long timeMs) {
+    return with(0, waitedMs(), course.reopenings + (resolvedMs() == 0 ? 0 : 1), timeMs, "");
+  }
+
+  Incident mergedInto(Incident whole, long timeMs) {
+    long endedMs = resolvedMs() == 0 ? timeMs : resolvedMs();
+    return with(endedMs, waitedMs(), course.reopenings, course.renewedMs, whole.id);
+  }
+
+  private Incident with(
+      long resolvedMs, long waitedMs, int reopenings, long renewedMs, String mergedInto) {
+    Course next = new Course(foundMs(), resolvedMs, waitedMs, reopenings, renewedMs, mergedInto);
+    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, next);
   }
 
   /** One line for a person. */
   public String summary() {
     String since = Times.format(fromMs);
-    return switch (kind) {
-      case BREACH -> "Rule %s is broken at %s from %s".formatted(rule, place, since);
-      case LIMITS -> "Agent %s broke its own limits from %s".formatted(place, since);
-      case CONTRADICTION ->
-          "A Clear of %s at %s from %s was proved wrong".formatted(rule, place, since);
-      case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
-      case LOST ->
-          "Verdicts at risk from %s stay Unknown: %s lost evidence".formatted(since, place);
-    };
+    String matter =
+        switch (kind) {
+          case BREACH -> "Rule %s is broken at %s from %s".formatted(rule, place, since);
+          case LIMITS -> "Agent %s broke its own limits from %s".formatted(place, since);
+          case CONTRADICTION ->
+              "A Clear of %s at %s from %s was proved wrong".formatted(rule, place, since);
+          case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
+          case LOST ->
+              "Verdicts at risk from %s stay Unknown: %s lost evidence".formatted(since, place);
+        };
+    List<String> agents = grounds.agents();
+    if (kind == Kind.LIMITS || agents.isEmpty()) {
+      return matter;
+    }
+    String named = agents.stream().limit(AGENTS_IN_SUMMARY).collect(Collectors.joining(", "));
+    return "%s (%s%s)"
+        .formatted(matter, named, agents.size() > AGENTS_IN_SUMMARY ? " and more" : "");
   }
 
   public ObjectNode toJson() {
@@ -115,29 +182,40 @@ public record Incident(
       json.put("rule", rule).put("place", place);
     }
     regions.forEach(json.putArray("regions")::add);
+    grounds.addTo(json);
     json.put("from", Times.format(fromMs))
         .put("to", Times.format(toMs))
-        .put("found", Times.format(foundMs));
-    return json.put("resolved", resolvedMs == 0 ? null : Times.format(resolvedMs))
+        .put("found", Times.format(foundMs()));
+    if (course.renewedMs != 0) {
+      json.put("renewed", Times.format(course.renewedMs));
+    }
+    if (isMerged()) {
+      json.put("merged_into", course.mergedInto);
+    }
+    return json.put("resolved", resolvedMs() == 0 ? null : Times.format(resolvedMs()))
         .put("summary", summary());
   }
 
   void write(ByteWriter out) {
     out.text(id).choice(kind).text(rule).text(place).list(regions, (region, to) -> to.text(region));
-    out.varint(fromMs).varint(toMs).varint(foundMs).varint(resolvedMs).varint(waitedMs);
+    out.varint(fromMs).varint(toMs).varint(foundMs()).varint(resolvedMs()).varint(waitedMs());
+    grounds.write(out.varint(course.reopenings).varint(course.renewedMs).text(course.mergedInto));
   }
 
-  static Incident read(ByteReader in) {
-    return new Incident(
-        in.text(),
-        in.choice(Kind.values()),
-        in.text(),
-        in.text(),
-        in.list(ByteReader::text),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.varint());
+  static Incident read(ByteReader in, int version) {
+    String id = in.text();
+    Kind kind = in.choice(Kind.values());
+    String rule = in.text();
+    String place = in.text();
+    List<String> regions = in.list(ByteReader::text);
+    long fromMs = in.varint();
+    long toMs = in.varint();
+    Course course =
+        version > 1
+            ? new Course(in.varint(), in.varint(), in.varint(), in.index(), in.varint(), in.text())
+            : new Course(in.varint(), in.varint(), in.varint(), 0, 0, "");
+    Grounds grounds =
+        version > 1 ? Grounds.read(in) : new Grounds(rule, place, fromMs, List.of(), List.of());
+    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, course);
   }
 }

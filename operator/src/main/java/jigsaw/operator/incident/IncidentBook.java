@@ -1,20 +1,18 @@
 package jigsaw.operator.incident;
 
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
@@ -25,26 +23,17 @@ import jigsaw.files.Names;
 
 /** Groups the feed's records into incidents. It does no I/O. */
 public final class IncidentBook {
-  /** Of each kind, only so many are kept besides those that wait for evidence to end them. */
-  private static final int MOST_KEPT = 10_000;
-
   /** A shorter wait is routine under jamming, and is forgotten once it is over. */
   public static final long LEAST_WAIT_MS = 5000;
 
   /** A squad's losses this close together are one incident. */
   private static final long LOST_GAP_MS = 300_000;
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  private final Breaches breaches = new Breaches();
+  private final Archive archive = new Archive();
+  private final Breaches breaches = new Breaches(archive);
   private final Blockages blockages = new Blockages();
-
-  /** For each kind, by id, oldest first. */
-  private final Map<Incident.Kind, LinkedHashMap<String, Incident>> kept =
-      new EnumMap<>(Incident.Kind.class);
-
-  /** The id of the newest kept incident of each kind, rule and place. */
-  private final Map<List<Object>, String> newest = new HashMap<>();
 
   public void accept(Mission mission, Names names, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
@@ -58,46 +47,51 @@ public final class IncidentBook {
                 regionsOf(mission, record),
                 record.fromMs(),
                 record.toMs(),
+                Grounds.ofEvents(names, record),
                 decidedMs);
     if (record.rule() == Verdict.LIMITS) {
-      join(fresh.apply(Incident.Kind.LIMITS), record, 0);
-    } else if (record.contradicted()) {
-      join(fresh.apply(Incident.Kind.CONTRADICTION), record, 0);
-    } else if (record.answer() == Answer.VIOLATION) {
-      breaches.violated(fresh.apply(Incident.Kind.BREACH));
-    } else if (record.answer() == Answer.CLEAR) {
-      breaches.cleared(rule, place, record, decidedMs).ifPresent(this::keep);
-    } else if (record.atRisk()) {
-      acceptRisk(mission, record, decidedMs);
+      join(fresh.apply(Incident.Kind.LIMITS), Breaches.QUIET_MS, _ -> false);
+      record.contradicts().forEach(clear -> blame(names, clear, record));
+      return;
     }
-    if (record.settled() && record.rule() != Verdict.LIMITS) {
-      blockages.settled(
-          record,
-          mission.windowMs(),
-          decidedMs,
-          ended -> {
-            if (ended.waitedMs() >= LEAST_WAIT_MS / 2) {
-              keep(ended);
-            }
-          });
+    RuleSpec spec = mission.rules().get(record.rule());
+    if (record.contradicted()) {
+      join(
+          fresh.apply(Incident.Kind.CONTRADICTION),
+          0,
+          held -> record.fromMs() < held.fromMs() || record.toMs() > held.toMs());
+    } else if (record.answer() == Answer.VIOLATION) {
+      breaches.violated(
+          fresh.apply(Incident.Kind.BREACH), spec.kinds().isEmpty() ? List.of() : record.events());
+    } else if (record.answer() == Answer.CLEAR) {
+      breaches.cleared(rule, place, record, mission.endsMs(), decidedMs);
+    } else if (record.atRisk()) {
+      acceptRisk(mission, names, record, decidedMs);
+    }
+    if (record.settled()) {
+      blockages.settled(record, mission.windowMs(), decidedMs, this::keepIfLong);
     }
   }
 
-  /** Ends the breaches at places that a mission change has removed, where no Clear will come. */
-  public void endRemoved(Mission mission, long nowMs) {
+  /**
+   * Ends the breaches at places that a mission change has removed, where no Clear will come, and
+   * forgets the oldest of the closed incidents.
+   */
+  public void tidy(Mission mission, Predicate<Incident> isOpen, long nowMs) {
     Set<List<String>> inForce = new HashSet<>();
     for (RuleSpec rule : mission.rules()) {
       rule.places().stream()
           .filter(place -> place.span().toMs() > nowMs)
           .forEach(place -> inForce.add(List.of(rule.name(), place.name())));
     }
-    breaches.endAllBut(inForce, nowMs).forEach(this::keep);
+    breaches.endAllBut(inForce, nowMs);
+    archive.forgetOldest(isOpen);
   }
 
-  /** Newest first. */
+  /** Newest first, with those that have been merged into others. */
   public List<Incident> incidents(long nowMs) {
-    Stream<Incident> open = Stream.concat(breaches.incidents(), blockages.incidents(nowMs));
-    return Stream.concat(open, kept.values().stream().flatMap(ofKind -> ofKind.values().stream()))
+    return Stream.of(breaches.incidents(), blockages.incidents(nowMs), archive.incidents())
+        .flatMap(some -> some)
         .map(
             incident ->
                 incident.kind() == Incident.Kind.LOST
@@ -107,52 +101,77 @@ public final class IncidentBook {
         .toList();
   }
 
-  private void acceptRisk(Mission mission, Verdict unknown, long decidedMs) {
+  /** An open Unknown waits only for those who can still deliver; a settled one for nobody. */
+  private void acceptRisk(Mission mission, Names names, Verdict unknown, long decidedMs) {
+    Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
-      AgentSpec agent = mission.agents().get(missing.agent());
-      if (unknown.settled()) {
-        List<String> regions = List.of(agent.region());
-        join(
-            Incident.opened(
-                Incident.Kind.LOST,
-                "",
-                agent.squad(),
-                regions,
-                unknown.fromMs(),
-                unknown.toMs(),
-                decidedMs),
-            unknown,
-            LOST_GAP_MS);
-      } else {
-        blockages.waitFor(agent, unknown, unknown.fromMs() + mission.windowMs(), decidedMs);
+      if (unknown.settled() ? Causes.isLoss(missing.cause()) : Causes.isAwaited(missing.cause())) {
+        bySquad
+            .computeIfAbsent(mission.agents().get(missing.agent()).squad(), _ -> new ArrayList<>())
+            .add(missing);
       }
     }
-  }
-
-  private void join(Incident fresh, Verdict record, long gapMs) {
-    Incident last = ofKind(fresh.kind()).get(newest.getOrDefault(subjectOf(fresh), ""));
-    boolean continues =
-        last != null
-            && record.fromMs() <= last.toMs() + gapMs
-            && record.toMs() + gapMs >= last.fromMs();
-    keep(last != null && continues ? last.including(record) : fresh);
-  }
-
-  private void keep(Incident incident) {
-    SequencedMap<String, Incident> ofKind = ofKind(incident.kind());
-    ofKind.put(incident.id(), incident);
-    newest.put(subjectOf(incident), incident.id());
-    if (ofKind.size() > MOST_KEPT) {
-      ofKind.pollFirstEntry();
+    bySquad.forEach(
+        (squad, missing) -> {
+          Incident fresh =
+              Incident.opened(
+                  unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED,
+                  "",
+                  squad,
+                  List.of(mission.agents().get(missing.getFirst().agent()).region()),
+                  unknown.fromMs(),
+                  unknown.toMs(),
+                  Grounds.ofGaps(names, unknown, missing),
+                  decidedMs);
+          if (unknown.settled()) {
+            join(fresh, LOST_GAP_MS, held -> namesMoreAgents(held, fresh));
+          } else {
+            blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
+          }
+        });
+    if (!unknown.settled()) {
+      blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
     }
   }
 
-  private SequencedMap<String, Incident> ofKind(Incident.Kind kind) {
-    return kept.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  private static boolean namesMoreAgents(Incident held, Incident fresh) {
+    return held.grounds().plus(fresh.grounds()).agents().size() > held.grounds().agents().size();
   }
 
-  private static List<Object> subjectOf(Incident incident) {
-    return List.of(incident.kind(), incident.rule(), incident.place());
+  /** A contradicted Clear names nobody. The limits record that follows it does. */
+  private void blame(Names names, Verdict.Subject clear, Verdict limits) {
+    Grounds offenders = Grounds.ofEvents(names, limits);
+    Incident sought =
+        Incident.opened(
+            Incident.Kind.CONTRADICTION,
+            names.rule(clear.rule()),
+            names.place(clear.rule(), clear.place()),
+            List.of(),
+            clear.fromMs(),
+            clear.toMs(),
+            offenders,
+            0);
+    archive
+        .takeNear(sought, 0)
+        .forEach(held -> archive.put(held.on(held.grounds().plus(offenders))));
+  }
+
+  /** {@code isNews} says whether an acknowledgement of the incident so far would not cover it. */
+  private void join(Incident fresh, long gapMs, Predicate<Incident> isNews) {
+    List<Incident> near = archive.takeNear(fresh, gapMs);
+    if (near.isEmpty()) {
+      archive.put(fresh);
+      return;
+    }
+    Incident whole = archive.merge(near.getFirst(), near, fresh.foundMs());
+    boolean news = near.size() > 1 || isNews.test(whole);
+    archive.put((news ? whole.renewedAt(fresh.foundMs()) : whole).including(fresh));
+  }
+
+  private void keepIfLong(Incident wait) {
+    if (wait.waitedMs() >= LEAST_WAIT_MS / 2) {
+      archive.put(wait);
+    }
   }
 
   private static List<String> regionsOf(Mission mission, Verdict record) {
@@ -168,17 +187,15 @@ public final class IncidentBook {
   public void write(ByteWriter out) {
     breaches.write(out.u8(VERSION));
     blockages.write(out);
-    out.list(
-        kept.values().stream().flatMap(ofKind -> ofKind.values().stream()).toList(),
-        Incident::write);
+    out.list(archive.incidents().toList(), Incident::write);
   }
 
   public static IncidentBook read(ByteReader in) {
-    in.version(VERSION, "the incident book");
+    int version = in.index(VERSION + 1);
     IncidentBook book = new IncidentBook();
-    book.breaches.restore(in);
-    book.blockages.restore(in);
-    in.list(Incident::read).forEach(book::keep);
+    book.breaches.restore(in, version);
+    book.blockages.restore(in, version);
+    in.list(from -> Incident.read(from, version)).forEach(book.archive::put);
     return book;
   }
 }

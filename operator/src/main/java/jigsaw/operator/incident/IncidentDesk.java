@@ -1,8 +1,13 @@
 package jigsaw.operator.incident;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
@@ -25,43 +30,77 @@ public final class IncidentDesk {
   private final MissionQueries queries;
   private final Supplier<Mission> mission;
   private final Supplier<Names> names;
+  private final Supplier<Acknowledgements> acknowledgements;
+  private final LongSupplier clockMs;
   private final SavedState saved;
   private IncidentBook book = new IncidentBook();
   private Cursor cursor;
+  private volatile long caughtUpAtMs;
   private volatile long currentAtMs;
+  private final Map<Integer, Long> heardAtMs = new ConcurrentHashMap<>();
 
   public IncidentDesk(
-      MissionQueries queries, Supplier<Mission> mission, Supplier<Names> names, Disk disk) {
+      MissionQueries queries,
+      Supplier<Mission> mission,
+      Supplier<Names> names,
+      Supplier<Acknowledgements> acknowledgements,
+      LongSupplier clockMs,
+      Disk disk) {
     this.queries = queries;
     this.mission = mission;
     this.names = names;
+    this.acknowledgements = acknowledgements;
+    this.clockMs = clockMs;
     this.saved = new SavedState(disk, "incidents");
     this.cursor = queries.start();
   }
 
   /** Whether the book held every shard's records a moment ago. */
   public boolean isCurrent() {
-    return System.currentTimeMillis() - currentAtMs < STALE_AFTER_MS;
+    return isRecent(currentAtMs);
   }
 
+  /** The same for the shards that can be heard. */
+  public boolean isCaughtUp() {
+    return isRecent(caughtUpAtMs);
+  }
+
+  public boolean hears(int shard) {
+    return isRecent(heardAtMs.getOrDefault(shard, 0L));
+  }
+
+  /** Newest first, with those that have been merged into others. */
   public synchronized List<Incident> incidents() {
     // A book that has stopped hearing cannot know that a wait goes on.
     return book.incidents(currentAtMs);
   }
 
-  /** Runs until the thread is interrupted. */
-  public void follow() throws InterruptedException, ExecutionException {
+  public Acknowledgements acknowledgements() {
+    return acknowledgements.get();
+  }
+
+  public List<Incident> open() {
+    return incidents().stream().filter(acknowledgements()::isOpen).toList();
+  }
+
+  /** Runs until the thread is interrupted. The listener gets the records that are news. */
+  public void follow(Consumer<Feed.Item> listener) throws InterruptedException, ExecutionException {
     saved.load(this::restore);
     Feed feed = queries.feed(cursor);
-    long savedAtMs = System.currentTimeMillis();
+    long savedAtMs = clockMs.getAsLong();
     while (true) {
       Feed.Page page = feed.next().get();
       List<Feed.Item> items = page.items();
       accept(items, page.cursor());
-      long nowMs = System.currentTimeMillis();
-      boolean recent = items.isEmpty() || nowMs - items.getLast().decidedMs() < STALE_AFTER_MS;
-      if (recent && page.unavailableShards().isEmpty()) {
-        currentAtMs = nowMs;
+      long nowMs = clockMs.getAsLong();
+      IntStream.range(0, page.cursor().positions().size())
+          .filter(shard -> !page.unavailableShards().contains(shard))
+          .forEach(shard -> heardAtMs.put(shard, nowMs));
+      boolean recent = items.isEmpty() || isRecent(items.getLast().decidedMs());
+      if (recent) {
+        items.forEach(listener);
+        caughtUpAtMs = nowMs;
+        currentAtMs = page.unavailableShards().isEmpty() ? nowMs : currentAtMs;
       }
       if (nowMs - savedAtMs > SAVE_EVERY_MS) {
         saved.save(tidyAndSnapshot());
@@ -73,6 +112,10 @@ public final class IncidentDesk {
     }
   }
 
+  private boolean isRecent(long timeMs) {
+    return clockMs.getAsLong() - timeMs < STALE_AFTER_MS;
+  }
+
   private synchronized void accept(List<Feed.Item> items, Cursor after) {
     for (Feed.Item item : items) {
       book.accept(mission.get(), names.get(), item.verdict(), item.decidedMs());
@@ -81,7 +124,7 @@ public final class IncidentDesk {
   }
 
   private synchronized ByteWriter tidyAndSnapshot() {
-    book.endRemoved(mission.get(), currentAtMs);
+    book.tidy(mission.get(), acknowledgements()::isOpen, currentAtMs);
     ByteWriter out = new ByteWriter();
     book.write(out);
     return out.text(cursor.text());

@@ -67,11 +67,11 @@ class IncidentBookTest {
 
   @Test
   void theIdStaysWithItsFirstWindowWhenLateEvidenceSplitsABreach() {
-    hear(violation(10));
+    hear(violation(30));
     String id = only().id();
     hear(violation(5));
     hear(Verdict.clear(windows(0, 6, 8), false));
-    hear(Verdict.clear(windows(0, 8, 10), false));
+    hear(Verdict.clear(windows(0, 8, 30), false));
     assertThat(book.incidents(nowMs))
         .extracting(
             one -> one.id().equals(id),
@@ -79,7 +79,7 @@ class IncidentBookTest {
             Incident::toMs,
             one -> one.resolvedMs() != 0)
         .containsExactlyInAnyOrder(
-            tuple(true, 100_000L, 110_000L, false), tuple(false, 50_000L, 60_000L, true));
+            tuple(true, 300_000L, 310_000L, false), tuple(false, 50_000L, 60_000L, true));
   }
 
   @Test
@@ -97,7 +97,8 @@ class IncidentBookTest {
 
   @Test
   void lostEvidenceAndAContradictedClearNeverResolve() {
-    hear(Verdict.unknown(windows(0, 1, 2), Evidence.LOST, WHOLE_SQUAD, true));
+    List<Missing> blind = List.of(new Missing(0, 1, 1, 0, Missing.Cause.BLIND));
+    hear(Verdict.unknown(windows(0, 1, 2), Evidence.LOST, blind, true));
     hear(Verdict.clear(windows(1, 1, 2), true));
     hear(Verdict.clear(windows(0, 2, 9), false));
     hear(Verdict.clear(windows(1, 2, 9), false));

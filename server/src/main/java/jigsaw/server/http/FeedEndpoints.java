@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.client.PackedRecords;
@@ -19,8 +20,14 @@ final class FeedEndpoints {
   private final MissionQueries queries;
   private final Supplier<VerdictJson> json;
   private final Supplier<Tokens> tokens;
+  private final LongSupplier clockMs;
 
-  FeedEndpoints(MissionQueries queries, Supplier<VerdictJson> json, Supplier<Tokens> tokens) {
+  FeedEndpoints(
+      MissionQueries queries,
+      Supplier<VerdictJson> json,
+      Supplier<Tokens> tokens,
+      LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.queries = queries;
     this.json = json;
     this.tokens = tokens;
@@ -50,13 +57,14 @@ final class FeedEndpoints {
     Feed.Page page = new Feed.Page(List.of(), after, List.of());
     List<Integer> toldUnavailable = List.of();
     while (true) {
-      if (packed) {
-        for (Feed.Part part : page.parts()) {
+      // A part at a time, so that a reader which stalls holds little that is unpacked.
+      for (Feed.Part part : page.parts()) {
+        if (packed) {
           reply.line(PackedRecords.of(part, json.get().mission().version()).toLine());
-        }
-      } else {
-        for (Feed.Item item : page.items()) {
-          reply.line(json.get().write(item.verdict(), item.cursor().text()));
+        } else {
+          for (Feed.Item item : part.items().toList()) {
+            reply.line(json.get().write(item.verdict(), item.cursor().text()));
+          }
         }
       }
       if (page.parts().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
@@ -90,9 +98,9 @@ final class FeedEndpoints {
     return Reply.awaitSilently(queries.now());
   }
 
-  private static String heartbeat(Feed.Page page) {
+  private String heartbeat(Feed.Page page) {
     ObjectNode content = Json.MAPPER.createObjectNode().put("cursor", page.cursor().text());
     page.unavailableShards().forEach(content.putArray("unavailable_shards")::add);
-    return ControlLine.HEARTBEAT.format(content);
+    return ControlLine.HEARTBEAT.format(content.put("now_ms", clockMs.getAsLong()));
   }
 }

@@ -32,6 +32,8 @@ public final class HttpApi implements AutoCloseable {
   private static final long IDLE_TIMEOUT_MS = 120_000;
 
   private static final long MAX_BODY_BYTES = 16 << 20;
+  static final int MAX_FEED_READERS = 200;
+  private static final int MAX_QUERY_READERS = 100;
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final Javalin javalin;
@@ -42,10 +44,12 @@ public final class HttpApi implements AutoCloseable {
   public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
     BackupEndpoint backup = new BackupEndpoint(node.name(), services.administration(), data);
     Supplier<Selections> selections =
-        Derived.ofMission(services.administration()::current, Selections::new);
+        Derived.ofMission(
+            services.administration()::current,
+            mission -> new Selections(mission, services.clusterTimeMs()));
     operator =
         new OperatorEndpoints(
-            node, services, selections, new FileDisk(node.data().resolve("operator")));
+            node, services, selections, _ -> {}, new FileDisk(node.data().resolve("operator")));
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current, now -> new Tokens(node.tokens(now.settings())));
@@ -99,7 +103,9 @@ public final class HttpApi implements AutoCloseable {
     Administration administration = services.administration();
     Supplier<Configuration> current = administration::current;
     Supplier<VerdictJson> json = Derived.ofMission(current, VerdictJson::new);
-    FeedEndpoints feed = new FeedEndpoints(queries, json, tokens);
+    FeedEndpoints feed = new FeedEndpoints(queries, json, tokens, services.clusterTimeMs());
+    ReaderLimit feedReaders = new ReaderLimit(MAX_FEED_READERS, "the feed");
+    ReaderLimit queryReaders = new ReaderLimit(MAX_QUERY_READERS, "verdicts and evidence");
     Supplier<Roster> roster = Derived.ofMission(current, Roster::new);
     Supplier<NodeEndpoints> self =
         new Derived<>(
@@ -119,13 +125,16 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/metrics/mission", () -> monitoring::mission);
     get.accept("/v1/node", () -> self.get()::node);
     get.accept("/v1/cursor", () -> feed::cursor);
-    get.accept("/v1/feed", () -> feed::feed);
+    get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
     get.accept(
-        "/v1/verdicts", () -> new VerdictEndpoint(selections.get(), queries, json.get())::verdicts);
+        "/v1/verdicts",
+        () ->
+            queryReaders.around(
+                new VerdictEndpoint(selections.get(), queries, json.get())::verdicts));
     Supplier<EvidenceEndpoint> evidence =
         () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
-    get.accept("/v1/evidence", () -> evidence.get()::evidence);
-    get.accept("/v1/log", () -> evidence.get()::signedLog);
+    get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
+    get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
     get.accept(
         "/v1/status",
         () ->
@@ -140,13 +149,16 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/map", () -> operator::map);
     get.accept("/v1/situation", () -> operator::situation);
     get.accept("/v1/cluster", () -> operator::cluster);
-    get.accept("/v1/incidents", () -> operator::incidents);
+    get.accept("/v1/time", () -> operator::time);
+    IncidentEndpoints incidents =
+        new IncidentEndpoints(operator.desk(), selections, services.clusterTimeMs());
+    get.accept("/v1/incidents", () -> incidents::incidents);
     get.accept("/v1/alerts", () -> operator::alerts);
     get.accept("/v1/explain", () -> operator::explain);
     config.routes.get("/", OperatorEndpoints::console);
     config.routes.get("/console/{file}", OperatorEndpoints::console);
     Map<String, AdminEndpoints.Action> actions = AdminActions.all();
-    actions.put("acknowledge", operator.acknowledge());
+    actions.put("acknowledge", incidents.acknowledge());
     actions.forEach(description::addOrder);
     get.accept("/v1/openapi", () -> description::serve);
     actions.forEach(

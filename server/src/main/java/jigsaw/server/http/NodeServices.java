@@ -32,7 +32,8 @@ public record NodeServices(
     Supplier<List<String>> awaited,
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
-    Administration administration) {
+    Administration administration,
+    LongSupplier clusterTimeMs) {
   /** Reads an agent's durable events. */
   public interface EvidencePages {
     CompletableFuture<EvidencePage> from(int agent, long seq);

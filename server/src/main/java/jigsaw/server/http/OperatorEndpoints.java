@@ -4,9 +4,10 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
@@ -14,10 +15,9 @@ import jigsaw.client.NodeFolder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.files.Json;
 import jigsaw.files.Names;
-import jigsaw.files.Times;
 import jigsaw.host.Disk;
-import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.Situation;
 import jigsaw.operator.Console;
@@ -25,7 +25,6 @@ import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.explain.Explainer;
 import jigsaw.operator.explain.FleetPicture;
 import jigsaw.operator.incident.Acknowledgements;
-import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentDesk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +37,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class OperatorEndpoints implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
-  private static final int USUAL_PAGE = 1000;
-  private static final int LARGEST_PAGE = 20_000;
 
   private final MissionQueries queries;
   private final Supplier<Configuration> current;
@@ -47,12 +44,20 @@ final class OperatorEndpoints implements AutoCloseable {
   private final Supplier<Names> names;
   private final Supplier<ClusterClient> cluster;
   private final Supplier<Explainer> explainer;
+  private final LongSupplier clockMs;
+  private final String self;
   private final IncidentDesk desk;
   private final Dispatcher dispatcher;
   private final List<Thread> threads;
 
   OperatorEndpoints(
-      NodeFolder node, NodeServices services, Supplier<Selections> selections, Disk disk) {
+      NodeFolder node,
+      NodeServices services,
+      Supplier<Selections> selections,
+      Consumer<Feed.Item> listener,
+      Disk disk) {
+    this.clockMs = services.clusterTimeMs();
+    this.self = node.name();
     this.queries = services.queries();
     this.current = services.administration()::current;
     this.selections = selections;
@@ -68,13 +73,24 @@ final class OperatorEndpoints implements AutoCloseable {
                     node.tokens(now.settings()).read()));
     explainer =
         new Derived<>(current, now -> new Explainer(new Rulebook(now.mission()), cluster.get()));
-    desk = new IncidentDesk(queries, () -> current.get().mission(), names, disk);
-    dispatcher = new Dispatcher(node.index(), desk, current, cluster, disk);
+    Supplier<Acknowledgements> notes =
+        new Derived<>(current, now -> new Acknowledgements(now.audit()));
+    desk = new IncidentDesk(queries, () -> current.get().mission(), names, notes, clockMs, disk);
+    dispatcher = new Dispatcher(node.index(), desk, current, cluster, clockMs, disk);
     threads =
         List.of(
-            thread("incidents", desk::follow),
+            thread("incidents", () -> desk.follow(listener)),
+            thread("node-checks", dispatcher::watchNodes),
             thread("alerts", dispatcher::send),
             thread("deliveries", dispatcher::compare));
+  }
+
+  IncidentDesk desk() {
+    return desk;
+  }
+
+  Supplier<ClusterClient> client() {
+    return cluster;
   }
 
   void start() {
@@ -99,6 +115,17 @@ final class OperatorEndpoints implements AutoCloseable {
         .result(asset.bytes());
   }
 
+  void time(Context request, Reply reply) throws IOException {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
+    ArrayNode nodes = document.put("node", self).putArray("nodes");
+    current.get().placement().nodes().stream()
+        .filter(node -> !node.isRevoked())
+        .forEach(
+            node ->
+                nodes.addObject().put("node", node.name()).put("console", node.consoleAddress()));
+    reply.document(document);
+  }
+
   void map(Context request, Reply reply) throws IOException {
     reply.document(FleetPicture.map(current.get().mission()));
   }
@@ -107,7 +134,7 @@ final class OperatorEndpoints implements AutoCloseable {
     Situation situation = reply.awaitDocument(queries.situation());
     reply.document(
         FleetPicture.situation(
-            current.get().mission(), names.get(), situation, System.currentTimeMillis()));
+            current.get().mission(), names.get(), situation, clockMs.getAsLong()));
   }
 
   void cluster(Context request, Reply reply) throws IOException {
@@ -120,52 +147,6 @@ final class OperatorEndpoints implements AutoCloseable {
             new Parameters(request, "after").parse("after", Long::parseLong, Long.MAX_VALUE)));
   }
 
-  void incidents(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "id", "kind", "offset", "limit");
-    Explainer.Page page = pageOf(parameters, false);
-    List<Incident.Kind> kinds =
-        parameters.parse(
-            "kind",
-            words ->
-                Stream.of(words.split(",", -1))
-                    .map(word -> Json.constant(Incident.Kind.values(), word, "kind"))
-                    .toList(),
-            List.of(Incident.Kind.values()));
-    List<Incident> chosen =
-        incidents(parameters.text("id")).stream()
-            .filter(one -> kinds.contains(one.kind()))
-            .toList();
-    Map<String, AuditEntry> notes = Acknowledgements.in(current.get());
-    ObjectNode document = Json.MAPPER.createObjectNode();
-    ArrayNode listed = document.putArray("incidents");
-    for (Incident incident : chosen.stream().skip(page.offset()).limit(page.limit()).toList()) {
-      ObjectNode entry = incident.toJson();
-      AuditEntry note = notes.get(incident.id());
-      if (note != null) {
-        entry
-            .putObject("acknowledged")
-            .put("who", note.order().who())
-            .put("at", Times.format(note.atMs()))
-            .put("note", note.order().reason());
-      }
-      listed.add(entry);
-    }
-    long next = page.offset() + page.limit();
-    reply.document(
-        document
-            .put("total", chosen.size())
-            .put("next_offset", next < chosen.size() ? Long.valueOf(next) : null));
-  }
-
-  AdminEndpoints.Action acknowledge() {
-    return AdminActions.of(
-        body -> {
-          incidents(AdminEndpoints.text(body, "incident"));
-          return Acknowledgements.change(body);
-        },
-        "incident");
-  }
-
   void explain(Context request, Reply reply) throws IOException {
     Parameters parameters =
         new Parameters(request, "rule", "place", "at", "all_events", "offset", "limit");
@@ -173,8 +154,11 @@ final class OperatorEndpoints implements AutoCloseable {
       throw ApiException.badRequest("the parameters 'rule', 'place' and 'at' are needed");
     }
     selections.get().from(parameters);
-    long atMs = parameters.parse("at", Times::parse, 0L);
-    Explainer.Page page = pageOf(parameters, parameters.text("all_events").equals("true"));
+    long atMs = selections.get().time(parameters, "at", 0);
+    Paging paging = Paging.of(parameters);
+    Explainer.Page page =
+        new Explainer.Page(
+            paging.offset(), paging.limit(), parameters.flag("all_events").orElse(false));
     reply.document(
         reply.awaitDocument(
             inBackground(
@@ -192,32 +176,7 @@ final class OperatorEndpoints implements AutoCloseable {
                                             explainer.get().explain(verdict, situation, page))))));
   }
 
-  /**
-   * All incidents, or the one with the id. A book that lags would list too few, so it lists none.
-   */
-  private List<Incident> incidents(String id) {
-    if (!desk.isCurrent()) {
-      throw ApiException.unavailable("this node's incidents are behind the feed");
-    }
-    List<Incident> found =
-        desk.incidents().stream().filter(one -> id.isEmpty() || one.id().equals(id)).toList();
-    if (found.isEmpty() && !id.isEmpty()) {
-      throw ApiException.notFound("no incident has the id '" + id + "'");
-    }
-    return found;
-  }
-
-  private static Explainer.Page pageOf(Parameters parameters, boolean allEvents) {
-    int offset = parameters.parse("offset", Integer::parseInt, 0);
-    int limit = parameters.parse("limit", Integer::parseInt, USUAL_PAGE);
-    if (offset < 0 || limit < 1 || limit > LARGEST_PAGE) {
-      throw ApiException.badRequest(
-          "offset must not be negative, and limit must be from 1 to " + LARGEST_PAGE);
-    }
-    return new Explainer.Page(offset, limit, allEvents);
-  }
-
-  private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
+  static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
   }
 

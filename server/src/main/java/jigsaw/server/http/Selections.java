@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Names;
@@ -15,11 +16,18 @@ final class Selections {
   private final boolean amended;
   private final Set<String> everyPlace = new LinkedHashSet<>();
 
-  Selections(Mission mission) {
+  private final Set<String> squads = new LinkedHashSet<>();
+  private final Set<String> regions = new LinkedHashSet<>();
+  private final LongSupplier clockMs;
+
+  Selections(Mission mission, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     names = new Names(mission);
     amended = mission.edition() > 0;
     mission.rules().forEach(rule -> rule.places().forEach(place -> everyPlace.add(place.name())));
     mission.agents().forEach(agent -> everyPlace.add(agent.name()));
+    mission.agents().forEach(agent -> squads.add(agent.squad()));
+    mission.agents().forEach(agent -> regions.add(agent.region()));
   }
 
   Selection from(Parameters parameters) {
@@ -34,12 +42,48 @@ final class Selections {
     } else if (!place.isEmpty() && !everyPlace.contains(place)) {
       throw ApiException.notFound(Spelling.unknown("place", place, everyPlace));
     }
-    long fromMs = parameters.parse("from", Times::parse, Selection.ALL.fromMs());
-    long toMs = parameters.parse("to", Times::parse, Selection.ALL.toMs());
+    long fromMs = time(parameters, "from", Selection.ALL.fromMs());
+    long toMs = time(parameters, "to", Selection.ALL.toMs());
     if (toMs <= fromMs) {
       throw ApiException.badRequest("'to' must be later than 'from'");
     }
     return new Selection(rule, place, fromMs, toMs);
+  }
+
+  long time(Parameters parameters, String name, long ifAbsentMs) {
+    return parameters.parse(name, text -> Times.parse(text, clockMs), ifAbsentMs);
+  }
+
+  /** The parameter of that name, once it is known to exist, or empty. So are the next four. */
+  String rule(Parameters parameters) {
+    String name = parameters.text("rule");
+    return name.isEmpty() ? name : names.rule(ruleNamed(name));
+  }
+
+  String agent(Parameters parameters) {
+    String name = parameters.text("agent");
+    return name.isEmpty() ? name : names.agent(agentNamed(name));
+  }
+
+  String region(Parameters parameters) {
+    return known(parameters, "region", regions);
+  }
+
+  String squad(Parameters parameters) {
+    return known(parameters, "squad", squads);
+  }
+
+  String placeOrSquad(Parameters parameters) {
+    String name = parameters.text("place");
+    return squads.contains(name) ? name : known(parameters, "place", everyPlace);
+  }
+
+  private static String known(Parameters parameters, String what, Set<String> all) {
+    String name = parameters.text(what);
+    if (!name.isEmpty() && !all.contains(name)) {
+      throw ApiException.notFound(Spelling.unknown(what, name, all));
+    }
+    return name;
   }
 
   int ruleNamed(String name) {

@@ -63,7 +63,8 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> awaited,
         List::of,
         () -> groups,
-        this);
+        this,
+        System::currentTimeMillis);
   }
 
   @Override

@@ -1,0 +1,222 @@
+package jigsaw.operator.alert;
+
+import static jigsaw.operator.Shift.clear;
+import static jigsaw.operator.Shift.collected;
+import static jigsaw.operator.Shift.crowded;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
+import jigsaw.mission.control.Configuration;
+import jigsaw.operator.Shift;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a receiver on loopback is sent. The tests move the clock. */
+class CourierTest {
+  private final Shift shift = new Shift();
+  private final Deliveries deliveries = new Deliveries();
+  private final NodeWatch nodes = new NodeWatch();
+  private final List<JsonNode> accepted = new CopyOnWriteArrayList<>();
+  private final List<String> credentials = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+  private volatile Predicate<String> refuses = _ -> false;
+  private Configuration configuration =
+      new Configuration(
+          Shift.MISSION,
+          new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
+
+  CourierTest() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          JsonNode body = Json.MAPPER.readTree(call.getRequestBody());
+          boolean refused = refuses.test(body.toString());
+          if (!refused) {
+            (body.isArray() ? body.valueStream() : Stream.of(body)).forEach(accepted::add);
+            credentials.addAll(call.getRequestHeaders().getOrDefault("Authorization", List.of()));
+          }
+          call.sendResponseHeaders(refused ? 400 : 204, -1);
+          call.close();
+        });
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void aShortBreachFiresUntilAlertmanagerHasLookedAndThenEndsInItsPast() {
+    Courier courier = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(courier, 0);
+    shift.hear(clear(2));
+    for (int second = 0; second < 330; second += 10) {
+      round(courier, 10_000);
+    }
+    assertThat(accepted).hasSizeGreaterThan(4).allMatch(alert -> endOf(alert) > shift.nowMs);
+
+    round(courier, 40_000);
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs - 60_000);
+    assertThat(accepted)
+        .map(alert -> alert.path("labels"))
+        .containsOnly(accepted.getFirst().path("labels"));
+  }
+
+  @Test
+  void aLongBreachAlsoEndsWellInAlertmanagersPast() {
+    Courier courier = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(courier, 0);
+    round(courier, 1000);
+    round(courier, 3_600_000);
+    shift.hear(clear(2));
+    round(courier, 0);
+
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs - 60_000);
+  }
+
+  @Test
+  void aWholeNewCollectionAfterAnAcknowledgementPagesAgain() {
+    Courier courier = route("webhook", url(""));
+    shift.hear(collected(1, 1, 1), collected(2, 2, 2));
+    round(courier, 0);
+    String id = shift.only().id();
+    shift.acknowledge(id, "day");
+    shift.hear(collected(3, 2, 2), collected(4, 3, 2));
+    round(courier, 0);
+    assertThat(told()).containsExactly(id + " firing");
+
+    shift.hear(collected(5, 3, 3));
+    round(courier, 0);
+    assertThat(told()).containsExactly(id + " firing", id + " acknowledged", id + "-2 firing");
+    assertThat(accepted.getLast().path("agents").toString()).isEqualTo("[\"a0\",\"a2\"]");
+    assertThat(shift.notes().describe(shift.only()).has("acknowledged")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"webhook", "alertmanager"})
+  void aRefusedAlertHoldsBackNoOther(String format) {
+    Courier courier = route(format, url(""));
+    refuses = body -> body.contains("\"place\":\"p\"");
+    shift.hear(crowded(0, 1), crowded(1, 1));
+    round(courier, 0);
+    round(courier, 2000);
+    assertThat(accepted).map(alert -> alert.findValue("place").asString()).containsExactly("q");
+    assertThat(courier.failure()).contains("400");
+
+    refuses = _ -> false;
+    round(courier, 2000);
+    assertThat(accepted).hasSize(2);
+    assertThat(courier.failure()).isEmpty();
+  }
+
+  @Test
+  void anotherReceiverUnderAnOldNameGetsWhatIsOpen() {
+    shift.hear(crowded(0, 1));
+    round(route("webhook", url("")), 0);
+    round(route("webhook", url("")), 0);
+    assertThat(accepted).hasSize(1);
+
+    round(route("webhook", url("") + "other"), 0);
+    assertThat(accepted).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"webhook", "alertmanager"})
+  void aPasswordInTheUrlIsSentAndNeverShown(String format) {
+    shift.hear(crowded(0, 1));
+    round(route(format, url("pager:p%40ss+w@")), 0);
+
+    assertThat(credentials).containsExactly("Basic cGFnZXI6cEBzcyt3");
+    assertThat(Route.in(configuration).getFirst().describe().toString()).doesNotContain("ss+w");
+    assertThatThrownBy(() -> route(format, url("pager:p ss+w@")))
+        .hasMessageContaining("percent-encode")
+        .hasMessageNotContaining("ss+w");
+  }
+
+  @Test
+  void aHostMayHaveAnUnderscoreUnlessItNeedsACertificate() {
+    assertThat(new Receiver("http://u:p@alert_manager_1:9093/").under("/x").host())
+        .isEqualTo("alert_manager_1");
+    assertThatThrownBy(() -> new Receiver("https://alert_manager_1/"))
+        .hasMessageContaining("'alert_manager_1' has an underscore");
+  }
+
+  @Test
+  void eachOutageOfANodeIsOneAlertWhoeverSendsIt() {
+    for (int outage = 0; outage < 2; outage++) {
+      nodes.note("n2", false, shift.nowMs);
+      round(route("webhook", url("")), NodeWatch.DOWN_AFTER_MS - 1000);
+      assertThat(accepted).hasSize(2 * outage);
+      round(route("webhook", url("")), 1000);
+      round(route("webhook", url("")), 1);
+      nodes.note("n2", true, shift.nowMs);
+      round(route("webhook", url("")), 1);
+    }
+    String id = "node-n2-" + Route.in(configuration).getFirst().serial();
+    assertThat(told())
+        .containsExactly(
+            id + "-1 firing", id + "-1 resolved", id + "-2 firing", id + "-2 resolved");
+  }
+
+  @Test
+  void aRouteThatAnEarlierReleaseStoredKeepsItsDeliveries() {
+    String stored =
+        """
+        {"name":"pager","format":"ALERTMANAGER","url":"%s","rules":[],"regions":[],
+         "unknownAfterMs":60000,"heartbeatMs":60000,"addedMs":5}"""
+            .formatted(url(""));
+    Route route = Route.in(configuration.withSetting("alert-route-1/pager", stored)).getFirst();
+    shift.hear(crowded(0, 1), crowded(1, 1));
+    deliveries.add(shift.incidents().getLast().id() + "+pager");
+    round(new Courier(route, deliveries, "m", "https://n1/"), 0);
+
+    assertThat(accepted).hasSize(1);
+    assertThat(route.holdMs()).isEqualTo(360_000);
+  }
+
+  private Courier route(String format, String url) {
+    ObjectNode order = Json.MAPPER.createObjectNode().put("name", "pager").put("url", url);
+    configuration =
+        Route.adding(order.put("format", format)).applyTo(configuration, ++shift.nowMs).next();
+    return new Courier(Route.in(configuration).getFirst(), deliveries, "m", "https://n1/");
+  }
+
+  private String url(String userInfo) {
+    return "http://" + userInfo + "127.0.0.1:" + server.getAddress().getPort() + "/";
+  }
+
+  private void round(Courier courier, long afterMs) {
+    long nowMs = shift.nowMs += afterMs;
+    courier.deliver(
+        new News(shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs));
+  }
+
+  private List<String> told() {
+    return accepted.stream()
+        .map(alert -> alert.path("id").asString() + " " + alert.path("state").asString())
+        .toList();
+  }
+
+  private static long endOf(JsonNode alert) {
+    return Times.parse(alert.path("endsAt").asString());
+  }
+}

@@ -1,0 +1,31 @@
+package jigsaw.server.http;
+
+import java.util.List;
+import java.util.function.Function;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The part of a long list that a request asks for. */
+record Paging(int offset, int limit) {
+  private static final int USUAL = 1000;
+  private static final int LARGEST = 20_000;
+
+  static Paging of(Parameters parameters) {
+    int offset = parameters.parse("offset", Integer::parseInt, 0);
+    int limit = parameters.parse("limit", Integer::parseInt, USUAL);
+    if (offset < 0 || limit < 1 || limit > LARGEST) {
+      throw ApiException.badRequest(
+          "offset must not be negative, and limit must be from 1 to " + LARGEST);
+    }
+    return new Paging(offset, limit);
+  }
+
+  /** Adds that part to the document, with the total and the next offset. */
+  <T> ObjectNode put(
+      List<T> all, Function<T, ObjectNode> describe, String name, ObjectNode document) {
+    document.putArray(name).addAll(all.stream().skip(offset).limit(limit).map(describe).toList());
+    long next = (long) offset + limit;
+    return document
+        .put("total", all.size())
+        .put("next_offset", next < all.size() ? Long.valueOf(next) : null);
+  }
+}

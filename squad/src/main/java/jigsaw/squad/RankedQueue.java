@@ -31,6 +31,10 @@ final class RankedQueue<T> {
     return !ranks.get(rank).isEmpty();
   }
 
+  boolean hasAmong(int firstRanks) {
+    return leastServed(firstRanks) >= 0;
+  }
+
   void add(int rank, T item) {
     // Idle time earns no savings with which to shut the others out.
     spent[rank] = Math.max(spent[rank], spentByLatest);
@@ -40,7 +44,12 @@ final class RankedQueue<T> {
 
   /** Gives the next item to {@code work}, and returns the units that this says it took. */
   int serve(ToIntFunction<T> work) {
-    int rank = leastServed();
+    return serve(ranks.size(), work);
+  }
+
+  /** The same among the first so many ranks, one of which must have an item. */
+  int serve(int firstRanks, ToIntFunction<T> work) {
+    int rank = leastServed(firstRanks);
     spentByLatest = spent[rank];
     size--;
     int units = work.applyAsInt(ranks.get(rank).removeFirst());
@@ -48,9 +57,9 @@ final class RankedQueue<T> {
     return units;
   }
 
-  private int leastServed() {
+  private int leastServed(int firstRanks) {
     int least = -1;
-    for (int rank = 0; rank < spent.length; rank++) {
+    for (int rank = 0; rank < firstRanks; rank++) {
       if (has(rank) && (least < 0 || spent[rank] < spent[least])) {
         least = rank;
       }

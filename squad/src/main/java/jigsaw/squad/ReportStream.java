@@ -292,6 +292,15 @@ final class ReportStream {
     return overflowed && unacknowledged.isEmpty();
   }
 
+  /** How much waits for a shard that is taking it. What waits for a stalled one is dropped. */
+  int waitingCount() {
+    return isStalled() ? 0 : urgent.size() + lazy.size();
+  }
+
+  private boolean isStalled() {
+    return !unacknowledged.isEmpty() && stripe.nowMs() - progressMs > STALLED_MS;
+  }
+
   Saved save() {
     return new Saved(committed, uncommitted());
   }
@@ -319,9 +328,7 @@ final class ReportStream {
       sendBatch();
     }
     overflowed |=
-        urgent.size() + lazy.size() > maxWaitingItems
-            && !unacknowledged.isEmpty()
-            && stripe.nowMs() - progressMs > STALLED_MS;
+        urgent.size() + lazy.size() > maxWaitingItems && isStalled();
     if (overflowed) {
       dropWaiting();
     }

@@ -24,6 +24,9 @@ final class Reports implements FoldSink {
   /** What may wait for all shards together, at about 150 bytes each. */
   static final int MAX_WAITING_ITEMS = 200_000;
 
+  /** One event can make a fact for every place, so backlogs wait while this many facts do. */
+  private static final int BACKED_UP_ITEMS = MAX_WAITING_ITEMS / 4;
+
   /** Input that is older than this when it is folded is no live traffic. */
   private static final long LIVE_AGE_MS = 3000;
 
@@ -124,6 +127,21 @@ final class Reports implements FoldSink {
     overdue = false;
   }
 
+  boolean isBackedUp() {
+    return waitingCount() > BACKED_UP_ITEMS;
+  }
+
+  private int waitingCount() {
+    int count = 0;
+    for (SquadReports sink : sinks.values()) {
+      count += sink.heldCount();
+    }
+    for (ReportStream stream : streams) {
+      count += stream.waitingCount();
+    }
+    return count;
+  }
+
   /** Whether a continuation that is being folded is known to complete no violation. */
   boolean canWait(Fact fact) {
     return hinted[placement.shardOf(fact.rule(), fact.place())]
@@ -144,6 +162,10 @@ final class Reports implements FoldSink {
       }
     }
     streams.forEach(ReportStream::tick);
+    if (isBackedUp()) {
+      sinks.values().forEach(SquadReports::releaseState);
+      streams.forEach(ReportStream::sendBatch);
+    }
   }
 
   boolean isUrgent(Fact fact) {

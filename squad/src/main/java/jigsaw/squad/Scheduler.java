@@ -1,4 +1,5 @@
 package jigsaw.squad;
+import java.util.function.BooleanSupplier;
 
 import jigsaw.host.Loop;
 
@@ -32,11 +33,31 @@ final class Scheduler {
   private final Loop loop;
 
   private final RankedQueue<Job> jobs = new RankedQueue<>(1, 2, 4, 8, 16);
+  private BooleanSupplier backedUp = () -> false;
   private boolean sliceScheduled;
   private long scheduledNanos;
 
   Scheduler(Loop loop) {
     this.loop = loop;
+  }
+
+  /** While this holds, work on backlogs waits. {@link #tick} takes it up again. */
+  void holdBacklogsWhile(BooleanSupplier condition) {
+    backedUp = condition;
+  }
+
+  void tick() {
+    if (hasWork()) {
+      scheduleSlice();
+    }
+  }
+
+  private int openQueues() {
+    return (backedUp.getAsBoolean() ? Queue.INQUIRIES : Queue.BULK).ordinal() + 1;
+  }
+
+  private boolean hasWork() {
+    return !jobs.isEmpty() && jobs.hasAmong(openQueues());
   }
 
   /** Runs live work at once, and defers the rest. */
@@ -84,12 +105,10 @@ final class Scheduler {
   private void runSlice() {
     long owedEvents = (loop.monotonicNanos() - scheduledNanos) / 2 / EVENT_NANOS;
     for (int left = Math.clamp(owedEvents, SLICE_EVENTS, LONGEST_SLICE_EVENTS);
-        left > 0 && !jobs.isEmpty(); ) {
-      left -= jobs.serve(this::runAndCharge);
+        left > 0 && hasWork(); ) {
+      left -= jobs.serve(openQueues(), this::runAndCharge);
     }
     sliceScheduled = false;
-    if (!jobs.isEmpty()) {
-      scheduleSlice();
-    }
+    tick();
   }
 }

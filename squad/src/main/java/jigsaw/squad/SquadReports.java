@@ -56,6 +56,10 @@ final class SquadReports implements FoldSink {
     return begins;
   }
 
+  int heldCount() {
+    return held.size() + (setAside == null ? 0 : setAside.state.size());
+  }
+
   /** All that is held but coverage. */
   Stream<Report> heldState() {
     return setAside == null

@@ -93,6 +93,7 @@ final class Stripe implements PeerChannels.Listener {
     place(placement, checkpoint);
     logs.store().onDamage(this::onDamage);
     logs.store().expiry().onAdopted(this::onBases);
+    context.scheduler().holdBacklogsWhile(reports::isBackedUp);
     channels.listen(this);
     ShardInbox inbox =
         new ShardInbox(
@@ -206,6 +207,7 @@ final class Stripe implements PeerChannels.Listener {
     replicas.catchUp();
     checkpointer.tick();
     reports.tick();
+    context.scheduler().tick();
     if (!reloading && reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
       refoldDroppedReports();
     }

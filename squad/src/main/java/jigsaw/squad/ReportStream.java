@@ -327,8 +327,7 @@ final class ReportStream {
     if (hurried && unacknowledged.isEmpty()) {
       sendBatch();
     }
-    overflowed |=
-        urgent.size() + lazy.size() > maxWaitingItems && isStalled();
+    overflowed |= urgent.size() + lazy.size() > maxWaitingItems && isStalled();
     if (overflowed) {
       dropWaiting();
     }

@@ -1,6 +1,6 @@
 package jigsaw.squad;
-import java.util.function.BooleanSupplier;
 
+import java.util.function.BooleanSupplier;
 import jigsaw.host.Loop;
 
 /**

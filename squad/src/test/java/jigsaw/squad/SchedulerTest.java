@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
@@ -12,6 +13,25 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
+  @Test
+  void backlogsWaitWhileTheirFactsDo() {
+    World world = new World(6);
+    Scheduler scheduler = new Scheduler(world.addMachine().host().newLoop("stripe"));
+    List<Priority> served = new ArrayList<>();
+    AtomicBoolean backedUp = new AtomicBoolean(true);
+    scheduler.holdBacklogsWhile(backedUp::get);
+    for (Priority priority : Priority.values()) {
+      scheduler.defer(priority, () -> served.add(priority) ? 1 : 0);
+    }
+    world.runFor(1000);
+    assertThat(served).containsExactly(Priority.LIVE);
+
+    backedUp.set(false);
+    scheduler.tick();
+    world.runFor(1);
+    assertThat(served).containsExactly(Priority.values());
+  }
+
   @Test
   void busyPrioritiesShareTheLoopInOrderAndNoneStarves() {
     World world = new World(6);

@@ -230,7 +230,7 @@ public final class Decider {
     int earlier = records.size();
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
-      docket.announce(now, records);
+      docket.announce(now, decidesAs > 2, records);
       if (asVersionOne) {
         docket.forgetAsVersionOne(keptFrom);
       } else {

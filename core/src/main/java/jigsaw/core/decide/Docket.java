@@ -46,6 +46,7 @@ final class Docket {
   private final long endWindow;
 
   private final Violations violations = new Violations();
+  private final Announcements announcements = new Announcements();
 
   /** The agents that the records of reserved windows name as declared lost. */
   private RangeSet namedAsLost = new RangeSet();
@@ -257,9 +258,16 @@ final class Docket {
   }
 
   /** Adds an Unknown for each overdue window that has had no record yet. */
-  void announce(Calendar now, List<Verdict> out) {
+  void announce(Calendar now, boolean mayBeQuiet, List<Verdict> out) {
+    if (!announcements.isDue(now.overdue(), settledTo)) {
+      return;
+    }
+    int before = out.size();
     describe(Math.max(announcedTo, settledTo), Math.min(now.overdue(), endWindow), false, out::add);
     announcedTo = now.overdue();
+    if (mayBeQuiet && out.size() > before) {
+      announcements.announced(mission, announcedTo, settledTo, out.getLast().missing());
+    }
   }
 
   /** The present records of the unsettled windows before the given one, which have all begun. */
@@ -465,6 +473,7 @@ final class Docket {
   void write(ByteWriter out) {
     out.varint(blockingSquad + 1L).varint(likeliestSquad);
     violations.write(out.varint(settledTo).varint(announcedTo));
+    announcements.write(out);
     findings.write(out);
     lost.write(out);
     namedAsLost.write(out);
@@ -481,6 +490,9 @@ final class Docket {
     settledTo = in.varint();
     announcedTo = in.varint();
     violations.restore(in);
+    if (version > 2) {
+      announcements.restore(in);
+    }
     findings.restore(in, version);
     lost.restore(in);
     if (version > 1) {

@@ -2,6 +2,7 @@ package jigsaw.judge.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -19,6 +20,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.sample.Field;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +157,22 @@ class LargeFleetTest {
     emit(16_000, BUDGET);
     assertThat(settledAt(16_000)).isZero();
     assertThat(decider.hotPlaces().isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 720", "40, 206", "6000, 10"})
+  void aLongListOfSilentBlockersIsRepeatedLessAndLessOften(int agents, int expectedRecords) {
+    rulebook = fleetOf(agents);
+    decider = new Decider(rulebook, (_, _) -> true);
+    List<Verdict> feed = new ArrayList<>();
+    for (long ms = WINDOW_MS; ms <= 2 * HOUR_MS; ms += WINDOW_MS) {
+      feed.addAll(decider.decide(Field.START_MS + ms + 2000));
+    }
+
+    assertThat(feed).hasSize(expectedRecords).allMatch(record -> record.missing().size() == agents);
+    for (int i = 1; i < feed.size(); i++) {
+      assertThat(feed.get(i).fromMs()).isEqualTo(feed.get(i - 1).toMs());
+    }
   }
 
   private void emit(long afterMs, long amount) {

@@ -28,8 +28,12 @@ public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard
       long contradicted,
       long unavailable) {}
 
-  /** An agent whose evidence is awaited for windows that have ended, and how many places wait. */
-  public record Blocker(int agent, List<Missing> missing, int places) {}
+  /**
+   * An agent whose evidence is awaited for windows that have ended, and how many places wait.
+   *
+   * @param orMore so much of the fleet is silent that not all places were counted
+   */
+  public record Blocker(int agent, List<Missing> missing, int places, boolean orMore) {}
 
   /**
    * A shard's health. The numbers mean nothing unless it is available.

@@ -24,7 +24,16 @@ final class PageBuilder {
   private static final int PAGE_MISSING = 100_000;
   private static final int PAGE_BYTES = 512 << 10;
 
-  private record Copy(Verdict.Subject span, List<Verdict> open, Supplier<List<Verdict>> settled) {}
+  /** A silent fleet blocks millions of times over. The status counts no further in one page. */
+  static final int MOST_COUNTED_MISSING = 300_000;
+
+  private static final int STATUS_PAGE_BYTES = 4 * PAGE_BYTES;
+
+  private record Copy(
+      Verdict.Subject span,
+      Verdict.Subject bare,
+      List<Verdict> open,
+      Supplier<List<Verdict>> settled) {}
 
   private final Question.Scan scan;
   private final Selector selector;
@@ -48,10 +57,14 @@ final class PageBuilder {
           Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
       Verdict.Subject span =
           selector.inForce(place, fromMs, selector.toMs(scan.selection(), state.timeMs()));
+      Verdict.Subject bare = withoutBlockers(span);
       List<Verdict> open =
-          selector.isOwner(shard, place) ? open(state.decider(), span, state.timeMs()) : List.of();
+          selector.isOwner(shard, place)
+              ? open(state.decider(), span, bare, state.timeMs())
+              : List.of();
       open.forEach(record -> copiedMissing += record.missing().size());
-      copies.add(new Copy(span, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
+      copies.add(
+          new Copy(span, bare, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
     }
     return hasRoom();
   }
@@ -62,19 +75,21 @@ final class PageBuilder {
     for (int i = 0; i < copies.size(); i++) {
       long reachedMs = 0;
       for (Verdict run : runsOf(copies.get(i))) {
-        if (page.sizeBytes() >= PAGE_BYTES && run.fromMs() >= reachedMs) {
+        if (page.sizeBytes() >= (isForStatus() ? STATUS_PAGE_BYTES : PAGE_BYTES)
+            && run.fromMs() >= reachedMs) {
           ScanPage.write(page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
-        page.add(
-            scan.detail() == Question.Detail.FOR_STATUS
-                ? run.over(run.fromMs(), run.toMs(), List.of())
-                : run);
+        page.add(isForStatus() ? run.over(run.fromMs(), run.toMs(), List.of()) : run);
       }
     }
     ScanPage.write(
         page, nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null, out);
+  }
+
+  private boolean isForStatus() {
+    return scan.detail() == Question.Detail.FOR_STATUS;
   }
 
   private int nextIndex() {
@@ -83,17 +98,17 @@ final class PageBuilder {
 
   private boolean hasRoom() {
     return copies.size() < PAGE_PLACES
-        && copiedMissing < PAGE_MISSING
+        && (copiedMissing < PAGE_MISSING || isForStatus())
         && nextIndex() < chosen.size();
   }
 
-  private List<Verdict> open(Decider decider, Verdict.Subject span, long nowMs) {
+  private List<Verdict> open(
+      Decider decider, Verdict.Subject span, Verdict.Subject bare, long nowMs) {
     if (span.rule() != Verdict.LIMITS) {
       boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
       if (allSettled) {
         return List.of();
       }
-      Verdict.Subject bare = withoutBlockers(span);
       List<Verdict> open = new ArrayList<>(decider.openViolations(bare));
       if (bare.fromMs() > span.fromMs()) {
         open.addAll(decider.open(span.rule(), span.place(), bare.fromMs()));
@@ -124,6 +139,9 @@ final class PageBuilder {
 
   /** The span's last part, which may be empty or all of it. */
   private Verdict.Subject withoutBlockers(Verdict.Subject span) {
+    if (isForStatus() && copiedMissing >= MOST_COUNTED_MISSING) {
+      return span;
+    }
     long fromMs = Math.min(span.toMs(), Math.max(span.fromMs(), scan.selection().blockersToMs()));
     return new Verdict.Subject(span.rule(), span.place(), fromMs, span.toMs());
   }
@@ -136,7 +154,7 @@ final class PageBuilder {
       List<Verdict> records = new ArrayList<>(copy.open);
       records.addAll(copy.settled.get());
       // A run names its last window's blockers, so none may reach into the part without them.
-      Verdict.Subject bare = withoutBlockers(copy.span);
+      Verdict.Subject bare = copy.bare;
       return Stream.of(
               new Verdict.Subject(bare.rule(), bare.place(), copy.span.fromMs(), bare.fromMs()),
               bare)

@@ -47,6 +47,9 @@ final class StatusTally implements Summary<MissionStatus> {
   private final Map<Integer, Integer> firstNamed = new HashMap<>();
   private final Map<Integer, Blocking> blocking = new TreeMap<>();
 
+  private final Map<Integer, List<Missing>> unsealed = new TreeMap<>();
+  private long countedMissing;
+
   StatusTally(Mission mission, List<MissionStatus.Shard> shards, long wallMs) {
     this.mission = mission;
     this.shards = shards;
@@ -89,7 +92,10 @@ final class StatusTally implements Summary<MissionStatus> {
       rule.unknown += ended;
       rule.lost += verdict.evidence() == Evidence.LOST ? ended : 0;
     }
-    if (ended > 0 && !verdict.settled() && verdict.rule() != Verdict.LIMITS) {
+    countedMissing += verdict.missing().size();
+    if (ended > 0 && !verdict.settled() && verdict.rule() == Verdict.LIMITS) {
+      unsealed.put(verdict.place(), Runs.missingBefore(verdict, toMs));
+    } else if (ended > 0 && !verdict.settled()) {
       Selector.Place place = new Selector.Place(verdict.rule(), verdict.place());
       for (Missing missing : Runs.missingBefore(verdict, toMs)) {
         if (missing.cause() == Missing.Cause.DECLARED_LOST) {
@@ -112,11 +118,17 @@ final class StatusTally implements Summary<MissionStatus> {
       }
     }
     List<MissionStatus.Blocker> blockers = new ArrayList<>();
+    boolean cut = countedMissing >= PageBuilder.MOST_COUNTED_MISSING;
+    if (cut) {
+      unsealed.keySet().removeAll(blocking.keySet());
+      unsealed.forEach(
+          (agent, missing) -> blockers.add(new MissionStatus.Blocker(agent, missing, 0, true)));
+    }
     blocking.forEach(
         (agent, found) ->
             blockers.add(
                 new MissionStatus.Blocker(
-                    agent, List.copyOf(found.missing.values()), found.places)));
+                    agent, List.copyOf(found.missing.values()), found.places, cut)));
     blockers.sort(Comparator.comparingInt(MissionStatus.Blocker::places).reversed());
     rules.add(countsOf(Verdict.LIMITS).toRule(Verdict.LIMITS));
     return new MissionStatus(rules, blockers, shards);

@@ -29,7 +29,7 @@ public final class Node {
   private final Control control;
   private final SquadTier squads;
   private final MissionTier missionTier;
-  private final Fillings fillings;
+  private final MoveDriver moves;
   private final Retention retention;
   private final Administration administration;
   private Rulebook rulebook;
@@ -72,7 +72,7 @@ public final class Node {
             clusterId,
             settings.group());
     Loop follower = host.newWorker("placement");
-    fillings = new Fillings(follower, control, squads, peers.self());
+    moves = new MoveDriver(follower, peers, control, squads, settings.replaceAfterMs());
     followMission(known);
     retention = new Retention(host, peers.self(), control, missionTier, squads);
     administration = new FencedAdministration(control, missionTier, follower);
@@ -121,7 +121,7 @@ public final class Node {
 
   private void follow(Configuration latest) {
     followMission(latest);
-    fillings.follow(latest);
+    moves.follow(latest.placement());
   }
 
   private void followMission(Configuration latest) {

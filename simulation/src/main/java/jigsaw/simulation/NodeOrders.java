@@ -49,8 +49,8 @@ final class NodeOrders {
 
   private String awaited() {
     Configuration known = cluster.configuration();
-    if (NodeChanges.hasPlannedMoves(known) || !known.unfilled().isEmpty()) {
-      return "unfilled %s, in %s".formatted(known.unfilled(), known.placement());
+    if (NodeChanges.hasPlannedMoves(known) || known.placement().hasMoves()) {
+      return "moves go on in " + known.placement();
     }
     return cluster.awaited();
   }

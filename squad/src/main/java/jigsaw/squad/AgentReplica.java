@@ -52,9 +52,12 @@ final class AgentReplica {
     this.squad = squad;
   }
 
-  /** Whether {@link #durable} has all that this replica could have vouched for before a restart. */
+  /**
+   * Whether {@link #durable} has all that this replica could have vouched for before a restart.
+   * What a learner once vouched for was handed over when it left.
+   */
   boolean isConfirmed() {
-    return offersFromDisk == 0 && unconfirmed.isEmpty();
+    return squad.isLearner() || (offersFromDisk == 0 && unconfirmed.isEmpty());
   }
 
   /** The latest problem of each cause, and a wrong digest for as long as it holds up sealing. */

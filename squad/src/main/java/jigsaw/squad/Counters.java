@@ -31,6 +31,7 @@ final class Counters {
     UNSTEADY_MS,
     SUSPICIONS,
     REFOLDS,
+    SQUADS_ERASED,
     BASES_ADOPTED,
     CHECKPOINTS,
     CHECKPOINT_BYTES

@@ -123,12 +123,12 @@ final class Offers {
       AgentReplica agent, Parcel parcel, Priority priority, boolean urgent, Outcome outcome) {
     long id = nextId + (priority == Priority.LIVE ? 0 : 1);
     nextId += 2;
-    for (Peer peer : agent.squad.peers) {
+    for (Peer peer : agent.squad.partners) {
       peer.latestOffered[laneOf(id)] = id;
     }
     PeerMessage.Offer offer = new PeerMessage.Offer(id, urgent, parcel);
     pending.put(offer.id(), new Pending(agent, priority, offer, outcome, stripe.nowMs()));
-    channels.send(agent.squad.peers, priority, offer);
+    channels.send(agent.squad.partners, priority, offer);
   }
 
   void onReceipt(Peer peer, PeerMessage.Receipt receipt) {
@@ -138,7 +138,9 @@ final class Offers {
       peer.answeredMs[lane] = stripe.nowMs();
     }
     Pending entry = pending.get(receipt.id());
-    if (entry == null || peer.equals(entry.refusedBy) || !entry.agent.squad.peers.contains(peer)) {
+    if (entry == null
+        || peer.equals(entry.refusedBy)
+        || !entry.agent.squad.partners.contains(peer)) {
       return;
     }
     RangeSet confirmed = entry.open.minus(receipt.refused());
@@ -148,10 +150,10 @@ final class Offers {
     if (last) {
       pending.remove(receipt.id());
     }
-    conclude(entry, confirmed, last);
+    conclude(entry, peer, confirmed, last);
   }
 
-  private void conclude(Pending entry, RangeSet confirmed, boolean last) {
+  private void conclude(Pending entry, Peer confirmer, RangeSet confirmed, boolean last) {
     stripe
         .scheduler()
         .run(
@@ -159,7 +161,7 @@ final class Offers {
             () -> {
               boolean settled = true;
               for (Parcel run : entry.offer.parcel().only(confirmed)) {
-                settled &= settle(entry, run);
+                settled &= settle(entry, confirmer, run);
               }
               if (last) {
                 if (!entry.open.isEmpty()) {
@@ -171,7 +173,12 @@ final class Offers {
             });
   }
 
-  private boolean settle(Pending entry, Parcel run) {
+  private boolean settle(Pending entry, Peer confirmer, Parcel run) {
+    if (!entry.agent.squad.partners.contains(confirmer)) {
+      // A new epoch has begun since the receipt, and this replica may have answered its roll call.
+      entry.agent.unconfirmed.add(run);
+      return false;
+    }
     // The peer whose receipt this is has sent what is urgent, but only the speaker's totals are
     // whole.
     boolean urgent = entry.offer.urgent() && entry.agent.squad.speaker;
@@ -204,10 +211,10 @@ final class Offers {
         stripe.steadiness().upset();
         slow |= entry.priority == Priority.LIVE;
       }
-      int heard = entry.agent.squad.peersHeard(nowMs);
+      int heard = entry.agent.squad.partnersHeard(nowMs);
       if (entry.refusedBy != null && heard < 2) {
         pending.remove(entry.offer.id());
-        conclude(entry, new RangeSet(), true);
+        conclude(entry, entry.refusedBy, new RangeSet(), true);
       } else if (heard == 0
           ? ageMs >= (entry.priority == Priority.LIVE ? EXPIRY_MS : CUT_OFF_EXPIRY_MS)
           : ageMs >= EXPIRY_MS && !isQueued(entry, nowMs)) {
@@ -218,7 +225,7 @@ final class Offers {
         entry.repeatAtMs =
             nowMs + (ageMs < EXPIRY_MS ? Math.min(ageMs, EXPIRY_MS - ageMs) : EXPIRY_MS);
         stripe.count(Counters.Name.OFFERS_REPEATED, 1);
-        channels.send(entry.agent.squad.peers, entry.priority, entry.offer);
+        channels.send(entry.agent.squad.partners, entry.priority, entry.offer);
       }
     }
     return slow;
@@ -231,7 +238,7 @@ final class Offers {
   private static boolean seemsLost(Pending entry) {
     long id = entry.offer.id();
     int lane = laneOf(id);
-    for (Peer peer : entry.agent.squad.peers) {
+    for (Peer peer : entry.agent.squad.partners) {
       if (peer.latestAnswered[lane] > id || peer.latestOffered[lane] == id) {
         return true;
       }
@@ -242,7 +249,7 @@ final class Offers {
   /** Whether a peer is still answering earlier offers. Expiry would only add a repeat to those. */
   private static boolean isQueued(Pending entry, long nowMs) {
     int lane = laneOf(entry.offer.id());
-    for (Peer peer : entry.agent.squad.peers) {
+    for (Peer peer : entry.agent.squad.partners) {
       if (peer.latestAnswered[lane] < entry.offer.id()
           && nowMs - peer.answeredMs[lane] < EXPIRY_MS) {
         return true;

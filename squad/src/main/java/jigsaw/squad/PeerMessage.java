@@ -23,7 +23,8 @@ sealed interface PeerMessage {
       case 3 -> new Fetch(in.int64(), in.list(Want::read));
       case 4 -> new Supply(in.int64(), in.list(Parcel::read));
       case 5 -> new RollCall(in.int64(), in.list(ByteReader::index));
-      case 6 -> new Roll(in.int64(), in.bool(), in.index(), in.list(Summary::readBody));
+      case 6 ->
+          new Roll(in.int64(), in.varint(), in.bool(), in.index(), in.list(Summary::readBody));
       case 8 -> new Vouch(in.index(), FoldExtent.read(in), in.list(StreamPosition::read));
       case 9 -> new NewBase(Base.read(in));
       default -> new Proof(Parcel.read(in));
@@ -104,12 +105,20 @@ sealed interface PeerMessage {
     }
   }
 
-  /** Summaries that include everything on the sender's disk that it has ever vouched for. */
-  record Roll(long id, boolean reconciled, int squadSize, List<Summary> summaries)
+  /**
+   * Summaries that include everything on the sender's disk that it has ever vouched for. It has
+   * synced the epoch, and confirms nothing more under an earlier one.
+   */
+  record Roll(long id, long epoch, boolean reconciled, int squadSize, List<Summary> summaries)
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      out.u8(6).int64(id).bool(reconciled).varint(squadSize).list(summaries, Summary::writeBody);
+      out.u8(6)
+          .int64(id)
+          .varint(epoch)
+          .bool(reconciled)
+          .varint(squadSize)
+          .list(summaries, Summary::writeBody);
     }
   }
 

@@ -30,6 +30,7 @@ final class Receipts {
   void onOffer(Peer peer, Priority priority, PeerMessage.Offer offer) {
     AgentReplica agent = replicas.sharedWith(peer, offer.parcel().agent());
     if (agent == null
+        || !agent.squad.partners.contains(peer)
         || logs.isFull()
         || logs.hasExpired(offer.parcel())
         || unansweredBytes[priority.ordinal()] >= BUDGET_BYTES[priority.ordinal()]) {
@@ -71,8 +72,8 @@ final class Receipts {
 
     int answer() {
       unansweredBytes[priority.ordinal()] -= bytes;
-      if (peer.incarnation != incarnation) {
-        // The peer has restarted, perhaps without its disk, so this may be the only copy.
+      if (peer.incarnation != incarnation || !agent.squad.partners.contains(peer)) {
+        // The peer has restarted, perhaps without its disk, or its copy has ceased to count.
         agent.unconfirmed.add(offer.parcel());
         stripe.steadiness().upset();
         return 0;

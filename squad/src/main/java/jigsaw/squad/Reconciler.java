@@ -5,15 +5,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import jigsaw.wire.Membership;
 
 /**
  * Finds out when this replica holds every event that had been acknowledged at some moment. Such an
- * event is on two of the three disks, so it asks the peers what they have and waits for repair to
+ * event is on two members' disks, so it asks the members what they have and waits for repair to
  * bring it. A disk that has not been reconciled since its node started may be old, and counts for
- * nothing: then all three replicas must be heard.
+ * nothing: then all three members must be heard. Only answers from the same epoch count.
  *
- * <p>One peer is enough only under the latest placement. If this replica and that peer have both
- * missed a replacement, the third and the newcomer acknowledge events without them.
+ * <p>For a query, one peer is enough only under the latest placement. Otherwise both may have been
+ * replaced.
  */
 final class Reconciler {
   private static final long REPEAT_MS = 200;
@@ -22,29 +23,58 @@ final class Reconciler {
   /** Starting afresh drops what was learnt from a peer that has lost it since. */
   private static final long RECONCILE_PATIENCE_MS = 10_000;
 
+  private enum Purpose {
+    RECONCILE,
+    QUERY,
+    MOVE
+  }
+
   private static final class Barrier {
+    final Purpose purpose;
     final SquadReplica squad;
-    final List<Peer> unanswered;
+    final List<Peer> unanswered = new ArrayList<>();
     final Map<AgentReplica, Holdings> awaited = new LinkedHashMap<>();
-    final boolean wholeSquad;
-    long deadlineMs;
     final Consumer<Boolean> passed;
+    long epoch;
+    long deadlineMs;
     boolean heardReconciledPeer;
     boolean placementConfirmed;
     long repeatAtMs;
 
-    Barrier(SquadReplica squad, List<AgentReplica> agents, long ms, Consumer<Boolean> passed) {
+    Barrier(
+        Purpose purpose, SquadReplica squad, List<AgentReplica> agents, Consumer<Boolean> passed) {
+      this.purpose = purpose;
       this.squad = squad;
-      this.unanswered = new ArrayList<>(squad.peers);
-      this.wholeSquad = agents.equals(squad.agents);
-      this.deadlineMs = ms;
       this.passed = passed;
       agents.forEach(agent -> awaited.put(agent, Holdings.none()));
+      enterEpoch();
+    }
+
+    void enterEpoch() {
+      Membership membership = squad.membership;
+      epoch = membership.epoch();
+      heardReconciledPeer = false;
+      placementConfirmed = false;
+      repeatAtMs = Long.MIN_VALUE;
+      unanswered.clear();
+      unanswered.addAll(
+          squad.peersAmong(
+              purpose == Purpose.MOVE ? membership.survivors() : membership.members()));
+    }
+
+    /** A move does without the leaver's word, so each survivor must be sure of its own disk. */
+    boolean trusts(boolean reconciled) {
+      return reconciled || purpose != Purpose.MOVE || squad.membership.isLeaverGivenUp();
+    }
+
+    boolean mayDoWithOnePeer() {
+      return purpose == Purpose.QUERY && squad.reconciled && !squad.isLearner();
     }
 
     boolean isPassed() {
       return (unanswered.isEmpty()
-              || (squad.reconciled && heardReconciledPeer && placementConfirmed))
+              || (mayDoWithOnePeer() && heardReconciledPeer && placementConfirmed))
+          && (squad.isLearner() || trusts(squad.reconciled))
           && awaited.entrySet().stream()
               .allMatch(
                   e -> e.getKey().isConfirmed() && e.getKey().durable.containsAll(e.getValue()));
@@ -67,39 +97,57 @@ final class Reconciler {
   /** Marks the squad as not reconciled until it has caught up with what its peers have from now. */
   void reconcile(SquadReplica squad) {
     squad.reconciled = false;
-    int attempt = ++squad.reconcileAttempt;
-    start(
-        squad,
-        squad.agents,
-        RECONCILE_PATIENCE_MS,
-        passed -> {
-          if (attempt == squad.reconcileAttempt && !squad.dropped) {
-            squad.reconciled = passed;
-            if (!passed) {
-              reconcile(squad);
-            }
-          }
-        });
+    enterEpoch(squad);
+  }
+
+  /** Begins anew what the replica has yet to do, and its part in a move if there is one. */
+  void enterEpoch(SquadReplica squad) {
+    barriers.values().removeIf(old -> old.squad == squad && old.purpose != Purpose.QUERY);
+    squad.caughtUpForMove = false;
+    if (!squad.reconciled) {
+      persist(Purpose.RECONCILE, squad, () -> squad.reconciled = true);
+    }
+    if (squad.membership.isMoving() && !squad.isLeaver()) {
+      persist(
+          Purpose.MOVE,
+          squad,
+          () -> {
+            squad.caughtUpForMove = true;
+            // A learner has confirmed nothing yet, so it can have forgotten nothing.
+            squad.reconciled |= squad.isLearner();
+          });
+    }
   }
 
   /** Says true once all of the agent's events acknowledged so far are here, or false in time. */
   void awaitAcknowledged(AgentReplica agent, Consumer<Boolean> caughtUp) {
-    start(agent.squad, List.of(agent), QUERY_PATIENCE_MS, caughtUp);
+    start(new Barrier(Purpose.QUERY, agent.squad, List.of(agent), caughtUp), QUERY_PATIENCE_MS);
   }
 
-  private void start(
-      SquadReplica squad, List<AgentReplica> agents, long patienceMs, Consumer<Boolean> passed) {
+  private void persist(Purpose purpose, SquadReplica squad, Runnable done) {
+    Consumer<Boolean> ended =
+        passed -> {
+          if (passed) {
+            done.run();
+          } else if (!squad.dropped) {
+            persist(purpose, squad, done);
+          }
+        };
+    start(new Barrier(purpose, squad, squad.agents, ended), RECONCILE_PATIENCE_MS);
+  }
+
+  private void start(Barrier barrier, long patienceMs) {
     long id = stripe.random().nextLong();
-    Barrier barrier = new Barrier(squad, agents, stripe.nowMs() + patienceMs, passed);
+    barrier.deadlineMs = stripe.nowMs() + patienceMs;
     barriers.put(id, barrier);
     call(id, barrier);
-    if (squad.peersHeard(stripe.nowMs()) < squad.peers.size()) {
+    if (!barrier.unanswered.stream().allMatch(peer -> peer.isHeard(stripe.nowMs()))) {
       confirmPlacement(id, barrier);
     }
   }
 
   private void confirmPlacement(long id, Barrier barrier) {
-    if (barrier.squad.reconciled && !barrier.placementConfirmed) {
+    if (barrier.mayDoWithOnePeer() && !barrier.placementConfirmed) {
       stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(id, latest)));
     }
   }
@@ -120,29 +168,35 @@ final class Reconciler {
 
   void onRollCall(Peer peer, PeerMessage.RollCall call) {
     List<PeerMessage.Summary> answer = new ArrayList<>();
-    boolean reconciled = true;
-    int squadSize = 0;
+    SquadReplica squad = null;
     for (int index : call.agents()) {
       AgentReplica agent = replicas.sharedWith(peer, index);
       if (agent == null || !agent.isConfirmed()) {
         return;
       }
       answer.add(PeerMessage.Summary.of(agent));
-      reconciled &= agent.squad.reconciled;
-      squadSize = agent.squad.agents.size();
+      squad = agent.squad;
     }
-    channels.send(
-        peer, Priority.LIVE, new PeerMessage.Roll(call.id(), reconciled, squadSize, answer));
+    if (squad != null) {
+      channels.send(
+          peer,
+          Priority.LIVE,
+          new PeerMessage.Roll(
+              call.id(), squad.membership.epoch(), squad.reconciled, squad.agents.size(), answer));
+    }
   }
 
   void onRoll(Peer peer, PeerMessage.Roll roll) {
     Barrier barrier = barriers.get(roll.id());
-    if (barrier != null && barrier.wholeSquad && roll.squadSize() > barrier.awaited.size()) {
+    if (barrier == null || roll.epoch() != barrier.epoch || !barrier.trusts(roll.reconciled())) {
+      return;
+    }
+    if (barrier.purpose != Purpose.QUERY && roll.squadSize() > barrier.awaited.size()) {
       // An empty or old disk also forgets agents that joined. It starts afresh until it knows them.
       barrier.deadlineMs = Math.min(barrier.deadlineMs, stripe.nowMs() + REPEAT_MS);
       return;
     }
-    if (barrier == null || !barrier.unanswered.remove(peer)) {
+    if (!barrier.unanswered.remove(peer)) {
       return;
     }
     barrier.heardReconciledPeer |= roll.reconciled();
@@ -161,6 +215,9 @@ final class Reconciler {
   }
 
   private void check(long id, Barrier barrier) {
+    if (barrier.epoch != barrier.squad.membership.epoch()) {
+      barrier.enterEpoch();
+    }
     boolean passed = barrier.isPassed();
     if (passed || stripe.nowMs() >= barrier.deadlineMs) {
       barriers.remove(id);

@@ -35,7 +35,7 @@ final class Reoffers {
   void tick() {
     if (waiting.isEmpty()) {
       for (SquadReplica squad : replicas.squads()) {
-        if (squad.peersHeard(stripe.nowMs()) > 0) {
+        if (squad.partnersHeard(stripe.nowMs()) > 0) {
           // When all three restart, each begins with other squads and so spares its peers those.
           squad.agents.stream()
               .filter(agent -> !agent.unconfirmed.isEmpty())

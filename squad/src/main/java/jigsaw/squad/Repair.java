@@ -154,8 +154,10 @@ final class Repair {
         new Holdings(
             RangeSet.of(recentSeq, theirs.events().max()),
             RangeSet.of(recentWindow, theirs.windows().max()));
-    // What is stored is on its way to being durable, unless it may be the wrong account.
-    Holdings present = agent.contested ? agent.durable : logs.held(agent.index);
+    // What is stored is on its way to being durable, unless it may be the wrong account or this
+    // replica has no vote to offer it with.
+    Holdings present =
+        agent.contested || !agent.squad.votes() ? agent.durable : logs.held(agent.index);
     Holdings missing = overdue.sharedWith(theirs).minus(present);
     return priority == Priority.LIVE ? missing.sharedWith(recent) : missing.minus(recent);
   }

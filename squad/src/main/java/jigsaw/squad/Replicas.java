@@ -77,7 +77,8 @@ final class Replicas {
   /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
   SquadReplica add(int index, byte @Nullable [] checkpoint) {
 
-    SquadReplica squad = new SquadReplica(index, newFold(index), reports.sinkOf(index));
+    SquadReplica squad =
+        new SquadReplica(index, stripe.peers().self(), newFold(index), reports.sinkOf(index));
     addMembers(squad);
     if (checkpoint != null) {
       try {

@@ -22,6 +22,7 @@ final class Sessions {
 
   private static final int MOST_UNCHECKED_HELLOS = 8192;
   private static final long IDLE_MS = 30_000;
+  private static final String MOVING = "the squad is moving, and this node has no vote meanwhile";
 
   private final StripeContext stripe;
   private final StoredLogs logs;
@@ -134,6 +135,8 @@ final class Sessions {
           session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
         } else if (session.agent.squad.dropped) {
           session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
+        } else if (!session.agent.squad.votes()) {
+          session.refuse(Refused.Cause.BUSY, MOVING);
         } else if (!signatures.opensLinks(session.agent.index, session.key)) {
           session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
         } else if (session.silentForMs() > IDLE_MS) {
@@ -239,7 +242,9 @@ final class Sessions {
         refuse(Refused.Cause.BUSY, "this node's disk is full");
       } else if (!stripe.clock().isAgreed()) {
         refuse(Refused.Cause.BUSY, "this node does not know the cluster's time yet");
-      } else if (agent.squad.peersHeard(stripe.nowMs()) == 0) {
+      } else if (!agent.squad.votes()) {
+        refuse(Refused.Cause.BUSY, MOVING);
+      } else if (agent.squad.partnersHeard(stripe.nowMs()) == 0) {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffsetMs = hello.wallMs() - arrivedMs;

@@ -113,7 +113,10 @@ final class ShardInbox implements Peers.Receiver {
   private int answer(Question question) {
     unanswered.remove(question);
     SquadReplica squad = replicas.squad(question.squad());
-    if (squad != null) {
+    // A budget's proof is sound however little of it is told. A retelling is taken as whole.
+    if (squad != null
+        && (question.inquiry().window() != Inquiry.RETELLING
+            || (squad.reconciled && squad.votes()))) {
       ByteWriter testimony = new ByteWriter();
       squad.fold.testify(question.inquiry()).write(testimony);
       if (question.inquiry().window() == Inquiry.RETELLING) {

@@ -2,13 +2,16 @@ package jigsaw.squad;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.wire.Membership;
 
 /** This node's replica of one squad. */
 final class SquadReplica {
   final int index;
+  private final int self;
   SquadFold fold;
   final SquadReports reports;
   final List<AgentReplica> agents = new ArrayList<>();
@@ -16,8 +19,14 @@ final class SquadReplica {
   /** The agents whose summaries the peers have yet to get. */
   final List<AgentReplica> changed = new ArrayList<>();
 
-  /** The squad's other replicas. */
+  /** The epoch that this node has synced. */
+  Membership membership = Membership.first(List.of());
+
+  /** The squad's other replicas, a learner among them. */
   List<Peer> peers = List.of();
+
+  /** The peers with any one of which this replica is a quorum. None if it has no vote. */
+  List<Peer> partners = List.of();
 
   /** Whether this is the replica that reports for all three while they are steady. */
   boolean speaker;
@@ -31,23 +40,58 @@ final class SquadReplica {
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   boolean reconciled;
 
-  /** Counts attempts to reconcile, of which only the latest can succeed. */
-  int reconcileAttempt;
+  /** Whether it has all that the survivors held at some time in this epoch of a move. */
+  boolean caughtUpForMove;
 
   /** Whether the placement has moved the squad away, so that work still queued is void. */
   boolean dropped;
 
   boolean catchingUp;
 
-  SquadReplica(int index, SquadFold fold, SquadReports reports) {
+  SquadReplica(int index, int self, SquadFold fold, SquadReports reports) {
+    this.self = self;
     this.reports = reports;
     this.index = index;
     this.fold = fold;
   }
 
-  int peersHeard(long nowMs) {
+  void enter(Membership next, IntFunction<Peer> peerOf) {
+    membership = next;
+    peers = next.holders().stream().filter(node -> node != self).map(peerOf::apply).toList();
+    partners = next.voters().contains(self) ? peersAmong(next.voters()) : List.of();
+    speaker = next.voters().getFirst() == self;
+    agents.forEach(agent -> agent.durableAt.keySet().retainAll(peers));
+  }
+
+  List<Peer> peersAmong(List<Integer> nodes) {
+    return peers.stream().filter(peer -> nodes.contains(peer.node)).toList();
+  }
+
+  boolean votes() {
+    return !partners.isEmpty();
+  }
+
+  boolean isLearner() {
+    return membership.learner() == self;
+  }
+
+  boolean isLeaver() {
+    return membership.leaver() == self;
+  }
+
+  MoveProgress progress(long nowMs, boolean diskFull) {
+    boolean fit =
+        !diskFull
+            && peersAmong(membership.survivors()).stream().allMatch(peer -> peer.isHeard(nowMs));
+    MoveProgress.Status behind =
+        reconciled ? MoveProgress.Status.BEHIND : MoveProgress.Status.UNRECONCILED;
+    return new MoveProgress(
+        index, membership.epoch(), caughtUpForMove && fit ? MoveProgress.Status.CAUGHT_UP : behind);
+  }
+
+  int partnersHeard(long nowMs) {
     int heard = 0;
-    for (Peer peer : peers) {
+    for (Peer peer : partners) {
       heard += peer.isHeard(nowMs) ? 1 : 0;
     }
     return heard;
@@ -68,12 +112,13 @@ final class SquadReplica {
         return false;
       }
     }
-    return true;
+    // A replica without a vote gets no offers, and depends on prompt summaries.
+    return !membership.isMoving();
   }
 
   SquadStatus status(long nowMs) {
-    int copies = reconciled ? 1 : 0;
-    for (Peer peer : peers) {
+    int copies = reconciled && !isLearner() ? 1 : 0;
+    for (Peer peer : peersAmong(membership.members())) {
       if (peer.isHeard(nowMs) && agents.stream().allMatch(agent -> agent.isCurrentAt(peer))) {
         copies++;
       }

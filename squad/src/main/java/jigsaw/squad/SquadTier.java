@@ -241,9 +241,24 @@ public final class SquadTier {
     return total;
   }
 
+  /** How far this node's replicas of moving squads have come. */
+  public CompletableFuture<List<MoveProgress>> moveProgress() {
+    CompletableFuture<List<MoveProgress>> all = CompletableFuture.completedFuture(List.of());
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        all =
+            all.thenCombine(
+                CompletableFuture.supplyAsync(stripe::moveProgress, slot.loop),
+                (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
+      }
+    }
+    return all;
+  }
+
   /**
-   * Follows a later placement with the same stripes and shards. A squad that this node gains is
-   * filled by repair; the evidence of one that it loses stays on its disk.
+   * Follows a later placement with the same stripes and shards. The caller has synced it, so that
+   * no restart takes a squad back to an earlier epoch.
    */
   public void apply(Placement next) {
     apply(plan.rulebook, next);

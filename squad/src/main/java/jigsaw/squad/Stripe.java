@@ -14,6 +14,7 @@ import jigsaw.host.Disk;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.store.EvidenceStore;
+import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.report.FromShard;
@@ -54,6 +55,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Checkpointer checkpointer;
   private final Census census;
   private final BaseExchange bases;
+  private final Eraser eraser;
   private Placement placement;
   private boolean reloading;
   private long ticks;
@@ -85,6 +87,7 @@ final class Stripe implements PeerChannels.Listener {
     nudges = new Nudges(context, replicas, sessions);
     census = new Census(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
+    eraser = new Eraser(context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
     checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
   }
 
@@ -143,25 +146,37 @@ final class Stripe implements PeerChannels.Listener {
     int self = context.peers().self();
     Set<Integer> peerNodes = new HashSet<>();
     for (int index = 0; index < placement.squadReplicas().size(); index++) {
-      List<Integer> nodes = placement.squadReplicas().get(index);
+      Membership membership = placement.membership(index);
       SquadReplica squad = replicas.squad(index);
-      if (placement.stripeOf(index) == context.index() && nodes.contains(self)) {
-        peerNodes.addAll(nodes);
-        SquadReplica placed =
-            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index));
-        placed.speaker = nodes.getFirst() == self;
-        setPeers(placed, nodes.stream().filter(node -> node != self).map(channels::peer).toList());
+      if (placement.stripeOf(index) == context.index()
+          && membership.holders().contains(self)
+          && !eraser.isErasing(index)) {
+        peerNodes.addAll(membership.holders());
+        enter(
+            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index)),
+            membership);
       } else if (squad != null) {
         replicas.drop(squad);
       }
     }
     channels.follow(placement.version(), peerNodes);
+    eraser.follow(placement);
   }
 
-  private void setPeers(SquadReplica squad, List<Peer> peers) {
-    if (!peers.equals(squad.peers)) {
-      squad.peers = peers;
-      squad.agents.forEach(agent -> agent.durableAt.keySet().retainAll(peers));
+  private void enter(SquadReplica squad, Membership next) {
+    Membership before = squad.membership;
+    if (next.equals(before)) {
+      return;
+    }
+    if (next.epoch() < before.epoch()) {
+      throw new IllegalStateException(
+          "squad " + squad.index + " went back from " + before + " to " + next);
+    }
+    squad.enter(next, channels::peer);
+    if (next.epoch() == before.epoch() + 1) {
+      reconciler.enterEpoch(squad);
+    } else {
+      // In the epochs that it missed, this node may have been out of the squad.
       reconciler.reconcile(squad);
     }
   }
@@ -206,6 +221,7 @@ final class Stripe implements PeerChannels.Listener {
     reconciler.tick();
     replicas.catchUp();
     checkpointer.tick();
+    eraser.tick();
     reports.tick();
     context.scheduler().tick();
     if (!reloading && reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
@@ -257,6 +273,13 @@ final class Stripe implements PeerChannels.Listener {
 
   void expire(ExpiryTerms terms, Consumer<Map<Integer, Long>> done) {
     new ExpiryRound(context, logs, replicas, terms, done).start();
+  }
+
+  List<MoveProgress> moveProgress() {
+    return replicas.squads().stream()
+        .filter(squad -> squad.membership.isMoving())
+        .map(squad -> squad.progress(context.nowMs(), logs.isFull()))
+        .toList();
   }
 
   void sweepLinks() {

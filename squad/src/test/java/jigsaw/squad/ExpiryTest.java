@@ -101,7 +101,7 @@ class ExpiryTest {
     needs.keep(new EventRange(0, 1, 1));
     expire(needs);
 
-    cluster.moveSquadsTo(List.of(0, 1, TestCluster.SPARE));
+    cluster.move(2, TestCluster.SPARE);
     world.runFor(3000);
 
     assertThat(cluster.status(TestCluster.SPARE).counters()).containsEntry("bases_adopted", 1L);

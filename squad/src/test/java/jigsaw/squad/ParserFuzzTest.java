@@ -108,7 +108,8 @@ class ParserFuzzTest {
     new PeerMessage.Fetch(1, List.of(new PeerMessage.Want(0, held))).write(out);
     new PeerMessage.Supply(1, List.of(events, marker)).write(out);
     new PeerMessage.RollCall(1, List.of(0, 1)).write(out);
-    new PeerMessage.Roll(1, true, 1, List.of(new PeerMessage.Summary(0, held, some, 7))).write(out);
+    new PeerMessage.Roll(1, 2, true, 1, List.of(new PeerMessage.Summary(0, held, some, 7)))
+        .write(out);
     new PeerMessage.Proof(marker).write(out);
     new PeerMessage.NewBase(Base.bare(cluster.firstMarker(0, batch.events()))).write(out);
     ParserFuzzer.fuzz(

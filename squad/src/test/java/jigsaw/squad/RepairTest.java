@@ -7,6 +7,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.verdict.Answer;
 import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.World;
+import jigsaw.wire.Membership;
 import jigsaw.wire.agent.ToAgent.Refused;
 import org.junit.jupiter.api.Test;
 
@@ -97,20 +98,24 @@ class RepairTest {
   void twoReplicasThatMissedAReplacementDoNotSayThatTheLogEnds() {
     cluster.store(0, log.slice(1, 10));
     world.runFor(500);
+    cluster.step(squad -> squad.begin(1, TestCluster.SPARE));
+    cluster.awaitCaughtUp();
+    cluster.step(Membership::advance);
+    cluster.awaitCaughtUp();
     List<Integer> told = List.of(0, TestCluster.SPARE);
     world
         .network()
         .dropIf(
             (from, to, topic, message) ->
                 topic.startsWith("squad-") && told.contains(from) != told.contains(to));
-    cluster.moveSquadsTo(List.of(0, 2, TestCluster.SPARE), told);
+    cluster.step(Membership::advance, told);
     world.runFor(200);
     cluster.store(0, log.slice(11, 20));
     assertThat(cluster.page(2, 0, 11)).isInstanceOf(EvidencePage.Unavailable.class);
     assertThat(cluster.page(1, 0, 11)).isInstanceOf(EvidencePage.Unavailable.class);
 
     world.network().dropIf((from, to, topic, message) -> false);
-    cluster.moveSquadsTo(List.of(0, 2, TestCluster.SPARE));
+    cluster.tell(2);
     world.runFor(2000);
     assertThat(cluster.evidence(2, 0)).isEqualTo(log.slice(1, 20).events());
   }
@@ -171,7 +176,7 @@ class RepairTest {
     world.runFor(1500);
     assertThat(cluster.status(1).squads()).allMatch(squad -> squad.copies() == 2);
 
-    cluster.moveSquadsTo(List.of(1, 2, TestCluster.SPARE));
+    cluster.move(0, TestCluster.SPARE);
     world.runFor(100);
     cluster.store(TestCluster.SPARE, log.slice(20_001, 30_000));
     world.runFor(2500);
@@ -181,9 +186,11 @@ class RepairTest {
   @Test
   void aNodeThatLosesTheSquadSendsItsAgentsAway() {
     TestLink link = cluster.connect(0, 0);
-    cluster.moveSquadsTo(List.of(1, 2, TestCluster.SPARE));
-    cluster.await(() -> link.closed, 100);
-    assertThat(link.refusal).isEqualTo(Refused.Cause.WRONG_NODE);
+    cluster.move(0, TestCluster.SPARE);
+    assertThat(link.refusal).isEqualTo(Refused.Cause.BUSY);
+    TestLink again = cluster.dial(0, 0);
+    cluster.await(() -> again.closed, 100);
+    assertThat(again.refusal).isEqualTo(Refused.Cause.WRONG_NODE);
     assertThat(cluster.status(0).squads()).isEmpty();
   }
 }

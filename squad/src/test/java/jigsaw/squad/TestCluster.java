@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -27,6 +29,7 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.store.StoreSettings;
+import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.keys.SigningKey;
@@ -54,7 +57,7 @@ final class TestCluster {
   private Rulebook known;
   private final Machine robots;
   private final Loop robotLoop;
-  private Placement placement = placement(1, List.of(0, 1, 2));
+  private Placement placement = placement(List.of(0, 1, 2));
 
   TestCluster(long seed) {
     world = new World(seed);
@@ -146,9 +149,9 @@ final class TestCluster {
         List.of(budget));
   }
 
-  private static Placement placement(long version, List<Integer> replicas) {
+  private static Placement placement(List<Integer> replicas) {
     return new Placement(
-        version,
+        1,
         IntStream.rangeClosed(0, SPARE)
             .mapToObj(node -> new Placement.Node("n" + node, "", "host", 1, 2, 3))
             .toList(),
@@ -159,13 +162,58 @@ final class TestCluster {
         List.of(List.of(0)));
   }
 
-  void moveSquadsTo(List<Integer> replicas) {
-    moveSquadsTo(replicas, List.copyOf(tiers.keySet()));
+  /** Takes both squads through a whole move, as the control group would. */
+  void move(int leaver, int learner) {
+    step(squad -> squad.begin(leaver, learner));
+    finishMove();
   }
 
-  void moveSquadsTo(List<Integer> replicas, List<Integer> nodesTold) {
-    placement = placement(placement.version() + 1, replicas);
-    nodesTold.forEach(node -> tier(node).apply(placement));
+  void finishMove() {
+    while (membership().isMoving()) {
+      awaitCaughtUp();
+      step(Membership::advance);
+    }
+  }
+
+  void step(UnaryOperator<Membership> step) {
+    step(step, List.copyOf(tiers.keySet()));
+  }
+
+  void step(UnaryOperator<Membership> step, List<Integer> nodesTold) {
+    Membership next = step.apply(membership());
+    placement = placement.withMemberships(Map.of(0, next, 1, next));
+    nodesTold.forEach(this::tell);
+  }
+
+  void tell(int node) {
+    tier(node).apply(placement);
+  }
+
+  private Membership membership() {
+    return placement.membership(0);
+  }
+
+  /** Whether the move may take its next step. */
+  boolean isCaughtUp() {
+    return membership().awaited().stream().allMatch(this::isCaughtUp);
+  }
+
+  boolean isCaughtUp(int node) {
+    return get(tier(node).moveProgress())
+        .containsAll(
+            Stream.of(0, 1)
+                .map(
+                    squad ->
+                        new MoveProgress(
+                            squad, membership().epoch(), MoveProgress.Status.CAUGHT_UP))
+                .toList());
+  }
+
+  void awaitCaughtUp() {
+    for (int left = 400; left > 0 && !isCaughtUp(); left--) {
+      world.runFor(50);
+    }
+    assertThat(isCaughtUp()).as("caught up in %s", membership()).isTrue();
   }
 
   Machine node(int node) {

@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
@@ -107,17 +108,19 @@ final class Compactor {
   }
 
   /**
-   * Takes the generations out of the indexes, durably, and returns the indexes that are replaced.
+   * Takes the generations and the agents out of the indexes, durably, and returns the indexes that
+   * are replaced.
    */
-  List<IndexFile> forget(RangeSet generations) {
+  List<IndexFile> forget(RangeSet generations, Set<Integer> agents) {
     List<IndexFile> replaced = new ArrayList<>();
     indexes.replaceAll(
         index -> {
-          if (!generations.intersects(index.firstGeneration(), index.lastGeneration())) {
+          if (!generations.intersects(index.firstGeneration(), index.lastGeneration())
+              && IntStream.of(index.agents()).noneMatch(agents::contains)) {
             return index;
           }
           replaced.add(index);
-          return index.without(disk, generations);
+          return index.without(disk, generations, agents);
         });
     // An index outlasts its segments, or a crash would leave some that nothing refers to. The last
     // one numbers the next.

@@ -27,6 +27,8 @@ public final class DiskStore implements EvidenceStore {
   /** A commit starts at this size even if nobody has asked for one. */
   private static final int EAGER_COMMIT_BYTES = 1 << 20;
 
+  private static final long SEGMENT_POLL_MICROS = 50_000;
+
   private final Loop loop;
   private final Loop journalWorker;
   private final ByAgent<Holding> holdings = new ByAgent<>(Holding::new);
@@ -228,6 +230,24 @@ public final class DiskStore implements EvidenceStore {
       commits.changed();
       commits.startSoon();
     }
+  }
+
+  /** Calls back once all that is appended so far has left the journal and the memory. */
+  void whenAllInSegments(Runnable done) {
+    long active = catalog.active().number();
+    awaitSegment(catalog.active().weightBytes() > 0 ? active : active - 1, done);
+  }
+
+  private void awaitSegment(long generation, Runnable done) {
+    long active = catalog.active().number();
+    if (generation < (catalog.isCompacting() ? active - 1 : active)) {
+      done.run();
+      return;
+    }
+    if (generation == active) {
+      closeGeneration();
+    }
+    loop.schedule(SEGMENT_POLL_MICROS, () -> awaitSegment(generation, done));
   }
 
   /** Copies some entries of the range into the present generation, and returns how far it got. */

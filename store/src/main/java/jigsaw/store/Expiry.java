@@ -1,8 +1,12 @@
 package jigsaw.store;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.AgedLog;
@@ -12,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store's part in retention. The store decides nothing: evidence expires when it is given a
- * {@link Base}, and only expired evidence is ever deleted. Call it on the stripe's loop.
+ * {@link Base}, and otherwise only what it is told to erase is ever deleted. Call it on the
+ * stripe's loop.
  */
 public final class Expiry {
   private final Loop loop;
@@ -22,6 +27,10 @@ public final class Expiry {
   private final Compactor compactor;
   private final ByAgent<Holding> holdings;
   private final Bases bases;
+
+  /** The passes that delete segments. They take turns, and the first is under way. */
+  private final Deque<Runnable> passes = new ArrayDeque<>();
+
   private volatile long throughMs;
   private Consumer<List<Base>> listener = _ -> {};
 
@@ -105,30 +114,73 @@ public final class Expiry {
   }
 
   /**
-   * Deletes the segments that are mostly expired. Call it again only after it is done.
+   * Deletes the segments that are mostly expired.
    *
    * @param staleBeforeMs what arrived earlier and has still not expired may be moved, and then
    *     counts as newly arrived
    */
   public void reclaim(long staleBeforeMs, Runnable done) {
-    List<Base> present = bases.all();
-    upkeep.call(
-        () ->
-            Salvage.plan(
-                present,
-                compactor.indexes(),
-                compactor.segments(),
-                generationBefore(staleBeforeMs)),
-        plan -> new Reclamation(loop, store, plan, emptied -> drop(emptied, plan, done)).step());
+    inTurn(
+        () -> {
+          List<Base> present = bases.all();
+          free(
+              () ->
+                  Salvage.plan(
+                      present,
+                      compactor.indexes(),
+                      compactor.segments(),
+                      generationBefore(staleBeforeMs)),
+              Set.of(),
+              done);
+        });
   }
 
-  private void drop(RangeSet generations, Salvage.Plan plan, Runnable done) {
+  /**
+   * Durably forgets the agents' events and markers, and deletes the segments that were mostly
+   * theirs. Their bases and proofs stay. Append nothing for them until it is done.
+   */
+  public void erase(Set<Integer> agents, Runnable done) {
+    inTurn(
+        () ->
+            store.whenAllInSegments(
+                () ->
+                    free(
+                        () -> Salvage.without(agents, compactor.indexes(), compactor.segments()),
+                        agents,
+                        done)));
+  }
+
+  private void inTurn(Runnable pass) {
+    passes.add(pass);
+    if (passes.size() == 1) {
+      pass.run();
+    }
+  }
+
+  private void endTurn(Runnable done) {
+    passes.removeFirst();
+    if (!passes.isEmpty()) {
+      passes.getFirst().run();
+    }
+    done.run();
+  }
+
+  private void free(Supplier<Salvage.Plan> planner, Set<Integer> erased, Runnable done) {
+    upkeep.call(
+        planner,
+        plan ->
+            new Reclamation(loop, store, plan, emptied -> drop(emptied, erased, plan, done))
+                .step());
+  }
+
+  private void drop(RangeSet generations, Set<Integer> erased, Salvage.Plan plan, Runnable done) {
     record Change(List<IndexFile> replaced, List<IndexFile> indexes) {}
     upkeep.call(
-        () -> new Change(compactor.forget(generations), compactor.indexes()),
+        () -> new Change(compactor.forget(generations, erased), compactor.indexes()),
         change -> {
+          erased.forEach(agent -> holdings.get(agent).erase());
           store.readFrom(change.indexes, plan.damagedAgents());
-          upkeep.call(() -> compactor.delete(generations, change.replaced), _ -> done.run());
+          upkeep.call(() -> compactor.delete(generations, change.replaced), _ -> endTurn(done));
         });
   }
 

@@ -25,6 +25,14 @@ final class Holding {
     return log == Log.EVENTS ? expiredEvents : expiredWindows;
   }
 
+  /** Only what has expired still counts as held. */
+  void erase() {
+    for (Log log : Log.values()) {
+      of(log).remove(0, of(log).max());
+      of(log).addAll(expired(log));
+    }
+  }
+
   /** A new set of the entries in the range that some block should have. */
   RangeSet readable(Log log, long first, long last) {
     return of(log).within(first, last).minus(expired(log).within(first, last));

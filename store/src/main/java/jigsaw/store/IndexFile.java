@@ -3,6 +3,7 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -78,14 +79,17 @@ final class IndexFile {
     }
   }
 
-  /** Writes, in this one's place, an index that lists nothing of those generations. */
-  IndexFile without(Disk disk, RangeSet generations) {
+  /** Writes, in this one's place, an index that lists nothing of those generations or agents. */
+  IndexFile without(Disk disk, RangeSet generations, Set<Integer> erased) {
     IntFunction<List<StoredBlock>> left =
         agent ->
             blocksOf(agent).stream()
                 .filter(block -> !generations.contains(block.generation()))
                 .toList();
-    int[] agents = Arrays.stream(agents()).filter(agent -> !left.apply(agent).isEmpty()).toArray();
+    int[] agents =
+        Arrays.stream(agents())
+            .filter(agent -> !erased.contains(agent) && !left.apply(agent).isEmpty())
+            .toArray();
     return write(disk, firstGeneration(), lastGeneration(), agents, left);
   }
 

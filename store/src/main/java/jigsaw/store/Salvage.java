@@ -36,10 +36,12 @@ final class Salvage {
   }
 
   private final Map<Integer, Base> bases = new HashMap<>();
+  private final Set<Integer> erased;
   private final long staleGeneration;
   private final Plan plan = new Plan(new TreeMap<>(), new TreeSet<>());
 
-  private Salvage(List<Base> bases, long staleGeneration) {
+  private Salvage(List<Base> bases, Set<Integer> erased, long staleGeneration) {
+    this.erased = erased;
     bases.forEach(base -> this.bases.put(base.agent(), base));
     this.staleGeneration = staleGeneration;
   }
@@ -50,7 +52,7 @@ final class Salvage {
    */
   static Plan plan(
       List<Base> bases, List<IndexFile> indexes, RangeSet present, long staleGeneration) {
-    Salvage salvage = new Salvage(bases, staleGeneration);
+    Salvage salvage = new Salvage(bases, Set.of(), staleGeneration);
     for (IndexFile index : indexes) {
       if (index.isReadable()
           && !salvage.examine(index, present)
@@ -58,6 +60,15 @@ final class Salvage {
         break;
       }
     }
+    return salvage.plan;
+  }
+
+  /** Chooses the segments of which at least half is those agents', whatever their age. */
+  static Plan without(Set<Integer> agents, List<IndexFile> indexes, RangeSet present) {
+    Salvage salvage = new Salvage(List.of(), agents, Long.MAX_VALUE);
+    indexes.stream()
+        .filter(IndexFile::isReadable)
+        .forEach(index -> salvage.examine(index, present));
     return salvage.plan;
   }
 
@@ -77,6 +88,10 @@ final class Salvage {
         boolean ofEvents = block.log() == Log.EVENTS;
         long cut = base == null ? -1 : ofEvents ? base.lastSeq() : base.marker().window();
         Tally tally = tallies.computeIfAbsent(block.generation(), _ -> new Tally());
+        if (erased.contains(agent)) {
+          tally.bytes += block.length();
+          continue;
+        }
         count(agent, block, ofEvents ? expiredEvents : expiredWindows, tally);
         tally.young |= block.last() > cut;
         behindABase |= block.first() <= cut;

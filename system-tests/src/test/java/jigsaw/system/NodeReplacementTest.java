@@ -91,7 +91,7 @@ class NodeReplacementTest {
     Configuration known = cluster.node(node).control().current();
     List<GroupStatus> groups = cluster.node(node).groupStatuses();
     return IntStream.range(0, 3).noneMatch(known.placement()::holdsAnything)
-        && known.unfilled().isEmpty()
+        && !known.placement().hasMoves()
         && groups.size() == 2
         && groups.stream().allMatch(group -> Set.copyOf(group.voters()).equals(Set.of(3, 4, 5)));
   }

@@ -1,7 +1,11 @@
 package jigsaw.wire;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -12,9 +16,10 @@ import jigsaw.core.verdict.Verdict;
  * Where everything runs. A node is its index in {@code nodes}; an index is never reused.
  *
  * @param stripes how many independent threads and journals each node splits its squads into
- * @param squadReplicas for each squad, its three nodes
+ * @param squadReplicas for each squad, its three members
  * @param shardMembers for each shard, its three nodes
  * @param shardOfPlace for each rule and place, its shard
+ * @param memberships by squad, for those that have begun a move at some time
  */
 public record Placement(
     long version,
@@ -23,8 +28,41 @@ public record Placement(
     List<List<Integer>> squadReplicas,
     List<List<Integer>> shardMembers,
     List<Integer> controlMembers,
-    List<List<Integer>> shardOfPlace) {
-  private static final int FORMAT = 1;
+    List<List<Integer>> shardOfPlace,
+    Map<Integer, Membership> memberships) {
+  private static final int FORMAT = 3;
+
+  /** It lacks the memberships, and agents of every release can read it. */
+  private static final int FORMAT_WITHOUT_MOVES = 1;
+
+  public Placement {
+    memberships = Collections.unmodifiableMap(new TreeMap<>(memberships));
+    for (Map.Entry<Integer, Membership> entry : memberships.entrySet()) {
+      if (!entry.getValue().members().equals(squadReplicas.get(entry.getKey()))) {
+        throw new IllegalArgumentException("squad " + entry.getKey() + " changed without a move");
+      }
+    }
+  }
+
+  /** One in which no squad has ever moved. */
+  public Placement(
+      long version,
+      List<Node> nodes,
+      int stripes,
+      List<List<Integer>> squadReplicas,
+      List<List<Integer>> shardMembers,
+      List<Integer> controlMembers,
+      List<List<Integer>> shardOfPlace) {
+    this(
+        version,
+        nodes,
+        stripes,
+        squadReplicas,
+        shardMembers,
+        controlMembers,
+        shardOfPlace,
+        Map.of());
+  }
 
   /** A machine, and where agents, other nodes and operators reach it. */
   public record Node(
@@ -63,10 +101,69 @@ public record Placement(
         squadReplicas,
         shardMembers,
         controlMembers,
-        shardOfPlace);
+        shardOfPlace,
+        memberships);
   }
 
-  /** The replica sets of all squads, shards and the control group. */
+  public Membership membership(int squad) {
+    Membership moved = memberships.get(squad);
+    return moved != null ? moved : Membership.first(squadReplicas.get(squad));
+  }
+
+  public boolean hasMoves() {
+    return memberships.values().stream().anyMatch(Membership::isMoving);
+  }
+
+  /** The next version, in which these squads are one epoch further. */
+  public Placement withMemberships(Map<Integer, Membership> changed) {
+    List<List<Integer>> squads = new ArrayList<>(squadReplicas);
+    Map<Integer, Membership> all = new TreeMap<>(memberships);
+    changed.forEach(
+        (squad, next) -> {
+          if (next.epoch() != membership(squad).epoch() + 1) {
+            throw new IllegalArgumentException(next + " does not follow " + membership(squad));
+          }
+          squads.set(squad, next.members());
+          all.put(squad, next);
+        });
+    return new Placement(
+        version + 1,
+        nodes,
+        stripes,
+        List.copyOf(squads),
+        shardMembers,
+        controlMembers,
+        shardOfPlace,
+        all);
+  }
+
+  /**
+   * The next version, with the goal's Raft groups. Each squad that has one other node there begins
+   * its move.
+   */
+  public Placement movingTo(Placement goal) {
+    Map<Integer, Membership> begun = new TreeMap<>();
+    for (int squad = 0; squad < squadReplicas.size(); squad++) {
+      List<Integer> from = squadReplicas.get(squad);
+      List<Integer> to = goal.squadReplicas.get(squad);
+      int at = Arrays.mismatch(from.toArray(), to.toArray());
+      if (at >= 0) {
+        begun.put(squad, membership(squad).begin(from.get(at), to.get(at)));
+      }
+    }
+    return new Placement(
+            version,
+            nodes,
+            stripes,
+            squadReplicas,
+            goal.shardMembers,
+            goal.controlMembers,
+            shardOfPlace,
+            memberships)
+        .withMemberships(begun);
+  }
+
+  /** The members of all squads, shards and the control group. */
   public Stream<List<Integer>> sets() {
     return Stream.of(squadReplicas, shardMembers, List.of(controlMembers)).flatMap(List::stream);
   }
@@ -78,7 +175,12 @@ public record Placement(
 
   /** False for a spare, and for a node whose work has moved away. */
   public boolean holdsAnything(int node) {
-    return sets().anyMatch(set -> set.contains(node));
+    return sets().anyMatch(set -> set.contains(node)) || isLearner(node);
+  }
+
+  /** Whether some squad is moving to the node. */
+  public boolean isLearner(int node) {
+    return memberships.values().stream().anyMatch(squad -> squad.learner() == node);
   }
 
   public int stripeOf(int squad) {
@@ -107,7 +209,7 @@ public record Placement(
   }
 
   public void write(ByteWriter out) {
-    out.u8(FORMAT)
+    out.u8(memberships.isEmpty() ? FORMAT_WITHOUT_MOVES : FORMAT)
         .varint(version)
         .list(nodes, Node::write)
         .varint(stripes)
@@ -115,18 +217,37 @@ public record Placement(
         .list(shardMembers, Placement::writeIndexes);
     writeIndexes(controlMembers, out);
     out.list(shardOfPlace, Placement::writeIndexes);
+    if (!memberships.isEmpty()) {
+      out.list(
+          memberships.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    }
   }
 
   public static Placement read(ByteReader in) {
-    in.version(FORMAT, "the placement");
+    int format = in.versionUpTo(FORMAT, "the placement");
+    long version = in.varint();
+    List<Node> nodes = in.list(Node::read);
+    int stripes = in.index();
+    List<List<Integer>> squads = in.list(Placement::readIndexes);
     return new Placement(
-        in.varint(),
-        in.list(Node::read),
-        in.index(),
-        in.list(Placement::readIndexes),
+        version,
+        nodes,
+        stripes,
+        squads,
         in.list(Placement::readIndexes),
         readIndexes(in),
-        in.list(Placement::readIndexes));
+        in.list(Placement::readIndexes),
+        format == FORMAT ? readMemberships(in, squads) : Map.of());
+  }
+
+  private static Map<Integer, Membership> readMemberships(
+      ByteReader in, List<List<Integer>> squads) {
+    Map<Integer, Membership> read = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      int squad = in.index(squads.size());
+      read.put(squad, Membership.read(in, squads.get(squad)));
+    }
+    return read;
   }
 
   private static void writeIndexes(List<Integer> indexes, ByteWriter out) {

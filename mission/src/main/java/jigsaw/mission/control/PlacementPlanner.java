@@ -87,12 +87,13 @@ public final class PlacementPlanner {
         List.copyOf(squads),
         placement.shardMembers(),
         placement.controlMembers(),
-        PlaceSharding.extend(mission, placement.shardOfPlace()));
+        PlaceSharding.extend(mission, placement.shardOfPlace()),
+        placement.memberships());
   }
 
   /**
-   * The next placement, in which up to that many squads have one replica on a less loaded node
-   * among the live ones. Empty if no move would even the load.
+   * A goal for {@link Placement#movingTo}, in which up to that many squads have one replica on a
+   * less loaded node among the live ones. Empty if no move would even the load.
    */
   static Optional<Placement> rebalance(Configuration current, Set<Integer> live, int moves) {
     Placement placement = current.placement();
@@ -124,9 +125,9 @@ public final class PlacementPlanner {
   }
 
   /**
-   * The next placement, in which live nodes take over all that a dead one held. Every other replica
-   * keeps its position. A squad whose last newcomer is not yet filled waits. Empty if nothing can
-   * move.
+   * A goal for {@link Placement#movingTo}, in which live nodes take over all that a dead one held.
+   * Every other replica keeps its position. A squad that is moving already waits. Empty if nothing
+   * can move.
    */
   public static Optional<Placement> replace(Configuration current, int dead, Set<Integer> live) {
     Placement placement = current.placement();
@@ -137,7 +138,7 @@ public final class PlacementPlanner {
         agentLoads.replace(
             placement.squadReplicas(),
             squad -> roster.members(squad).size(),
-            squad -> current.canDoWithout(squad, dead),
+            squad -> !placement.membership(squad).isMoving(),
             dead,
             live,
             spares);

@@ -1,9 +1,14 @@
 package jigsaw.mission.control;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
 
 /** The steps that the control leader takes by itself, one revision at a time. */
@@ -17,7 +22,38 @@ final class Steward {
   private Steward() {}
 
   static Optional<Step> next(Configuration current, Liveness liveness) {
-    return replacement(current, liveness).or(() -> rebalancing(current, liveness.sound()));
+    return cancellation(current, liveness)
+        .or(() -> replacement(current, liveness))
+        .or(() -> rebalancing(current, liveness.live()));
+  }
+
+  /** Ends the moves that cannot finish, so that another may begin. */
+  private static Optional<Step> cancellation(Configuration current, Liveness liveness) {
+    Placement placement = current.placement();
+    Set<Integer> live = liveness.live();
+    List<Integer> drained = NodeChanges.drained(current);
+    Set<Integer> gone = new TreeSet<>(liveness.dead(placement.nodes().size()));
+    drained.stream().filter(node -> placement.nodes().get(node).isRevoked()).forEach(gone::add);
+    Map<Integer, Membership> cancelled = new TreeMap<>();
+    placement
+        .memberships()
+        .forEach(
+            (squad, move) -> {
+              boolean lostLearner =
+                  gone.contains(move.learner()) || drained.contains(move.learner());
+              boolean lostSurvivor =
+                  live.contains(move.leaver()) && !Collections.disjoint(gone, move.survivors());
+              if (lostLearner || lostSurvivor) {
+                cancelled.put(squad, move.cancel());
+              }
+            });
+    return cancelled.isEmpty()
+        ? Optional.empty()
+        : step(
+            current.withPlacement(placement.withMemberships(cancelled)),
+            "move-cancel",
+            "a node that the move needs is gone",
+            List.of());
   }
 
   private static Optional<Step> replacement(Configuration current, Liveness liveness) {
@@ -26,35 +62,37 @@ final class Steward {
     List<Integer> leaving = new ArrayList<>(liveness.dead(nodes.size()));
     leaving.addAll(drained);
     for (int dead : leaving) {
-      // A living node may hold the only copy of what a peer has lost, and there is no hurry.
-      Set<Integer> relied = liveness.live().contains(dead) ? liveness.sound() : liveness.live();
-      Optional<Placement> next = PlacementPlanner.replace(current, dead, relied);
+      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
       if (next.isPresent()) {
         String why =
             nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : " stays silent");
-        return step(current.withPlacement(next.get()), "node-replace", why, List.of());
+        return step(movingTo(next.get(), current), "node-replace", why, List.of());
       }
     }
     return Optional.empty();
   }
 
-  /** It waits while any squad is short of a filled, live copy. */
+  /** It waits while any squad moves, or is short of a live copy. */
   private static Optional<Step> rebalancing(Configuration current, Set<Integer> live) {
     Placement placement = current.placement();
     if (!NodeChanges.isRebalancing(current)
-        || !current.unfilled().isEmpty()
+        || placement.hasMoves()
         || !placement.squadReplicas().stream().allMatch(live::containsAll)) {
       return Optional.empty();
     }
     int moves = Math.ceilDiv(placement.squadReplicas().size(), SQUADS_FOR_EACH_MOVE_IN_A_STEP);
     Optional<Placement> next = PlacementPlanner.rebalance(current, live, moves);
     return next.isPresent()
-        ? step(current.withPlacement(next.get()), "squads-move", "to even the load", List.of())
+        ? step(movingTo(next.get(), current), "squads-move", "to even the load", List.of())
         : step(
             NodeChanges.withRebalancing(current, false),
             NodeChanges.REBALANCED,
             "no further move would even the load",
             NodeChanges.shares(current));
+  }
+
+  private static Configuration movingTo(Placement goal, Configuration current) {
+    return current.withPlacement(current.placement().movingTo(goal));
   }
 
   private static Optional<Step> step(

@@ -26,8 +26,8 @@ record Stripes(Peers peers, Supplier<Placement> placement) {
     for (int squad : squads.toArray()) {
       // The shard's log can bring a new squad before this node has heard where it is.
       if (squad < now.squadReplicas().size()) {
-        now.squadReplicas()
-            .get(squad)
+        now.membership(squad)
+            .holders()
             .forEach(node -> sources.add(new Source(node, now.stripeOf(squad))));
       }
     }

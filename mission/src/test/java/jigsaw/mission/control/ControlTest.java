@@ -86,7 +86,11 @@ class ControlTest {
     assertThat(versionHeard.values()).containsOnly(1L);
     world.runFor(8_000);
     Placement placement = on(4).current().placement();
-    assertThat(Fleets.setsOf(placement)).noneMatch(set -> set.contains(dead));
+    assertThat(placement.shardMembers()).noneMatch(set -> set.contains(dead));
+    assertThat(placement.controlMembers()).doesNotContain(dead);
+    for (int squad = 0; squad < placement.squadReplicas().size(); squad++) {
+      assertThat(placement.membership(squad).destination()).doesNotContain(dead);
+    }
     for (int member : placement.controlMembers()) {
       assertThat(on(member).member().orElseThrow().status().voters())
           .containsExactlyInAnyOrderElementsOf(placement.controlMembers());
@@ -134,7 +138,8 @@ class ControlTest {
       world.machine(dead).restart();
       world.runFor(10_000);
     }
-    assertThat(versionHeard.values()).containsOnly(4L);
+    // Three replacements. The last two each first cancel moves, which nobody here finishes.
+    assertThat(versionHeard.values()).containsOnly(6L);
     assertThat(leader()).isIn(on(4).current().placement().controlMembers());
   }
 

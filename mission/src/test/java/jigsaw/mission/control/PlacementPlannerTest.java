@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,56 +16,6 @@ import org.junit.jupiter.api.Test;
 
 class PlacementPlannerTest {
   private final Mission mission = Fleets.mission(150);
-
-  @Test
-  void aSquadLosesNoSecondReplicaUntilItsNewcomerIsFilled() {
-    Configuration first =
-        new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
-    List<Integer> old = first.placement().squadReplicas().getFirst();
-    Set<Integer> live = new HashSet<>(Set.of(0, 1, 2, 3, 4));
-    live.remove(old.get(0));
-    Configuration second =
-        first.withPlacement(PlacementPlanner.replace(first, old.get(0), live).orElseThrow());
-    live.remove(old.get(1));
-
-    assertThat(firstSquadWithout(second, old.get(1), live)).contains(old.get(1));
-    assertThat(firstSquadWithout(second.withFilled(List.of(0)), old.get(1), live))
-        .doesNotContain(old.get(1));
-  }
-
-  @Test
-  void aLivingNodeIsDrainedOnlyOfSquadsWhoseOtherReplicasHaveCaughtUp() {
-    Configuration first =
-        new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
-    List<Integer> three = first.placement().squadReplicas().getFirst();
-    String name = first.placement().nodes().get(three.get(0)).name();
-    Configuration draining = NodeChanges.drain(name).applyTo(first, 0).next();
-    Liveness liveness = new Liveness(60_000);
-    for (int node = 0; node < 5; node++) {
-      liveness.heard(node);
-      liveness.setReconciled(node, node != three.get(1));
-    }
-    assertThat(firstSquadAfterStep(draining, liveness)).isEqualTo(three);
-
-    liveness.setReconciled(three.get(1), true);
-    assertThat(firstSquadAfterStep(draining, liveness)).doesNotContain(three.get(0));
-  }
-
-  private static List<Integer> firstSquadAfterStep(Configuration now, Liveness liveness) {
-    return Steward.next(now, liveness)
-        .map(step -> step.outcome().next())
-        .orElse(now)
-        .placement()
-        .squadReplicas()
-        .getFirst();
-  }
-
-  private static List<Integer> firstSquadWithout(Configuration now, int dead, Set<Integer> live) {
-    return PlacementPlanner.replace(now, dead, live)
-        .orElse(now.placement())
-        .squadReplicas()
-        .getFirst();
-  }
 
   @Test
   void copiesLieOnDifferentMachinesAndLoadsAreEven() {

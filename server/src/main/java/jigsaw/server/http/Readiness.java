@@ -26,7 +26,7 @@ final class Readiness {
     }
     Set<String> lacks = new LinkedHashSet<>(services.awaited().get());
     long behind = tier.squads().stream().filter(squad -> !squad.reconciled()).count();
-    if (behind > 0 || known.unfilled().containsValue(self)) {
+    if (behind > 0 || placement.isLearner(self)) {
       lacks.add("it is still comparing or fetching its squads' evidence");
     }
     if (tier.diskFull()) {

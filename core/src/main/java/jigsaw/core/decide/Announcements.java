@@ -8,8 +8,8 @@ import jigsaw.core.verdict.Missing;
 
 /**
  * When the feed next repeats that a place is Unknown. That is every window, until a long list of
- * blockers has been repeated many times. Then it is each time that their silence has doubled, and
- * one record covers the windows between.
+ * blockers has been repeated many times. Then it pauses for as long as they have been silent, for
+ * every 40 of them, and one record covers the windows between.
  */
 final class Announcements {
   /** A list this short takes a few bytes, and is always repeated. */
@@ -17,6 +17,8 @@ final class Announcements {
 
   /** Blockers times windows. A squad of 40 is named in every window for half an hour. */
   private static final int MOST_REPEATS = 8192;
+
+  private static final int BLOCKERS_PER_DOUBLING = 40;
 
   private long quietTo;
   private long settledThen;
@@ -32,7 +34,8 @@ final class Announcements {
     if (blockers.size() > SHORT_LIST) {
       long[] sinceMs = blockers.stream().mapToLong(Missing::sinceMs).sorted().toArray();
       long silent = window - Math.max(settledTo, mission.windowOf(sinceMs[sinceMs.length / 2]));
-      quietTo = silent * blockers.size() > MOST_REPEATS ? window + silent : 0;
+      long repeats = silent * blockers.size();
+      quietTo = repeats > MOST_REPEATS ? window + repeats / BLOCKERS_PER_DOUBLING : 0;
     }
   }
 

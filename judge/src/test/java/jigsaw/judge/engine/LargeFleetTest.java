@@ -160,7 +160,7 @@ class LargeFleetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 720", "40, 206", "6000, 10"})
+  @CsvSource({"16, 720", "40, 206", "6000, 3"})
   void aLongListOfSilentBlockersIsRepeatedLessAndLessOften(int agents, int expectedRecords) {
     rulebook = fleetOf(agents);
     decider = new Decider(rulebook, (_, _) -> true);

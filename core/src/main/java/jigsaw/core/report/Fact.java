@@ -9,6 +9,17 @@ public interface Fact {
 
   int place();
 
+  /** The first instant that it tells of. */
+  long fromMs();
+
+  /** The last instant that it tells of. */
+  long throughMs();
+
+  /** The last instant of that one of its pieces which ends first. */
+  default long firstThroughMs() {
+    return throughMs();
+  }
+
   /** Tells apart the facts of one rule and place that cannot be merged into one. */
   long key();
 

@@ -60,6 +60,12 @@ public interface PlaceState {
   boolean isPressedBy(List<Fact> unmerged, long nowMs);
 
   /**
+   * The pieces that end in {@code [fromMs, toMs)}, as facts of that rule and place which bring them
+   * back after {@link #forget}.
+   */
+  List<Fact> facts(int rule, int place, long fromMs, long toMs);
+
+  /**
    * Windows that start in {@code [fromMs, toMs)} are over. To judge one again may miss a breach.
    */
   void forget(long fromMs, long toMs);

@@ -15,6 +15,11 @@ final class MinuteTotals {
   private final long[] sums = new long[SECONDS];
   private long sum;
 
+  /** Takes one squad's total for a second of the minute. */
+  interface Totals {
+    void accept(int squad, int second, long total);
+  }
+
   long totalOf(int squad, int second) {
     long[] totals = squads.get(squad);
     return totals == null ? 0 : totals[second];
@@ -45,6 +50,20 @@ final class MinuteTotals {
         (squad, totals) -> {
           if (sum(totals, from, to) > 0) {
             emitting.add(squad);
+          }
+        });
+  }
+
+  /** Gives the totals above zero in {@code [from, to)}. */
+  void forEach(long from, long to, Totals each) {
+    squads.forEach(
+        (squad, totals) -> {
+          for (int second = Math.clamp(from, 0, SECONDS);
+              second < Math.min(to, SECONDS);
+              second++) {
+            if (totals[second] > 0) {
+              each.accept(squad, second, totals[second]);
+            }
           }
         });
   }

@@ -12,6 +12,16 @@ import jigsaw.core.report.Fact;
 public record SquadTotal(int rule, int place, int squad, long second, long total, long large)
     implements Fact {
   @Override
+  public long fromMs() {
+    return second * 1000;
+  }
+
+  @Override
+  public long throughMs() {
+    return second * 1000 + 999;
+  }
+
+  @Override
   public long key() {
     return second << 24 | squad;
   }

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -152,6 +153,24 @@ final class ZoneState implements PlaceState {
     long used = sum(next - lookbackSeconds, next);
     return new Usage(
         used, budget, used < budget && (double) used >= WARNING_SHARE * (double) budget);
+  }
+
+  @Override
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    long from = fromMs / 1000;
+    long to = toMs / 1000;
+    List<Fact> facts = new ArrayList<>();
+    minutes
+        .subMap(minuteOf(from), to)
+        .forEach(
+            (start, minute) ->
+                minute.forEach(
+                    from - start,
+                    to - start,
+                    (squad, second, total) ->
+                        facts.add(
+                            new SquadTotal(ruleIndex, place, squad, start + second, total, 0))));
+    return facts;
   }
 
   @Override

@@ -11,6 +11,16 @@ import jigsaw.core.report.Fact;
 record Sightings(int rule, int place, int kind, long window, Sighting first, Sighting last)
     implements Fact {
   @Override
+  public long fromMs() {
+    return first.timeMs();
+  }
+
+  @Override
+  public long throughMs() {
+    return last.timeMs();
+  }
+
+  @Override
   public long key() {
     return window << 20 | kind;
   }

@@ -108,6 +108,20 @@ final class SiteState implements PlaceState {
   }
 
   @Override
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    List<Fact> facts = new ArrayList<>();
+    for (int kind = 0; kind < kinds.size(); kind++) {
+      NavigableMap<Long, Sighting> held = new TreeMap<>(kinds.get(kind).subMap(fromMs, toMs));
+      thin(held);
+      for (Sighting seen : held.values()) {
+        facts.add(
+            new Sightings(ruleIndex, place, kind, mission.windowOf(seen.timeMs()), seen, seen));
+      }
+    }
+    return facts;
+  }
+
+  @Override
   public void forget(long fromMs, long toMs) {
     long rememberedFromMs = toMs - rule.rememberedMs();
     for (NavigableMap<Long, Sighting> held : kinds) {

@@ -45,8 +45,8 @@ final class CellState implements PlaceState {
           // Or an agent that comes and goes within one instant would pile up stays.
           held.removeIf(stay::eclipses);
         }
+        changed.accept(newFromMs(held, stay), stay.toMs() - 1);
         Stay.addTo(held, stay);
-        changed.accept(stay.fromMs(), stay.toMs() - 1);
       }
     }
   }
@@ -161,6 +161,20 @@ final class CellState implements PlaceState {
   }
 
   @Override
+  public List<Fact> facts(int rule, int place, long fromMs, long toMs) {
+    List<Fact> facts = new ArrayList<>();
+    agents.forEach(
+        (agent, stays) -> {
+          for (Stay stay : stays) {
+            if (fromMs < stay.toMs() && stay.toMs() <= toMs) {
+              facts.add(new Presence(rule, place, agent, List.of(stay)));
+            }
+          }
+        });
+    return facts;
+  }
+
+  @Override
   public void forget(long fromMs, long toMs) {
     agents
         .values()
@@ -197,6 +211,13 @@ final class CellState implements PlaceState {
     for (int left = in.count(); left > 0; left--) {
       agents.put(in.index(), in.list(from -> Stay.read(columns, from)));
     }
+  }
+
+  /** Each marker of a parked agent repeats its whole stay, and only the end of that is news. */
+  private static long newFromMs(List<Stay> held, Stay stay) {
+    return held.isEmpty() || held.getLast().fromMs() > stay.fromMs()
+        ? stay.fromMs()
+        : Math.max(stay.fromMs(), held.getLast().toMs());
   }
 
   private static boolean covered(List<Stay> held, Stay stay) {

@@ -5,11 +5,31 @@ import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.spec.Mission;
 
 /** Some of one agent's stays in one cell, in order of their ends. */
 record Presence(int rule, int place, int agent, List<Stay> stays) implements Fact {
   private static final int RUN_BITS = 10;
   private static final int AGENT_BITS = 24;
+
+  @Override
+  public long fromMs() {
+    long fromMs = Mission.NO_END;
+    for (Stay stay : stays) {
+      fromMs = Math.min(fromMs, stay.fromMs());
+    }
+    return fromMs;
+  }
+
+  @Override
+  public long throughMs() {
+    return stays.isEmpty() ? Mission.NO_END : stays.getLast().toMs() - 1;
+  }
+
+  @Override
+  public long firstThroughMs() {
+    return stays.isEmpty() ? Mission.NO_END : stays.getFirst().toMs() - 1;
+  }
 
   @Override
   public long key() {

@@ -22,10 +22,12 @@ final class LineDecoder {
 
   private final LineFields fields;
   private final Roster roster;
+  private final Set<String> kinds;
   private final List<String> agentNames;
 
   LineDecoder(LineFields fields, Mission mission) {
     this.fields = fields;
+    this.kinds = Names.kindsOf(mission);
     this.roster = new Roster(mission);
     this.agentNames = mission.agents().stream().map(AgentSpec::name).toList();
   }
@@ -53,7 +55,8 @@ final class LineDecoder {
     long value =
         switch (type) {
           case EMIT -> fields.count(Field.AMOUNT);
-          case BLIND, OFF -> untilMs(timeMs);
+          case BLIND -> untilMs(timeMs);
+          case OFF -> fields.has(Field.UNTIL) ? untilMs(timeMs) : Event.NO_UNTIL;
           default -> 0;
         };
     String label =
@@ -65,7 +68,10 @@ final class LineDecoder {
     String site =
         type == EventType.COLLECT && fields.has(Field.SITE) ? fields.name(Field.SITE) : "";
     ObjectNode rest = fields.unused();
-    String extra = rest == null ? "" : rest.toString();
+    if (type == EventType.BLIND && rest != null && rest.has("concerns")) {
+      label = ConcernsJson.read(rest.remove("concerns"), kinds).label();
+    }
+    String extra = rest == null || rest.isEmpty() ? "" : rest.toString();
     Event event =
         new Event(
             seq, timeMs, type, Degrees.toE7(lat), Degrees.toE7(lon), value, label, site, extra);

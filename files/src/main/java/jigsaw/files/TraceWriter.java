@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
@@ -90,7 +91,13 @@ public final class TraceWriter implements AutoCloseable {
     switch (type) {
       case COLLECT -> out.writeStringProperty("kind", event.label());
       case EMIT -> out.writeNumberProperty("amount", event.value());
-      case BLIND, OFF -> out.writeNumberProperty("until", event.value());
+      case BLIND ->
+          ConcernsJson.write(Concerns.of(event), out.writeNumberProperty("until", event.value()));
+      case OFF -> {
+        if (event.value() != Event.NO_UNTIL) {
+          out.writeNumberProperty("until", event.value());
+        }
+      }
       case POSITION, OTHER -> {}
     }
     if (!event.site().isEmpty()) {
@@ -115,7 +122,8 @@ public final class TraceWriter implements AutoCloseable {
         switch (event.type()) {
           case COLLECT -> List.of("kind", "site");
           case EMIT -> List.of("amount");
-          case BLIND, OFF -> List.of("until");
+          case BLIND -> List.of("until", "concerns");
+          case OFF -> List.of("until");
           case POSITION, OTHER -> List.<String>of();
         });
     if (extra.isObject() && own.stream().noneMatch(extra::has)) {

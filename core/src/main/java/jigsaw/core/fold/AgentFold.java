@@ -19,6 +19,7 @@ import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -115,8 +116,12 @@ final class AgentFold {
     ExpiredDoubt.raise(rulebook, base, sink);
     skipping = true;
     for (Event landmark : base.landmarks()) {
-      if (landmark.seq() >= sealer.nextSeq() && counts(landmark)) {
-        limits.accept(landmark);
+      if (landmark.seq() >= sealer.nextSeq() && !Base.isPlaceholder(landmark)) {
+        if (counts(landmark)) {
+          limits.accept(landmark);
+        } else {
+          limits.acceptEarly(landmark);
+        }
         whereabouts.accept(landmark);
       }
     }
@@ -275,7 +280,7 @@ final class AgentFold {
         }
       }
     }
-    foldCounted(batch, ifCounted(before), ifCounted(after));
+    foldCounted(batch, before, after);
     for (Marker marker : waitingMarkers.descendingMap().values()) {
       if (marker.lastSeq() <= batch.lastSeq()) {
         stayed(
@@ -289,14 +294,29 @@ final class AgentFold {
   /** Gives the rules each run of events that count. A clock that steps back can cut a batch. */
   private void foldCounted(EventBatch batch, @Nullable Event before, @Nullable Event after) {
     List<Event> events = batch.events();
+    carryOver(batch.last(), after);
     for (int from = 0, to = 0; from < events.size(); from = ++to) {
       while (to < events.size() && counts(events.get(to))) {
         to++;
       }
       if (to > from) {
         EventBatch run = batch.slice(batch.firstSeq() + from, batch.firstSeq() + to - 1);
+        Event previous = from == 0 ? before : events.get(from - 1);
+        carryOver(previous, run.first());
         for (Folder folder : folders) {
-          folder.fold(run, from == 0 ? before : null, to == events.size() ? after : null);
+          folder.fold(run, ifCounted(previous), to == events.size() ? ifCounted(after) : null);
+        }
+      }
+    }
+  }
+
+  /** Folds the stay that an early event began, if the next event proves that it counts. */
+  private void carryOver(@Nullable Event early, @Nullable Event next) {
+    if (early != null && !counts(early) && next != null && next.timeMs() > countsFromMs) {
+      Event carried = early.carriedTo(countsFromMs);
+      for (Rule rule : rulebook.rules()) {
+        if (carried != null && rule.countsPresence()) {
+          folders.get(rule.index()).fold(new EventBatch(agent, List.of(carried)), null, next);
         }
       }
     }
@@ -317,7 +337,8 @@ final class AgentFold {
         whereabouts.accept(event);
         reportIfBehindMarker(event);
       } else {
-        limits.checkClock(event);
+        limits.acceptEarly(event);
+        whereabouts.accept(event);
       }
     }
   }
@@ -367,8 +388,9 @@ final class AgentFold {
 
   private void stayed(@Nullable Event last, long untilMs) {
     long inServiceMs = Math.min(untilMs, leavesMs);
-    if (last != null && counts(last)) {
-      folders.forEach(folder -> folder.stayed(agent, last, inServiceMs));
+    Event held = last == null ? null : last.carriedTo(countsFromMs);
+    if (held != null) {
+      folders.forEach(folder -> folder.stayed(agent, held, inServiceMs));
     }
   }
 

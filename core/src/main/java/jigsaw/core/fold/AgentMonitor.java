@@ -48,6 +48,7 @@ public final class AgentMonitor {
   /** Takes the agent's next event, already numbered. */
   public Urgency observe(Event event) {
     if (event.timeMs() < startsMs) {
+      limits.acceptEarly(event);
       return Urgency.LATER;
     }
     long lastBreached = breachedWindows.max();

@@ -85,8 +85,16 @@ final class LimitsCheck {
     }
   }
 
-  /** The only check of an event that is dated before the mission's start. */
-  void checkClock(Event event) {
+  /** Takes the next event if it is dated before the agent counts. Only its promise binds it. */
+  void acceptEarly(Event event) {
+    checkClock(event);
+    if (latestSeq == 0) {
+      offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+      offSeq = event.seq();
+    }
+  }
+
+  private void checkClock(Event event) {
     if (event.timeMs() < latestMs) {
       report(Limit.CLOCK, event, latestSeq);
     }

@@ -84,7 +84,7 @@ final class Lookback {
     long countsFromMs = rulebook.mission().countsFromMs(agent);
     List<Event> counted = new ArrayList<>(batch.events());
     counted.removeIf(event -> event.timeMs() < countsFromMs);
-    for (Event event : counted) {
+    for (Event event : batch.events()) {
       if (event.seq() <= wholeThroughSeq) {
         whereabouts.accept(event);
       }
@@ -102,7 +102,7 @@ final class Lookback {
     for (Event landmark : base.landmarks()) {
       if (landmark.seq() >= owed.first(0)
           && landmark.seq() <= wholeThroughSeq
-          && landmark.timeMs() >= rulebook.mission().countsFromMs(agent)) {
+          && !Base.isPlaceholder(landmark)) {
         whereabouts.accept(landmark);
       }
     }

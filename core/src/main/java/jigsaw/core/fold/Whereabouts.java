@@ -4,6 +4,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.report.Doubt;
@@ -16,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one agent's log in order: its last fix, and the doubts that its blind spells and lost
- * fixes raise.
+ * fixes raise. It also takes the events from before the agent counts, whose doubt may outlast that.
  */
 final class Whereabouts {
   private final Rulebook rulebook;
   private final int agent;
   private final FoldSink sink;
+  private final long countsFromMs;
   private @Nullable DoubtLimit limit;
   private @Nullable Event lastFix;
 
@@ -37,15 +40,40 @@ final class Whereabouts {
     this.rulebook = rulebook;
     this.agent = agent;
     this.sink = sink;
+    this.countsFromMs = rulebook.mission().countsFromMs(agent);
   }
 
-  /** Where the agent's reach grows from. */
+  /** Where the agent's reach grows from. Its limits do not bind it to a fix that does not count. */
   @Nullable Fix anchor() {
-    if (lastFix == null) {
-      return rulebook.mission().agents().get(agent).start();
+    return lastFix == null || lastFix.timeMs() < countsFromMs
+        ? rulebook.mission().agents().get(agent).start()
+        : fixOf(lastFix);
+  }
+
+  /** Where a doubt spreads from. If an early fix and the roster disagree, it could be anywhere. */
+  private @Nullable Fix lastKnown() {
+    Fix anchor = anchor();
+    if (lastFix == null || lastFix.timeMs() >= countsFromMs) {
+      return anchor;
     }
-    long offUntilMs = lastFix.type() == EventType.OFF ? lastFix.value() : 0;
-    return new Fix(Math.max(lastFix.timeMs(), offUntilMs), lastFix.latE7(), lastFix.lonE7());
+    Fix early = fixOf(lastFix);
+    if (anchor == null) {
+      return early;
+    }
+    double allowedM =
+        rulebook
+            .reach()
+            .allowanceM(
+                rulebook.mission().career(agent).at(countsFromMs),
+                Math.max(0, anchor.timeMs() - early.timeMs()));
+    return Geo.distanceM(early.latE7(), early.lonE7(), anchor.latE7(), anchor.lonE7()) <= allowedM
+        ? anchor
+        : null;
+  }
+
+  private static Fix fixOf(Event event) {
+    long offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+    return new Fix(Math.max(event.timeMs(), offUntilMs), event.latE7(), event.lonE7());
   }
 
   /** The first event of a blind spell that has outlasted a fix and lasts to that time, if any. */
@@ -69,19 +97,33 @@ final class Whereabouts {
         return;
       }
     }
-    blindUntilMs = Math.max(blindUntilMs, blind ? event.value() : 0);
-    if (unplacedSince == null) {
-      unplacedSince = event;
-    } else if (event.timeMs() % rulebook.mission().windowMs() == 0) {
-      // A fix in this same instant would end the doubt just short of this event's window.
-      reportUnplacedUntil(event.timeMs() + 1);
+    if (!event.hasFix() || event.hidesPosition()) {
+      losePosition(event);
+    } else {
+      overlongBlinds.putIfAbsent(event.value(), event.seq());
     }
     for (Rule rule : rulebook.rules()) {
-      if (blind && rule.concerns(rulebook.mission().career(agent).loosestSince(event.timeMs()))) {
-        doubt(rule, event, event.value());
+      if (blind && isHidden(rule, event)) {
+        doubt(rule, event, Missing.Cause.BLIND, event.value());
       } else if (!event.hasFix() && rule.needsFix(event)) {
-        doubt(rule, event, event.timeMs());
+        doubt(rule, event, Missing.Cause.NO_FIX, event.timeMs());
       }
+    }
+  }
+
+  private boolean isHidden(Rule rule, Event blind) {
+    return rule.isHiddenBy(
+        Concerns.of(blind), rulebook.mission().career(agent).loosestSince(blind.timeMs()));
+  }
+
+  private void losePosition(Event event) {
+    blindUntilMs = Math.max(blindUntilMs, event.type() == EventType.BLIND ? event.value() : 0);
+    if (unplacedSince == null) {
+      unplacedSince = event;
+    } else if (event.timeMs() % rulebook.mission().windowMs() == 0
+        || event.timeMs() == countsFromMs) {
+      // A fix in this same instant would end the doubt just short of this event's window.
+      reportUnplacedUntil(event.timeMs() + 1);
     }
   }
 
@@ -89,20 +131,23 @@ final class Whereabouts {
   void reportUnplacedUntil(long untilMs) {
     for (Rule rule : rulebook.rules()) {
       if (unplacedSince != null && rule.countsPresence()) {
-        doubt(rule, unplacedSince, untilMs);
+        Missing.Cause cause =
+            unplacedSince.hidesPosition() ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
+        doubt(rule, unplacedSince, cause, untilMs);
       }
     }
   }
 
-  private void doubt(Rule rule, Event since, long untilMs) {
-    Missing.Cause cause =
-        since.type() == EventType.BLIND ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
+  private void doubt(Rule rule, Event since, Missing.Cause cause, long untilMs) {
+    long fromMs = Math.max(since.timeMs(), countsFromMs);
     long throughMs = Math.max(since.timeMs(), untilMs - 1);
+    if (throughMs < fromMs) {
+      return;
+    }
     Doubt admitted =
         limit()
             .admit(
-                new Doubt(
-                    rule.index(), agent, since.seq(), cause, since.timeMs(), throughMs, anchor()));
+                new Doubt(rule.index(), agent, since.seq(), cause, fromMs, throughMs, lastKnown()));
     if (admitted != null) {
       sink.doubt(admitted);
     }
@@ -118,7 +163,7 @@ final class Whereabouts {
 
   /** No marker of a retired agent proves its stays, so its next event can prove a long one. */
   void announceStayUntil(long untilMs) {
-    if (lastFix != null) {
+    if (lastFix != null && lastFix.timeMs() >= countsFromMs) {
       announceRuledOut(lastFix, untilMs);
     }
   }

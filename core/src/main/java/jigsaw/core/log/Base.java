@@ -30,12 +30,14 @@ public record Base(
 
   /** A base that says nothing but what the marker signs. */
   public static Base bare(Marker marker) {
-    // Dated before any mission, so no rule or limit reads it.
     List<Event> last =
-        marker.lastSeq() == 0
-            ? List.of()
-            : List.of(Event.position(0, 0, 0).stamped(marker.lastSeq(), 0));
+        marker.lastSeq() == 0 ? List.of() : List.of(EventCodec.ORIGIN.stamped(marker.lastSeq(), 0));
     return new Base(marker, 0, last, new RangeSet(), new RangeSet());
+  }
+
+  /** Whether it only stands for the last number of a {@link #bare} base. */
+  public static boolean isPlaceholder(Event landmark) {
+    return landmark.stamped(0, landmark.timeMs()).equals(EventCodec.ORIGIN);
   }
 
   public int agent() {

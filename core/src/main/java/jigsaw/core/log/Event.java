@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param seq its number in the log, from 1; 0 until it is numbered
  * @param latE7 degrees times 10^7; 0 together with {@code lonE7} means no fix
  * @param value the amount of an emit, the {@code until} of a blind or an off, and otherwise 0
- * @param label the kind of a collect, the type's name for OTHER, and otherwise empty
+ * @param label the kind of a collect, the {@link Concerns} of a blind, the type's name for OTHER,
+ *     and otherwise empty
  * @param site the site that a collect names, or empty
  * @param extra the event's other fields as one JSON object, or empty
  */
@@ -29,6 +30,9 @@ public record Event(
   /** The end of the year 9999. */
   public static final long MAX_TIME_MS = 253_402_300_799_999L;
 
+  /** The {@code until} of an off that lasts to the agent's next event, whenever that is. */
+  public static final long NO_UNTIL = 0;
+
   private static final Set<String> BUILT_IN_TYPES =
       Set.of("position", "collect", "emit", "blind", "off");
 
@@ -45,7 +49,11 @@ public record Event(
   }
 
   public static Event blind(long timeMs, int latE7, int lonE7, long untilMs) {
-    return new Event(0, timeMs, EventType.BLIND, latE7, lonE7, untilMs, "", "", "");
+    return blind(timeMs, latE7, lonE7, untilMs, Concerns.ALL);
+  }
+
+  public static Event blind(long timeMs, int latE7, int lonE7, long untilMs, Concerns concerns) {
+    return new Event(0, timeMs, EventType.BLIND, latE7, lonE7, untilMs, concerns.label(), "", "");
   }
 
   public static Event off(long timeMs, int latE7, int lonE7, long untilMs) {
@@ -54,6 +62,24 @@ public record Event(
 
   public boolean hasFix() {
     return (latE7 | lonE7) != 0;
+  }
+
+  /** Whether it is a blind that concerns the position, which is then unknown after its instant. */
+  public boolean hidesPosition() {
+    return type == EventType.BLIND && Concerns.of(this).position();
+  }
+
+  /**
+   * What it says from that time on: itself, or if it is earlier only where it left the agent. Null
+   * if that is not known.
+   */
+  public @Nullable Event carriedTo(long fromMs) {
+    if (timeMs >= fromMs) {
+      return this;
+    }
+    return hasFix() && !hidesPosition()
+        ? position(fromMs, latE7, lonE7).stamped(seq, fromMs)
+        : null;
   }
 
   public Event stamped(long newSeq, long newTimeMs) {

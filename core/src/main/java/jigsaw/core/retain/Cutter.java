@@ -56,7 +56,7 @@ public final class Cutter {
     this.log = log;
     this.needs = needs;
     chain = new DigestChain(mission.windowMs(), from.marker().digest());
-    landmarks = new Landmarks(mission.countsFromMs(sealed.agent()));
+    landmarks = new Landmarks();
     from.landmarks().forEach(landmarks::accept);
     reached = from;
     seq = from.lastSeq();

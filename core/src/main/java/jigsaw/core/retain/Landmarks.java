@@ -1,8 +1,10 @@
 package jigsaw.core.retain;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.jspecify.annotations.Nullable;
@@ -19,21 +21,15 @@ final class Landmarks {
     }
   }
 
-  private final long countsFromMs;
-
   /** Spells whose blind lasts beyond the fix that followed it. */
   private final List<Spell> overlong = new ArrayList<>();
 
   private Spell spell = new Spell(null, null, null);
   private @Nullable Event last;
 
-  Landmarks(long countsFromMs) {
-    this.countsFromMs = countsFromMs;
-  }
-
   void accept(Event event) {
     last = event;
-    if (event.timeMs() < countsFromMs) {
+    if (Base.isPlaceholder(event)) {
       return;
     }
     boolean blind = event.type() == EventType.BLIND;
@@ -43,11 +39,17 @@ final class Landmarks {
       }
       spell = new Spell(event, null, null);
     }
+    if (blind && spell.blind != null && !spell.blind.label().equals(event.label())) {
+      // They concern different things, so neither stands for the other.
+      overlong.add(spell);
+      spell = new Spell(spell.fix, spell.unplaced, null);
+    }
     if (blind || !event.hasFix()) {
+      boolean unplaces = spell.unplaced == null && (!event.hasFix() || event.hidesPosition());
       spell =
           new Spell(
               spell.fix,
-              spell.unplaced == null ? event : spell.unplaced,
+              unplaces ? event : spell.unplaced,
               blind && event.value() > spell.untilMs() ? event : spell.blind);
     }
   }
@@ -61,6 +63,7 @@ final class Landmarks {
             Stream.ofNullable(last))
         .flatMap(Stream::ofNullable)
         .distinct()
+        .sorted(Comparator.comparingLong(Event::seq))
         .toList();
   }
 }

@@ -3,6 +3,7 @@ package jigsaw.core.rule;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
@@ -72,6 +73,9 @@ public abstract class Rule {
 
   /** Whether an agent with these limits can make a piece at all. */
   public abstract boolean concerns(AgentSpec agent);
+
+  /** Whether a blind with these concerns could hide a piece that this agent makes. */
+  public abstract boolean isHiddenBy(Concerns blind, AgentSpec agent);
 
   /** From how far the agent can make a piece for a place. */
   public double rangeM(AgentSpec agent) {

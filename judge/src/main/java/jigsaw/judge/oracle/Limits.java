@@ -58,6 +58,10 @@ public final class Limits {
       if (event.timeMs() < latestMs) {
         add(Limit.CLOCK, event, first);
       }
+      if (event.timeMs() < mission.startsMs()) {
+        offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+        continue;
+      }
       if (event.timeMs() < offUntilMs) {
         add(Limit.OFF, event, first);
       }

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +24,23 @@ public record Loss(
   static List<Loss> of(Trace trace, int agent, Rule rule) {
     AgentLog log = trace.log(agent);
     List<Loss> losses = new ArrayList<>();
-    Fix anchor = trace.mission().agents().get(agent).start();
+    long startsMs = trace.mission().startsMs();
+    AgentSpec spec = trace.mission().agents().get(agent);
+    Fix anchor = spec.start();
     int nextFixSeq = 0;
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = log.event(seq);
       boolean blind = event.type() == EventType.BLIND;
-      anchor = event.hasFix() ? Markers.lastFixOf(event) : anchor;
+      if (event.hasFix()) {
+        Fix fix = Markers.lastFixOf(event);
+        anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
+      }
       if (event.hasFix() && !blind) {
         continue;
       }
-      boolean continuesRun = nextFixSeq > seq;
+      boolean continuesRun =
+          nextFixSeq > seq
+              && (!log.event(seq - 1).hasFix() || names(log.event(seq - 1), "position"));
       while (nextFixSeq <= seq || (nextFixSeq <= log.size() && !log.event(nextFixSeq).hasFix())) {
         nextFixSeq++;
       }
@@ -40,25 +49,65 @@ public record Loss(
       long unsureUntilMs =
           Math.max(event.hasFix() ? t : t + 1, Math.max(blind ? event.value() : 0, nextFixMs));
       if (rule.type() == Rule.Type.OCCUPANCY) {
-        if (blind || !continuesRun || t < log.timeMs(seq - 1) || t == nextFixMs) {
+        if (names(event, "position")) {
           losses.add(new Loss(agent, seq, t, unsureUntilMs, unsureUntilMs, anchor));
+        } else if (!event.hasFix()
+            && (!continuesRun || t < log.timeMs(seq - 1) || t == nextFixMs)) {
+          long untilMs = Math.max(t + 1, nextFixMs);
+          losses.add(new Loss(agent, seq, t, untilMs, untilMs, anchor));
         }
         continue;
       }
-      if (blind) {
+      if (hidesActions(event, rule, spec)) {
         losses.add(new Loss(agent, seq, t, event.value(), unsureUntilMs, anchor));
       } else if (isUnplacedPiece(event, rule)) {
         losses.add(new Loss(agent, seq, t, t + 1, unsureUntilMs, anchor));
       }
     }
-    return losses;
+    return losses.stream()
+        .filter(loss -> loss.fromMs >= startsMs || loss.toMs > startsMs)
+        .map(loss -> loss.from(startsMs))
+        .toList();
+  }
+
+  private Loss from(long startsMs) {
+    return new Loss(agent, seq, Math.max(fromMs, startsMs), toMs, unsureUntilMs, anchor);
+  }
+
+  /** The roster says where an agent is at the start, unless an earlier fix rules that out. */
+  private static @Nullable Fix earlyAnchor(Fix early, AgentSpec agent, Mission mission) {
+    Fix start = agent.start();
+    if (start == null) {
+      return early;
+    }
+    double apartM =
+        Spot.at(early.latE7(), early.lonE7()).metresTo(Spot.at(start.latE7(), start.lonE7()));
+    double seconds = (double) Math.max(0, start.timeMs() - early.timeMs()) / 1000;
+    return apartM <= agent.maxSpeedMps() * seconds + mission.positionErrorM() ? start : null;
+  }
+
+  /** Whether the event is a blind that concerns this. */
+  static boolean names(Event event, String concern) {
+    return event.type() == EventType.BLIND
+        && (event.label().isEmpty()
+            || Unicode.contains(List.of(event.label().split(" ", -1)), concern));
+  }
+
+  private static boolean hidesActions(Event event, Rule rule, AgentSpec agent) {
+    return rule.type() == Rule.Type.BUDGET
+        ? names(event, "emit")
+        : names(event, "collect")
+            || rule.spec().kinds().stream()
+                .anyMatch(
+                    kind ->
+                        Unicode.contains(agent.kinds(), kind) && names(event, "collect:" + kind));
   }
 
   private static boolean isUnplacedPiece(Event event, Rule rule) {
     return rule.type() == Rule.Type.BUDGET
         ? event.type() == EventType.EMIT && event.value() > 0
         : event.type() == EventType.COLLECT
-            && rule.spec().kinds().contains(event.label())
+            && Unicode.contains(rule.spec().kinds(), event.label())
             && rule.placeNamed(event.site()) < 0;
   }
 }

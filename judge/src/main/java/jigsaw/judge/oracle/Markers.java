@@ -33,7 +33,8 @@ public final class Markers {
     int fixSeq = 0;
     for (int i = 0; i < lastSeq[agent].length; i++) {
       while (seq < log.size() && log.timeMs(seq + 1) < trace.mission().endOf(firstWindow + i)) {
-        fixSeq = log.event(++seq).hasFix() ? seq : fixSeq;
+        Event event = log.event(++seq);
+        fixSeq = event.hasFix() && event.timeMs() >= trace.mission().startsMs() ? seq : fixSeq;
       }
       lastSeq[agent][i] = seq;
       lastFixSeq[agent][i] = fixSeq;

@@ -150,6 +150,13 @@ public final class Pieces {
         continue;
       }
       long t = event.timeMs();
+      if (t < mission.startsMs()) {
+        long untilMs = rule.type() == Rule.Type.OCCUPANCY ? stayedUntilMs(visit, event, held) : 0;
+        if (untilMs > mission.startsMs()) {
+          tally.add(mission.startsMs(), untilMs, visit.agent, 1);
+        }
+        continue;
+      }
       switch (rule.type()) {
         case COLLECTION ->
             tally.add(t, t + withinMs + 1, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);
@@ -168,7 +175,7 @@ public final class Pieces {
     int agent = visit.agent;
     int seq = (int) event.seq();
     long untilMs = event.timeMs() + 1;
-    if (event.type() == EventType.BLIND) {
+    if (Loss.names(event, "position")) {
       return untilMs;
     }
     if (seq < trace.log(agent).size() && held.event(agent, seq + 1)) {

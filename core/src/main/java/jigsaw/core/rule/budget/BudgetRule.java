@@ -2,6 +2,7 @@ package jigsaw.core.rule.budget;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.report.Columns;
@@ -27,6 +28,11 @@ public final class BudgetRule extends Rule {
   @Override
   public boolean concerns(AgentSpec agent) {
     return agent.maxEmit() > 0;
+  }
+
+  @Override
+  public boolean isHiddenBy(Concerns blind, AgentSpec agent) {
+    return blind.emissions() && concerns(agent);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.report.Columns;
@@ -39,6 +40,12 @@ public final class CollectionRule extends Rule {
       }
     }
     return false;
+  }
+
+  @Override
+  public boolean isHiddenBy(Concerns blind, AgentSpec agent) {
+    return agent.kinds().stream()
+        .anyMatch(kind -> Unicode.contains(spec().kinds(), kind) && blind.collectionOf(kind));
   }
 
   @Override

@@ -3,6 +3,7 @@ package jigsaw.core.rule.occupancy;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
@@ -24,6 +25,11 @@ public final class OccupancyRule extends Rule {
   @Override
   public boolean concerns(AgentSpec agent) {
     return true;
+  }
+
+  @Override
+  public boolean isHiddenBy(Concerns blind, AgentSpec agent) {
+    return blind.position();
   }
 
   @Override

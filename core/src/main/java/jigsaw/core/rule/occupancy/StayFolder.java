@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.EventType;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
@@ -88,6 +87,6 @@ final class StayFolder implements Folder {
   }
 
   private static boolean holdsPosition(Event event) {
-    return event.type() != EventType.BLIND;
+    return !event.hidesPosition();
   }
 }

@@ -1,0 +1,106 @@
+package jigsaw.core.log;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.spec.Unicode;
+
+/**
+ * What a blind says may have gone unrecorded.
+ *
+ * @param label as an event holds it: words with spaces between them, or empty for everything
+ */
+public record Concerns(String label) {
+  public static final Concerns ALL = new Concerns("");
+  public static final Concerns POSITION = new Concerns("position");
+  public static final Concerns EMIT = new Concerns("emit");
+  public static final Concerns COLLECT = new Concerns("collect");
+
+  private static final String ONE_KIND = "collect:";
+
+  /** A label that is not understood concerns everything. */
+  public Concerns {
+    if (!label.isEmpty() && !Stream.of(label.split(" ", -1)).allMatch(Concerns::isWord)) {
+      label = "";
+    }
+  }
+
+  /** Collections of one kind, or of any if no roster could name that kind. */
+  public static Concerns collect(String kind) {
+    return isWord(ONE_KIND + kind) ? new Concerns(ONE_KIND + kind) : COLLECT;
+  }
+
+  /**
+   * From words as a user gives them.
+   *
+   * @throws IllegalArgumentException if there are none, or one is unknown
+   */
+  public static Concerns of(List<String> words) {
+    if (words.isEmpty() || !words.stream().allMatch(Concerns::isWord)) {
+      throw new IllegalArgumentException(
+          "'concerns' must list some of position, emit, collect and collect:KIND");
+    }
+    return joined(words.stream());
+  }
+
+  /** What would be missing from a log that lacked this event. */
+  public static Concerns of(Event event) {
+    return switch (event.type()) {
+      case COLLECT -> POSITION.and(collect(event.label()));
+      case EMIT -> POSITION.and(EMIT);
+      case BLIND -> new Concerns(event.label());
+      case POSITION, OFF, OTHER -> POSITION;
+    };
+  }
+
+  public Concerns and(Concerns other) {
+    return isAll() || other.isAll()
+        ? ALL
+        : joined(Stream.concat(words().stream(), other.words().stream()));
+  }
+
+  public boolean isAll() {
+    return label.isEmpty();
+  }
+
+  /** Empty for everything. */
+  public List<String> words() {
+    return isAll() ? List.of() : List.of(label.split(" ", -1));
+  }
+
+  /** The kinds that it names one by one. */
+  public List<String> kinds() {
+    return words().stream()
+        .filter(word -> word.startsWith(ONE_KIND))
+        .map(word -> word.substring(ONE_KIND.length()))
+        .toList();
+  }
+
+  public boolean position() {
+    return has(POSITION.label);
+  }
+
+  public boolean emissions() {
+    return has(EMIT.label);
+  }
+
+  public boolean collectionOf(String kind) {
+    return has(COLLECT.label) || has(ONE_KIND + kind);
+  }
+
+  private boolean has(String word) {
+    return isAll() || Unicode.contains(words(), word);
+  }
+
+  private static Concerns joined(Stream<String> words) {
+    return new Concerns(words.distinct().sorted().collect(Collectors.joining(" ")));
+  }
+
+  private static boolean isWord(String word) {
+    return switch (word) {
+      case "position", "emit", "collect" -> true;
+      default ->
+          word.startsWith(ONE_KIND) && word.length() > ONE_KIND.length() && !word.contains(" ");
+    };
+  }
+}

@@ -44,9 +44,60 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
-      summary: Each rule's roll-up, the blockers and the shards
+      summary: The state now, each rule's roll-up so far, the blockers and the shards
+      parameters:
+        - {name: region, in: query, description: Narrows the state now, schema: {type: string}}
       responses:
         "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview:
+    get:
+      summary: Each rule's state now, the open incidents and whom to chase
+      parameters:
+        - {name: region, in: query, description: Narrows the state now, schema: {type: string}}
+      responses:
+        "200": {description: The state now, content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/agents:
+    get:
+      summary: The roll call, with those never heard and the late first
+      parameters:
+        - {name: state, in: query, description: States with commas between, schema: {type: string}, example: "never_heard,on_time"}
+        - {name: squad, in: query, schema: {type: string}}
+        - {name: region, in: query, schema: {type: string}}
+        - {name: name, in: query, description: Any part of it, schema: {type: string}}
+        - {name: offset, in: query, description: The last page's next_offset, schema: {type: integer}, example: 0}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 20000, default: 1000}, example: 10}
+      responses:
+        "200":
+          description: A page, and how many are in each state
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Page"}]
+                required: [now_ms, states, agents]
+                properties: {agents: {type: array, items: {$ref: "#/components/schemas/AgentState"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/agent:
+    get:
+      summary: One agent, and the first 100 places whose latest verdict lacks its evidence
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The agent
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/AgentState"}]
+                required: [now_ms, missing, blocks, blocks_total]
+                properties: {blocks: {type: array, items: {type: object, required: [rule, place, from, evidence, cause]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/contacts:
+    get:
+      summary: What this node has heard from its squads' agents since it started
+      responses:
+        "200": {description: A row for each, content: {application/json: {schema: {type: object, required: [contacts]}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/cluster:
     get:
@@ -89,6 +140,7 @@ paths:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}}
         - {name: rollup, in: query, schema: {enum: [rule, mission, region, squad, agent]}}
+        - {name: name, in: query, description: "The one squad, region or agent of a roll-up", schema: {type: string}, example: ""}
         - {name: missing, in: query, description: "With false, open verdicts name no blockers and every Unknown is at risk", schema: {type: boolean}}
       responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}, default: {$ref: "#/components/responses/Error"}}
   /v1/evidence:
@@ -97,6 +149,8 @@ paths:
       parameters:
         - {name: agent, in: query, required: true, schema: {type: string}}
         - {name: log, in: query, description: "Which log of an agent that was enrolled again; by default its latest", schema: {type: integer, minimum: 1}, example: 1}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/TimeInput"}, example: "1"}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/TimeInput"}, example: now}
         - {name: from_seq, in: query, schema: {type: integer, minimum: 1}, example: 1}
         - {name: to_seq, in: query, schema: {type: integer}, example: 100}
       responses:
@@ -141,10 +195,12 @@ paths:
                 required: [verdict, blockers]
                 properties:
                   verdict: {$ref: "#/components/schemas/Verdict"}
-                  blockers: {type: array, items: {allOf: [{$ref: "#/components/schemas/Missing"}], required: [why, squad]}}
+                  blockers: {type: array, items: {allOf: [{$ref: "#/components/schemas/Missing"}], required: [why, squad, on_time]}}
+                  measure: {type: object, description: By how much; on the first page, required: [used, limit, text]}
+                  contradicted_by: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
                   events:
                     type: array
-                    items: {type: object, required: [squad, event], properties: {event: {$ref: "#/components/schemas/Event"}}}
+                    items: {type: object, required: [squad, event], properties: {offending: {type: boolean}, event: {$ref: "#/components/schemas/Event"}}}
                   agents: {type: array, items: {allOf: [{$ref: "#/components/schemas/Agent"}], required: [excused, why]}}
                   sealed: {type: integer}
                   excused: {type: integer}
@@ -282,7 +338,7 @@ components:
             properties: {error: {type: object, required: [status, message]}}
   schemas:
     Time: {type: string, format: date-time}
-    TimeInput: {type: string, description: RFC 3339 or epoch milliseconds}
+    TimeInput: {type: string, description: "RFC 3339, epoch milliseconds, now, or a distance from now such as -1h"}
     Answer: {enum: [violation, clear, unknown, unavailable]}
     Page:
       type: object
@@ -310,6 +366,11 @@ components:
             required: [agent, first, last]
             properties: {agent: {type: string}, first: {type: integer}, last: {type: integer}}
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
+        part_in:
+          description: "In a roll-up of agents' limits: the first 20 places with a Violation that names their events"
+          type: array
+          items: {type: object, required: [rule, place]}
+        part_in_total: {type: integer}
         cursor: {type: string}
     Missing:
       type: object
@@ -338,22 +399,47 @@ components:
       type: object
       required: [agent, squad, max_speed, sealed_ms]
       properties: {lat: {type: number}, lon: {type: number}, fix_ms: {type: integer}, sealed_ms: {type: integer}}
+    AgentState:
+      allOf: [{$ref: "#/components/schemas/Agent"}]
+      required: [region, state, connected, last_contact_ms, clock_offset_ms, kinds, problems]
+      properties:
+        state: {enum: [never_heard, late, lost, "off", retired, on_time]}
+        last_contact_ms: {type: [integer, "null"], description: Null if no node has heard it since that node started}
+        clock_offset_ms: {type: [integer, "null"]}
+    Overview:
+      type: object
+      required: [now_ms, region, phase, from, to, answer, rules, open, chase, lost]
+      properties:
+        phase: {enum: [not_begun, running, ended]}
+        answer: {$ref: "#/components/schemas/Answer"}
+        rules:
+          type: array
+          description: Counts are of places, and for limits of agents
+          items: {type: object, required: [rule, answer, violation, contradicted, unavailable, unknown, lost, clear, open_incidents]}
+        open: {type: [object, "null"], description: "Open incidents by kind, or null while they are not known"}
+        chase: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}
+        lost: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}
     Incident:
       type: object
-      required: [id, kind, regions, from, to, found, resolved, summary]
+      required: [id, kind, regions, agents, missing, from, to, found, resolved, summary, open, episode, notes]
       properties:
         kind: {enum: [breach, limits, contradiction, blocked, lost]}
         found: {type: string, format: date-time}
         resolved: {type: [string, "null"], format: date-time}
-        acknowledged: {type: object, required: [who, at, note]}
+        renewed: {type: string, format: date-time, description: When it last came back or gained a new cause}
+        missing: {type: array, items: {type: object, required: [agent, cause, since]}}
+        explain: {type: object, description: Parameters for /v1/explain, required: [rule, place, at]}
+        notes: {type: array, items: {type: object, required: [who, at, note]}}
+        acknowledged: {type: object, description: "The latest note, unless the incident was renewed after it", required: [who, at, note]}
     Node:
       type: object
       required: [node, state]
       properties: {node: {type: string}, state: {enum: [serving, waiting, unreachable]}}
     Status:
       type: object
-      required: [mission, answer, rules, blockers, shards]
+      required: [mission, now, answer, rules, blockers, shards]
       properties:
+        now: {$ref: "#/components/schemas/Overview"}
         answer: {$ref: "#/components/schemas/Answer"}
         rules: {type: array, items: {type: object, required: [rule, answer, clear, violation, unknown, lost, contradicted, unavailable]}}
         blockers: {type: array, items: {type: object, required: [agent, squad, places, missing]}}

@@ -14,9 +14,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "agent",
-    description = "Runs an agent, ends its service, imports its spool, or enrols it again.",
+    description = "Shows or runs an agent, ends its service, imports its spool, or enrols it again.",
     subcommands = {
-      AgentRunCommand.class,
+      AgentViews.Show.class,
+ AgentViews.Roll.class,
+ AgentRunCommand.class,
       AgentCommand.Lose.class,
       AgentCommand.Retire.class,
       AgentImportCommand.class,
@@ -25,9 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class AgentCommand {
   private AgentCommand() {}
 
-  private static ObjectNode fields(String agent, @Nullable String from) {
+  private static ObjectNode fields(String agent, @Nullable String from, OrderOptions order) {
     ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent);
-    return from == null ? fields : fields.put("from", from);
+    return from == null ? fields : fields.put("from", order.time("--from", from));
   }
 
   @Command(
@@ -49,7 +51,7 @@ final class AgentCommand {
 
     @Override
     public Integer call() {
-      order.send("agent-lose", fields(agent, from));
+      order.send("agent-lose", fields(agent, from, order));
       return 0;
     }
   }
@@ -71,7 +73,7 @@ final class AgentCommand {
 
     @Override
     public Integer call() {
-      order.send("agent-retire", fields(agent, from));
+      order.send("agent-retire", fields(agent, from, order));
       return 0;
     }
   }
@@ -106,7 +108,7 @@ final class AgentCommand {
 
     @Override
     public Integer call() {
-      ObjectNode fields = fields(agent, from);
+      ObjectNode fields = fields(agent, from, order);
       if (at.size() == 2) {
         fields.put("lat", at.getFirst()).put("lon", at.getLast());
       } else if (!at.isEmpty()) {

@@ -37,15 +37,20 @@ final class EvidenceCommand implements Callable<Integer> {
           "Of an agent that was enrolled again: which log, from 1. By default the latest.")
   private int log;
 
-  @Override
-  public Integer call() {
-    ClusterClient client = ClusterClient.connect(cluster.folder());
+  @Option(names = "--from", paramLabel = "T", description = "Only from this time: " + TimeOption.FORMS)
+  private String from = "";
+
+  @Option(names = "--to", paramLabel = "T", description = "Only before this time.")
+  private String to = "";
+
+  @Override public Integer call() { ClusterClient client = ClusterClient.connect(cluster.folder());
+  ClusterClient.Period period = new ClusterClient.Period(TimeOption.parse("--from", from, client, 0), TimeOption.parse("--to", to, client, Mission.NO_END));
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
       if (agent == null) {
-        client.evidence(print);
+        client.evidence(period, print);
       } else {
-        client.evidence(indexOf(agent, client.mission()), print);
+        client.evidence(indexOf(agent, client.mission()), 1, Long.MAX_VALUE, period, print);
       }
     }
     return 0;

@@ -121,9 +121,7 @@ final class GenerateCommand implements Callable<Integer> {
       case "past" -> sized.endedBy(nowMs);
       default ->
           sized.withLiveFromMs(
-              when.startsWith("+")
-                  ? nowMs + Durations.parse(when.substring(1))
-                  : Times.parse(when));
+              Times.parse(when, () -> nowMs));
     };
   }
 

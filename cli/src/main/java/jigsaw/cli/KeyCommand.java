@@ -73,13 +73,7 @@ final class KeyCommand {
     }
   }
 
-  private static long time(String option, String text) {
-    try {
-      return Times.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new InputException(option, 0, String.valueOf(e.getMessage()));
-    }
-  }
+  
 
   @Command(name = "rotate", description = "Gives agents new keys. Their old markers stay valid.")
   static final class Rotate implements Callable<Integer> {
@@ -143,11 +137,11 @@ final class KeyCommand {
 
     @Override
     public Integer call() {
-      long stolenMs = time("--stolen", stolen);
-      ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", stolen);
+      String since = order.time("--stolen", stolen);
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", since);
       fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
       ObjectNode entry = order.sendAndKeep("key-revoke", fields);
-      listClears(clientAt(order.folder(), entry), agent, stolenMs, order.json());
+      listClears(clientAt(order.folder(), entry), agent, Times.parse(since), order.json());
       return 0;
     }
   }
@@ -167,7 +161,8 @@ final class KeyCommand {
 
     @Override
     public Integer call() {
-      listClears(ClusterClient.connect(cluster.folder()), agent, time("--from", from), json);
+      ClusterClient client = ClusterClient.connect(cluster.folder());
+ listClears(client, agent, TimeOption.parse("--from", from, client::nowMs), json);
       return 0;
     }
   }

@@ -1,5 +1,7 @@
 package jigsaw.cli;
 
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -63,7 +65,10 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    CommandLine command = new CommandLine(new Main());
+ // Their TIME may be -1h.
+ Stream.of("explain", "prove").map(command.getSubcommands()::get).filter(Objects::nonNull).forEach(timed -> timed.setUnmatchedOptionsArePositionalParams(true));
+ return command
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(Main::report);

@@ -48,7 +48,7 @@ final class MissionApplyCommand implements Callable<Integer> {
     ObjectNode fields = Json.MAPPER.createObjectNode();
     fields.set("files", MissionBundle.write(stated));
     if (from != null) {
-      fields.put("from", from);
+      fields.put("from", order.time("--from", from));
     }
     order.newKeys(keyless).forEach(fields.putObject("keys")::put);
     order.sendAndKeep("mission-apply", fields);

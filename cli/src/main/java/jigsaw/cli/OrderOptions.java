@@ -1,5 +1,8 @@
 package jigsaw.cli;
 
+import jigsaw.client.ClusterClient;
+import jigsaw.files.Times;
+
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
@@ -45,6 +48,11 @@ final class OrderOptions {
   /** Orders go to other nodes than this one from now on. */
   void shun(String node) {
     shunned = node;
+  }
+
+  /** A time for an order, fixed now so that a second try means the same. */
+  String time(String option, String text) {
+    return Times.format(TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
   }
 
   boolean json() {

@@ -19,7 +19,8 @@ final class Output implements AutoCloseable {
   private static final Pattern UNPRINTABLE =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]");
 
-  private static final String INDENT = "    ";
+  /** Begins an indented line in {@link #text}. */
+ static final String DETAIL = "\n    ";
 
   private final Writer out =
       new BufferedWriter(
@@ -45,9 +46,9 @@ final class Output implements AutoCloseable {
   /** A headline and any indented details, for a person. */
   void text(String text) {
     data(
-        Stream.of(text.split("\n" + INDENT, -1))
+        Stream.of(text.split(DETAIL, -1))
             .map(Output::printable)
-            .collect(Collectors.joining("\n" + INDENT)));
+            .collect(Collectors.joining(DETAIL)));
   }
 
   void flush() {

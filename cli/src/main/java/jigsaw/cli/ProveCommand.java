@@ -37,7 +37,7 @@ final class ProveCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
-    Verdict verdict = Explainer.verdictAt(client, address.rule, address.place, address.timeMs());
+    Verdict verdict = Explainer.verdictAt(client, address.rule, address.place, address.timeMs(client));
     Path draft = bundle.resolveSibling(bundle.getFileName() + ".draft");
     draft.toFile().deleteOnExit();
     try {

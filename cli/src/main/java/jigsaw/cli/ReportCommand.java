@@ -42,8 +42,8 @@ final class ReportCommand implements Callable<Integer> {
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
     Mission mission = client.mission();
-    long fromMs = time("--from", from, mission.startsMs());
-    long toMs = time("--to", to, Math.min(System.currentTimeMillis(), mission.endsMs()));
+    long fromMs = TimeOption.parse("--from", from, client, mission.startsMs());
+    long toMs = TimeOption.parse("--to", to, client, Math.min(client.nowMs(), mission.endsMs()));
     if (toMs <= fromMs) {
       throw new InputException(
           "--to", 0, "the period must end after it starts, at " + Times.format(fromMs));
@@ -62,11 +62,5 @@ final class ReportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static long time(String option, String text, long ifAbsentMs) {
-    try {
-      return text.isEmpty() ? ifAbsentMs : Times.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new InputException(option, 0, String.valueOf(e.getMessage()));
-    }
-  }
+  
 }

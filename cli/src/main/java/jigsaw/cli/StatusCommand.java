@@ -9,17 +9,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "status",
-    description = "Prints each rule's roll-up, the blockers, and each node's health.")
+    description = "Prints each rule's state now, what is open, whom to chase, and the nodes' health.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(names = "--json", description = "Print one JSON object, with every list in full.")
   private boolean json;
 
+  @Option(names = "--region", paramLabel = "R", description = "Narrow the state now to a region.")
+  private String region = "";
+
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
-    ObjectNode status = client.status();
+    ObjectNode status = client.status(region);
     try (Output out = new Output()) {
       if (json) {
         out.data(status.toString());

@@ -1,5 +1,9 @@
 package jigsaw.cli;
 
+import jigsaw.files.Names;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Set;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,22 +33,79 @@ final class StatusText {
 
   List<String> lines(JsonNode status) {
     List<String> lines = new ArrayList<>();
-    lines.add("Mission " + status.path("mission").asString() + ": " + answer(status));
-    section(lines, "Rules (counts are of places times windows)", status.path("rules"), this::rule);
+    addNow(lines, status.path("mission").asString(), status.path("now"));
     boolean everyShard =
         status.path("shards").valueStream().allMatch(shard -> shard.path("available").asBoolean());
+    Set<String> chased = status.path("now").path("chase").valueStream().map(one -> one.path("agent").asString()).collect(Collectors.toSet());
+    ArrayNode blockers = Json.MAPPER.createArrayNode().addAll(
+        status.path("blockers").valueStream().filter(one -> chased.contains(one.path("agent").asString())).toList());
     shortSection(
         lines,
-        everyShard ? "Blockers" : "Blockers, in the shards that answer",
-        status.path("blockers"),
+        everyShard ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
+        blockers,
         this::blocker);
-    shortSection(lines, "Agents' problems", status.path("problems"), StatusText::problem);
+    lines.addAll(List.of("", "Mission " + status.path("mission").asString() + ": " + answer(status) + " since its start (counts are of places times windows)"));
+    status.path("rules").forEach(rule -> lines.add("  " + rule(rule)));
+    shortSection(lines, "Agents' problems", status.path("problems"), one -> one.path("agent").asString() + ": " + problem(one));
     shortSection(
         lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
     section(lines, "Nodes", status.path("nodes"), StatusText::node);
     section(lines, "Shards", status.path("shards"), StatusText::shard);
     shortSection(lines, "Short of copies", status.path("short_of_copies"), StatusText::shortage);
     return lines.stream().map(Output::printable).toList();
+  }
+
+  private static void addNow(List<String> lines, String mission, JsonNode now) {
+    String window = now.path("from").asString() + " to " + now.path("to").asString();
+    lines.add(
+        "Now%s: %s (%s)"
+            .formatted(
+                now.hasNonNull("region") ? " in " + now.path("region").asString() : "",
+                answer(now),
+                switch (now.path("phase").asString()) {
+                  case "not_begun" -> "no window of " + mission + " has ended yet";
+                  case "ended" -> mission + " has ended; its last window was " + window;
+                  default -> "the window " + window;
+                }));
+    now.path("rules").forEach(rule -> lines.add("  " + ruleNow(rule)));
+    lines.addAll(
+        List.of("", "Open incidents: " + (now.hasNonNull("open") ? counts(now.path("open")) : "NOT KNOWN, since not every shard is heard")));
+    if (!now.path("lost").isEmpty()) {
+      shortSection(lines, "Agents whose lost evidence keeps places Unknown", now.path("lost"), StatusText::loss);
+    }
+  }
+
+  private static String ruleNow(JsonNode rule) {
+    ObjectNode states = ((ObjectNode) rule).deepCopy().without(List.of("rule", "answer", "open_incidents"));
+    int open = rule.path("open_incidents").asInt(0);
+    return "%-11s  %-16s  %s: %s%s"
+        .formatted(
+            answer(rule),
+            rule.path("rule").asString(),
+            rule.path("rule").asString().equals(Names.LIMITS) ? "agents" : "places",
+            counts(states),
+            open > 0 ? "; open incidents: " + open : "");
+  }
+
+  /** An object of counts, such as "2 late, 5 on time". */
+  static String counts(JsonNode counts) {
+    String text =
+        counts
+            .propertyStream()
+            .filter(count -> count.getValue().asLong() > 0)
+            .map(count -> count.getValue().asLong() + " " + count.getKey().replace('_', ' '))
+            .collect(Collectors.joining(", "));
+    return text.isEmpty() ? "none" : text;
+  }
+
+  private static String loss(JsonNode loss) {
+    return "%s (squad %s): %s from %s; places: %d"
+        .formatted(
+            loss.path("agent").asString(),
+            loss.path("squad").asString(),
+            loss.path("cause").asString().replace('_', ' '),
+            loss.path("since").asString(),
+            loss.path("places").asInt());
   }
 
   private static void section(
@@ -62,7 +123,7 @@ final class StatusText {
     }
   }
 
-  private String rule(JsonNode rule) {
+  private static String rule(JsonNode rule) {
     long lost = rule.path("lost").asLong();
     String counts =
         COUNTS.stream()
@@ -91,10 +152,7 @@ final class StatusText {
             missing.size() > 1 ? "; and " + (missing.size() - 1) + " more" : "");
   }
 
-  private static String problem(JsonNode problem) {
-    return "%s: %s at %s: %s"
-        .formatted(
-            problem.path("agent").asString(),
+  static String problem(JsonNode problem) { return "%s at %s: %s".formatted(
             problem.path("cause").asString().replace('_', ' '),
             problem.path("at").asString(),
             problem.path("detail").asString());
@@ -123,6 +181,10 @@ final class StatusText {
     node.path("awaited").forEach(awaited -> notes.add(awaited.asString()));
     if (node.path("disk_full").asBoolean(false)) {
       notes.add("its disk is full, so it refuses evidence");
+    }
+    long offsetMs = node.path("clock_offset_ms").asLong(0);
+    if (Math.abs(offsetMs) >= 1000) {
+      notes.add("ITS CLOCK is %+d ms from the cluster's time".formatted(offsetMs));
     }
     if (node.has("agents_connected")) {
       notes.add(node.get("agents_connected").asInt() + " agents connected");

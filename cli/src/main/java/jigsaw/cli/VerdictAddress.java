@@ -1,5 +1,7 @@
 package jigsaw.cli;
 
+import jigsaw.client.ClusterClient;
+
 import jigsaw.files.InputException;
 import jigsaw.files.Times;
 import picocli.CommandLine.Parameters;
@@ -15,14 +17,8 @@ final class VerdictAddress {
   @Parameters(
       index = "2",
       paramLabel = "TIME",
-      description = "A time in the window: RFC 3339 or epoch milliseconds.")
+      description = "A time in the window: " + TimeOption.FORMS)
   private String time = "";
 
-  long timeMs() {
-    try {
-      return Times.parse(time);
-    } catch (IllegalArgumentException e) {
-      throw new InputException("TIME", 0, String.valueOf(e.getMessage()));
-    }
-  }
+  long timeMs(ClusterClient cluster) { return TimeOption.parse("TIME", time, cluster::nowMs); }
 }

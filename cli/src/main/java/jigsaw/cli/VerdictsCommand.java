@@ -1,5 +1,7 @@
 package jigsaw.cli;
 
+import java.util.stream.Collectors;
+
 import java.util.concurrent.Callable;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
@@ -31,7 +33,7 @@ final class VerdictsCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "T",
-      description = "Only windows that end after this time: RFC 3339 or epoch milliseconds.")
+      description = "Only windows that end after this time: " + TimeOption.FORMS)
   private String from = "";
 
   @Option(names = "--to", paramLabel = "T", description = "Only windows that begin before this.")
@@ -87,7 +89,20 @@ final class VerdictsCommand implements Callable<Integer> {
         record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
             ? describeUnavailable(record)
             : text.describe(codec.read(record).verdict());
-    return group.isEmpty() ? description : group + ": " + description;
+    return group.isEmpty() ? description : group + ": " + ofAgents(record, description); }
+
+  /** Such a roll-up covers only limits, so it must not read as all-clear. */
+  private static String ofAgents(JsonNode record, String description) {
+    String limits =
+        record.path("answer").asString().equals("clear")
+            ? "kept its own limits, %s to %s".formatted(record.path("from").asString(), record.path("to").asString())
+            : description;
+    int more = record.path("part_in_total").asInt() - record.path("part_in").size();
+    return record
+        .path("part_in")
+        .valueStream()
+        .map(at -> "%shas a part in the VIOLATION of %s at %s".formatted(Output.DETAIL, at.path("rule").asString(), at.path("place").asString()))
+        .collect(Collectors.joining("", limits, more > 0 ? Output.DETAIL + "and " + more + " more" : ""));
   }
 
   private static String describeUnavailable(JsonNode record) {

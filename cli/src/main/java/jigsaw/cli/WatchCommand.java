@@ -28,7 +28,9 @@ final class WatchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one JSON record a line, each with its cursor.")
   private boolean json;
 
-  @ArgGroup private Start start = new Start();
+  @Mixin private FeedFilter filter = new FeedFilter();
+
+ @ArgGroup private Start start = new Start();
 
   private static final class Start {
     @Option(names = "--from-start", description = "Begin with the mission's first record.")
@@ -44,11 +46,12 @@ final class WatchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
-    Map<Integer, VerdictText> byVersion = new HashMap<>();
+    filter.check(client.mission());
+ Map<Integer, VerdictText> byVersion = new HashMap<>();
     Output out = new Output();
     Consumer<FeedRecord> print =
-        record -> {
-          if (json) {
+        record -> { if (!filter.passes(record.verdict(), record.names())) { return; }
+ if (json) {
             out.data(record.json());
           } else {
             Mission mission = record.names().mission();

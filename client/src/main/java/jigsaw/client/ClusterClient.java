@@ -37,6 +37,11 @@ public final class ClusterClient {
   private final NodeRequests requests;
   private final Failover failover;
 
+  /** The times {@code [fromMs, toMs)}. */
+  public record Period(long fromMs, long toMs) {
+    public static final Period ALL = new Period(0, Mission.NO_END);
+  }
+
   /** A client that knows only the mission and placement that the cluster was made with. */
   public ClusterClient(ClusterFolder folder) {
     this(
@@ -153,6 +158,11 @@ public final class ClusterClient {
 
   /** The same for the numbers from one to another, both included. */
   public void evidence(int agent, long fromSeq, long toSeq, Consumer<String> lines) {
+    evidence(agent, fromSeq, toSeq, Period.ALL, lines);
+  }
+
+  /** The same, of the events that are stamped in a period. */
+  public void evidence(int agent, long fromSeq, long toSeq, Period period, Consumer<String> lines) {
     String name = mission.agents().get(agent).name();
     String[] lastLine = {"{\"seq\":" + (fromSeq - 1) + "}"};
     failover.ask(
@@ -172,7 +182,7 @@ public final class ClusterClient {
                   "from_seq",
                   Long.toString(next),
                   "to_seq",
-                  Long.toString(toSeq)),
+                  Long.toString(toSeq), "from", period.fromMs() == 0 ? "" : Long.toString(period.fromMs()), "to", period.toMs() == Mission.NO_END ? "" : Long.toString(period.toMs())),
               line -> {
                 lines.accept(line);
                 lastLine[0] = line;
@@ -184,13 +194,15 @@ public final class ClusterClient {
    * The same for every agent in turn. Each log's end costs a round between its replicas, so a few
    * are fetched at once.
    */
-  public void evidence(Consumer<String> lines) {
+  public void evidence(Consumer<String> lines) { evidence(Period.ALL, lines); }
+
+ public void evidence(Period period, Consumer<String> lines) {
     Deque<ReadAhead> fetching = new ArrayDeque<>();
     try {
       for (int next = 0; next < mission.agents().size() || !fetching.isEmpty(); ) {
         if (next < mission.agents().size() && fetching.size() < AGENTS_AHEAD) {
           int agent = next++;
-          fetching.add(new ReadAhead(own -> evidence(agent, own)));
+          fetching.add(new ReadAhead(own -> evidence(agent, 1, Long.MAX_VALUE, period, own)));
         } else {
           fetching.getFirst().drain(lines);
           fetching.removeFirst();
@@ -203,7 +215,16 @@ public final class ClusterClient {
 
   /** The document that {@code jigsaw status --json} prints. */
   public ObjectNode status() {
-    return new ClusterStatus(requests, roster).gather(failover);
+    return status(""); }
+
+  /** The same, with the state now narrowed to a region unless that is empty. */
+  public ObjectNode status(String region) {
+    return new ClusterStatus(requests, roster, region).gather(failover);
+  }
+
+  /** The cluster's time. */
+  public long nowMs() {
+    return document("time").path("now_ms").asLong();
   }
 
   /** One JSON document under /v1. The parameters are names and values in turn. */

@@ -24,9 +24,10 @@ final class ClusterStatus {
 
   private final NodeRequests requests;
   private final Roster roster;
+ private final String region;
   private @Nullable ObjectNode mission;
 
-  ClusterStatus(NodeRequests requests, Roster roster) {
+  ClusterStatus(NodeRequests requests, Roster roster, String region) { this.region = region;
     this.requests = requests;
     this.roster = roster;
   }
@@ -54,7 +55,7 @@ final class ClusterStatus {
   }
 
   private boolean fetchMission(int node) throws IOException {
-    ObjectNode answer = requests.get(node, NodeRequests.target("status"));
+    ObjectNode answer = requests.get(node, NodeRequests.target("status", "region", region));
     mission = answer;
     if (answer.path("shards").valueStream().anyMatch(s -> !s.path("available").asBoolean())) {
       throw new IOException("it cannot reach every shard");

@@ -144,7 +144,7 @@ public final class NodeProcess {
             node::groups,
             node::groupStatuses,
             node.administration(),
-            System::currentTimeMillis),
+            host.clock()),
         data);
   }
 

@@ -153,8 +153,7 @@ class OperatorTest {
   void theApiAnswersAsItsDescriptionSays() throws Exception {
     Map<String, String> required =
         Map.of(
-            "agent",
-            "scout",
+            "agent", "scout", "name", "scout",
             "rule",
             "jigsaw",
             "place",

@@ -1,5 +1,9 @@
 package jigsaw.operator.explain;
 
+import jigsaw.core.verdict.Evidence;
+import jigsaw.operator.status.Moment;
+import java.util.Optional;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,25 +74,68 @@ public final class Explainer {
     return new VerdictJson(cluster.mission()).read(lines.getFirst()).verdict();
   }
 
-  public ObjectNode explain(Verdict verdict, Situation situation, Page page) {
-    ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
+  public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) { ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
     Reasons reasons = new Reasons(rulebook, verdict);
     ArrayNode blockers = document.putArray("blockers");
     for (Missing missing : verdict.missing()) {
       Coverage coverage = situation.agents().get(missing.agent());
       ObjectNode blocker = FleetPicture.agent(mission, coverage).setAll(json.toJson(missing));
-      blockers.add(blocker.put("why", reasons.blocks(coverage, missing)));
+      boolean onTime = missing.cause() == Missing.Cause.SILENT && coverage.sealedThroughMs() >= Moment.of(mission, nowMs).toMs();
+      String why = onTime ? "it is on time, and its marker for this window is not due yet" : reasons.blocks(coverage, missing);
+      blockers.add(blocker.put("on_time", onTime).put("why", why));
     }
     long total =
         switch (verdict.answer()) {
-          case VIOLATION -> addEvents(verdict, page, document);
-          case CLEAR -> addAgents(verdict, situation, page, document);
+          case VIOLATION -> addProof(verdict, page, document);
+          case CLEAR -> verdict.contradicted() ? addContradiction(verdict, page, document) : addAgents(verdict, situation, page, document);
           case UNKNOWN -> 0;
         };
     long next = page.offset() + page.limit();
     return document
         .put("total", total)
         .put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
+  private long addProof(Verdict violation, Page page, ObjectNode document) {
+    long total = addEvents(violation, page, document);
+    Optional<Measure.Result> measure = page.offset() == 0 ? new Measure(rulebook, cluster).of(violation) : Optional.empty();
+    measure.ifPresent(
+        found -> {
+          document.set("measure", found.toJson());
+          for (JsonNode piece : document.path("events")) {
+            JsonNode event = piece.path("event");
+            if (event.path("seq").asLong() == found.offendingSeq()
+                && event.path("agent").asString().equals(json.placeName(violation.rule(), violation.place()))) {
+              ((ObjectNode) piece).put("offending", true);
+            }
+          }
+        });
+    return total;
+  }
+
+  /** The events that proved a Clear wrong are in the limits records that name it. */
+  private long addContradiction(Verdict clear, Page page, ObjectNode document) {
+    ArrayNode records = document.putArray("contradicted_by");
+    List<EventRange> events = new ArrayList<>();
+    boolean whole =
+        cluster.verdicts(
+            new VerdictQuery(Names.LIMITS, "", "", "", ""),
+            line -> {
+              Verdict record = json.read(line).verdict();
+              if (record.contradicts().stream().anyMatch(about -> overlap(about, clear.subject()))) {
+                records.add(json.toJson(record, null));
+                events.addAll(record.events());
+              }
+            });
+    if (!whole) {
+      throw new UnreachableException("a shard that may hold the events cannot be reached");
+    }
+    return addProof(
+        Verdict.violation(clear.subject(), Evidence.COMPLETE, EventRange.joined(events), List.of()), page, document);
+  }
+
+  private static boolean overlap(Verdict.Subject one, Verdict.Subject other) {
+    return one.rule() == other.rule() && one.place() == other.place() && one.fromMs() < other.toMs() && other.fromMs() < one.toMs();
   }
 
   private long addEvents(Verdict verdict, Page page, ObjectNode document) {
@@ -135,7 +182,7 @@ public final class Explainer {
             .toList());
   }
 
-  private static boolean emitsInside(JsonNode event, Rule rule, int zone) {
+  static boolean emitsInside(JsonNode event, Rule rule, int zone) {
     return event.path("type").asString().equals("emit")
         && event.has("lat")
         && rule.places()

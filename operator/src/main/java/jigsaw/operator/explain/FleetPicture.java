@@ -68,7 +68,7 @@ public final class FleetPicture {
   }
 
   /** An agent, how far it is sealed, and its last sealed fix. */
-  static ObjectNode agent(Mission mission, Coverage coverage) {
+  public static ObjectNode agent(Mission mission, Coverage coverage) {
     AgentSpec spec = mission.agents().get(coverage.agent());
     ObjectNode json =
         Json.MAPPER.createObjectNode().put("agent", spec.name()).put("squad", spec.squad());

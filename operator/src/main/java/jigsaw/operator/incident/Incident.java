@@ -84,6 +84,14 @@ public record Incident(
     return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, course);
   }
 
+  public static ObjectNode countByKind(List<Incident> incidents) {
+    ObjectNode counts = Json.MAPPER.createObjectNode();
+    for (Kind kind : Kind.values()) {
+      counts.put(Json.word(kind), incidents.stream().filter(one -> one.kind == kind).count());
+    }
+    return counts;
+  }
+
   public long foundMs() {
     return course.foundMs;
   }

@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import java.util.function.LongSupplier;
+
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -28,12 +30,13 @@ final class AdminEndpoints {
   private static final long MAX_CLOCK_GAP_MS = 5000;
 
   /**
-   * These count from this node's clock unless they name a time, and Clears may come to rest on it.
+   * These count from the cluster's time unless they name a time, and Clears may come to rest on it.
    */
   private static final Set<String> TIMED =
       Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
 
   private final Administration administration;
+ private final LongSupplier clockMs;
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
   interface Action {
@@ -48,7 +51,7 @@ final class AdminEndpoints {
     Administration.Change read(JsonNode body);
   }
 
-  AdminEndpoints(Administration administration) {
+  AdminEndpoints(Administration administration, LongSupplier clockMs) { this.clockMs = clockMs;
     this.administration = administration;
   }
 
@@ -95,8 +98,8 @@ final class AdminEndpoints {
     };
   }
 
-  private static void requireSameClock(long sendersMs) {
-    long gapMs = System.currentTimeMillis() - sendersMs;
+  private void requireSameClock(long sendersMs) {
+    long gapMs = clockMs.getAsLong() - sendersMs;
     if (Math.abs(gapMs) > MAX_CLOCK_GAP_MS) {
       throw ApiException.unavailable(
           "its clock is %d s %s yours; set the wrong one right"
@@ -114,7 +117,7 @@ final class AdminEndpoints {
   }
 
   private ObjectNode rehearse(Administration.Change change) {
-    Outcome outcome = change.applyTo(administration.current(), System.currentTimeMillis());
+    Outcome outcome = change.applyTo(administration.current(), clockMs.getAsLong());
     ObjectNode document = Json.MAPPER.createObjectNode().put("dry_run", true);
     outcome.changes().forEach(document.putArray("changes")::add);
     return document;

@@ -1,5 +1,8 @@
 package jigsaw.server.http;
 
+import java.util.concurrent.CompletionException;
+import java.util.Objects;
+
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.util.concurrent.TimeoutException;
@@ -25,6 +28,7 @@ final class ApiException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case ApiException known -> known;
+ case CompletionException wrapped when wrapped.getCause() != null -> of(Objects.requireNonNull(wrapped.getCause()));
       case UnavailableException _, UnreachableException _, TimeoutException _ ->
           unavailable(message);
       case RefusedException _ -> notFound(message);

@@ -23,7 +23,9 @@ import jigsaw.squad.EvidencePage;
 final class EvidenceEndpoint {
   private static final EvidencePage NO_MORE = new EvidencePage.Events(List.of());
 
-  private final Mission mission;
+  private static final long SEEK_STEP = 1000;
+
+ private final Mission mission;
   private final Selections selections;
   private final NodeServices.EvidencePages pages;
   private final NodeServices.MarkerPages markerPages;
@@ -38,7 +40,7 @@ final class EvidenceEndpoint {
   }
 
   void evidence(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "agent", "log", "from_seq", "to_seq");
+    Parameters parameters = new Parameters(request, "agent", "log", "from_seq", "to_seq", "from", "to");
     String name = parameters.text("agent");
     if (name.isEmpty()) {
       throw ApiException.badRequest("the parameter 'agent' is needed");
@@ -49,8 +51,13 @@ final class EvidenceEndpoint {
       throw ApiException.badRequest("from_seq: events are numbered from 1");
     }
     long toSeq = parameters.parse("to_seq", Long::parseLong, Long.MAX_VALUE);
+    long fromMs = selections.time(parameters, "from", 0);
+    long toMs = selections.time(parameters, "to", Mission.NO_END);
+    if (toMs <= fromMs) {
+      throw ApiException.badRequest("'to' must be later than 'from'");
+    }
     long records = 0;
-    EvidencePage page = page(agent, fromSeq, toSeq, reply);
+    EvidencePage page = page(agent, seek(agent, fromSeq, toSeq, fromMs, reply), toSeq, reply);
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     while (!page.equals(NO_MORE)) {
       long lastSeq = toSeq;
@@ -60,13 +67,15 @@ final class EvidenceEndpoint {
         lastSeq = last;
       } else if (page instanceof EvidencePage.Events(List<Event> events)) {
         for (Event event : events) {
-          trace.writeEvidence(agent, event);
+          if (event.timeMs() >= fromMs && event.timeMs() < toMs) {
+            trace.writeEvidence(agent, event);
+            records++;
+          }
         }
         trace.flush();
-        records += events.size();
-        lastSeq = events.getLast().seq();
+        lastSeq = events.getFirst().timeMs() >= toMs ? toSeq : events.getLast().seq();
       }
-      page = page(agent, lastSeq + 1, toSeq, reply);
+      page = lastSeq == toSeq ? NO_MORE : page(agent, lastSeq + 1, toSeq, reply);
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
   }
@@ -120,6 +129,30 @@ final class EvidenceEndpoint {
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  /**
+   * A number before which all events are earlier than the time, found by bisection. It rests on
+   * the agent's clock never having run backwards.
+   */
+  private long seek(int agent, long fromSeq, long toSeq, long timeMs, Reply reply)
+      throws IOException {
+    long low = fromSeq;
+    long high = timeMs == 0 ? low : Math.min(toSeq, Long.MAX_VALUE / 4);
+    for (long step = SEEK_STEP; high - low > SEEK_STEP; step = Math.min(2 * step, high)) {
+      long probe = low + Math.min(step, (high - low) / 2);
+      EvidencePage page = page(agent, probe, high, reply);
+      while (page instanceof EvidencePage.Expired expired) {
+        page = page(agent, expired.last() + 1, high, reply);
+      }
+      List<Event> events = ((EvidencePage.Events) page).events();
+      if (!events.isEmpty() && events.getFirst().timeMs() < timeMs) {
+        low = events.getFirst().seq();
+      } else {
+        high = probe;
+      }
+    }
+    return low;
   }
 
   /** An agent that was enrolled again has several logs. Its latest is meant unless one is named. */

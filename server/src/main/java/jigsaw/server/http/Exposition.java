@@ -1,35 +1,42 @@
 package jigsaw.server.http;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.io.IOException;
 
-/** Prometheus's text format, version 0.0.4. */
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+
+/** One scrape's metrics. */
 final class Exposition {
-  static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final String PREFIX = "jigsaw_";
 
-  private final Map<String, StringBuilder> families = new LinkedHashMap<>();
+  private final PrometheusRegistry registry = new PrometheusRegistry();
 
-  /**
-   * Adds a sample. A name that ends in _total is a counter. Labels are names and values in turn.
-   */
-  void add(String name, Number value, String... labels) {
-    String type = name.endsWith("_total") ? "counter" : "gauge";
-    StringBuilder lines =
-        families.computeIfAbsent(
-            name, _ -> new StringBuilder("# TYPE jigsaw_" + name + " " + type + "\n"));
-    lines.append("jigsaw_").append(name);
-    for (int i = 0; i < labels.length; i += 2) {
-      String text = labels[i + 1].replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
-      lines.append(i == 0 ? '{' : ',').append(labels[i]).append("=\"").append(text).append('"');
-    }
-    lines.append(labels.length > 0 ? "} " : " ").append(value).append('\n');
+  Gauge gauge(String name, String help, String... labels) {
+    return Gauge.builder().name(PREFIX + name).help(help).labelNames(labels).register(registry);
   }
 
-  void add(String name, boolean value, String... labels) {
-    add(name, value ? 1 : 0, labels);
+  void gauge(String name, String help, double value) {
+    gauge(name, help).set(value);
   }
 
-  String text() {
-    return String.join("", families.values());
+  void flag(String name, String help, boolean value) {
+    gauge(name, help, value ? 1 : 0);
+  }
+
+  /** The name gets {@code _total} after it. */
+  void counter(String name, String help, double total) {
+    Counter.builder().name(PREFIX + name).help(help).register(registry).inc(total);
+  }
+
+  void add(Collector lasting) {
+    registry.register(lasting);
+  }
+
+  void send(Reply reply) throws IOException {
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    writer.write(reply.begin(writer.getContentType()), registry.scrape());
   }
 }

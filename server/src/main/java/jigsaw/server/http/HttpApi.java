@@ -36,7 +36,8 @@ public final class HttpApi implements AutoCloseable {
   private static final int MAX_QUERY_READERS = 100;
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
-  private final Javalin javalin;
+  private final VerdictDelays delays = new VerdictDelays();
+ private final Javalin javalin;
   private final Thread diskSampler;
   private final OperatorEndpoints operator;
 
@@ -47,9 +48,8 @@ public final class HttpApi implements AutoCloseable {
         Derived.ofMission(
             services.administration()::current,
             mission -> new Selections(mission, services.clusterTimeMs()));
-    operator =
-        new OperatorEndpoints(
-            node, services, selections, _ -> {}, new FileDisk(node.data().resolve("operator")));
+    operator = new OperatorEndpoints(
+            node, services, selections, delays, new FileDisk(node.data().resolve("operator")));
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current, now -> new Tokens(node.tokens(now.settings())));
@@ -65,7 +65,7 @@ public final class HttpApi implements AutoCloseable {
               config.http.compressionStrategy = CompressionStrategy.NONE;
               config.jetty.addConnector((server, http) -> connector(server, http, node));
               config.routes.before("/v1/*", request -> tokens.get().admit(request));
-              route(config, node, services, selections, tokens, operator, disk);
+              route(config, node, services, selections, tokens, disk);
               config.routes.post("/v1/backup", request -> Reply.serve(request, backup::backup));
               config.routes.exception(HttpResponseException.class, HttpApi::fail);
               config.routes.exception(Exception.class, HttpApi::fail);
@@ -91,13 +91,12 @@ public final class HttpApi implements AutoCloseable {
     javalin.stop();
   }
 
-  private static void route(
+  private void route(
       JavalinConfig config,
       NodeFolder node,
       NodeServices services,
       Supplier<Selections> selections,
       Supplier<Tokens> tokens,
-      OperatorEndpoints operator,
       DiskForecast disk) {
     MissionQueries queries = services.queries();
     Administration administration = services.administration();
@@ -111,7 +110,8 @@ public final class HttpApi implements AutoCloseable {
         new Derived<>(
             current,
             now -> new NodeEndpoints(node.name(), now.mission(), roster.get(), services, disk));
-    AdminEndpoints admin = new AdminEndpoints(administration);
+    AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
+ Overviews overviews = new Overviews(services, operator.desk());
     ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
         (path, endpoint) -> {
@@ -119,7 +119,7 @@ public final class HttpApi implements AutoCloseable {
           config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
         };
     get.accept("/v1/health", () -> self.get()::health);
-    MonitoringEndpoints monitoring = new MonitoringEndpoints(node.index(), services, disk);
+    MonitoringEndpoints monitoring = new MonitoringEndpoints(node.index(), services, disk, operator.desk(), overviews, delays);
     get.accept("/v1/ready", () -> monitoring::ready);
     get.accept("/v1/metrics", () -> monitoring::node);
     get.accept("/v1/metrics/mission", () -> monitoring::mission);
@@ -135,12 +135,13 @@ public final class HttpApi implements AutoCloseable {
         () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
     get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
     get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
-    get.accept(
-        "/v1/status",
-        () ->
-            new MissionStatusEndpoint(
-                    current.get().mission(), current.get().placement(), queries, json.get())
-                ::status);
+    Supplier<MissionStatusEndpoint> status = () -> new MissionStatusEndpoint(current.get().mission(), current.get().placement(), overviews, selections.get(), json.get());
+ get.accept("/v1/status", () -> status.get()::status);
+ get.accept("/v1/overview", () -> status.get()::overview);
+ AgentEndpoints agents = new AgentEndpoints(services, selections, operator.client(), json, overviews);
+ get.accept("/v1/agents", () -> agents::agents);
+ get.accept("/v1/agent", () -> agents::agent);
+ get.accept("/v1/contacts", () -> agents::contacts);
     get.accept("/v1/configuration", () -> admin::configuration);
     GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
     get.accept("/v1/gate", () -> gate::waiting);

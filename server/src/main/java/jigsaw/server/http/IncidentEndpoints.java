@@ -41,7 +41,7 @@ final class IncidentEndpoints {
             .filter(wanted)
             .toList();
     ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
-    document.set("open", countByKind(all.stream().filter(notes::isOpen).toList()));
+    document.set("open", Incident.countByKind(all.stream().filter(notes::isOpen).toList()));
     reply.document(paging.put(chosen, notes::describe, "incidents", document));
   }
 
@@ -52,13 +52,7 @@ final class IncidentEndpoints {
         "incident");
   }
 
-  static ObjectNode countByKind(List<Incident> incidents) {
-    ObjectNode counts = Json.MAPPER.createObjectNode();
-    for (Incident.Kind kind : Incident.Kind.values()) {
-      counts.put(Json.word(kind), incidents.stream().filter(one -> one.kind() == kind).count());
-    }
-    return counts;
-  }
+  
 
   private Predicate<Incident> filter(Parameters parameters, Acknowledgements notes) {
     Set<Incident.Kind> kinds = parameters.choices("kind", Incident.Kind.class);

@@ -15,25 +15,34 @@ import jigsaw.mission.query.MissionStatus;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The mission so far: each rule's roll-up, the blockers and the shards. */
+/** The state now, and the mission so far: each rule's roll-up, the blockers and the shards. */
 final class MissionStatusEndpoint {
   private final Mission mission;
   private final Placement placement;
-  private final MissionQueries queries;
+  private final Overviews overviews;
+ private final Selections selections;
   private final VerdictJson json;
 
   MissionStatusEndpoint(
-      Mission mission, Placement placement, MissionQueries queries, VerdictJson json) {
+      Mission mission, Placement placement, Overviews overviews, Selections selections, VerdictJson json) {
     this.mission = mission;
     this.placement = placement;
-    this.queries = queries;
+    this.overviews = overviews; this.selections = selections;
     this.json = json;
   }
 
+  void overview(Context request, Reply reply) throws IOException {
+    String region = selections.region(new Parameters(request, "region"));
+    reply.document(reply.awaitDocument(overviews.get()).now().describe(region));
+  }
+
   void status(Context request, Reply reply) throws IOException {
-    MissionStatus status = reply.awaitDocument(queries.status());
+    String region = selections.region(new Parameters(request, "region"));
+    Overviews.Whole whole = reply.awaitDocument(overviews.get());
+    MissionStatus status = whole.soFar();
     ObjectNode document = Json.MAPPER.createObjectNode().put("mission", mission.name());
-    document.put("answer", answerOf(status.rules()));
+    document.set("now", whole.now().describe(region));
+ document.put("answer", answerOf(status.rules()));
     document.putArray("rules").addAll(status.rules().stream().map(this::rule).toList());
     document.putArray("blockers").addAll(status.blockers().stream().map(this::blocker).toList());
     document.putArray("shards").addAll(status.shards().stream().map(this::shard).toList());

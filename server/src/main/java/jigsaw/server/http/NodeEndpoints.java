@@ -80,17 +80,20 @@ final class NodeEndpoints {
     ArrayNode problems = document.putArray("problems");
     for (AgentStatus agent : tier.agents()) {
       for (Problem problem : agent.problems()) {
-        problems
-            .addObject()
-            .put("agent", mission.agents().get(agent.agent()).name())
-            .put("cause", Json.word(problem.cause()))
-            .put("detail", problem.detail())
-            .put("at", Times.format(problem.atMs()));
+        problems.add(toJson(problem).put("agent", mission.agents().get(agent.agent()).name()));
       }
     }
     ObjectNode counters = document.putObject("counters");
     new TreeMap<>(tier.counters()).forEach(counters::put);
     reply.document(document);
+  }
+
+  static ObjectNode toJson(Problem problem) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("cause", Json.word(problem.cause()))
+        .put("detail", problem.detail())
+        .put("at", Times.format(problem.atMs()));
   }
 
   private ObjectNode describe(List<String> awaited) {
@@ -101,7 +104,8 @@ final class NodeEndpoints {
     NodeChanges.drained(known).stream()
         .map(node -> known.placement().nodes().get(node).name())
         .forEach(document.putArray("drained")::add);
-    document.set("process", ProcessFigures.now());
+    document.put("clock_offset_ms", services.clock().machineMs() - services.clock().nowMs());
+ document.set("process", ProcessFigures.now());
     return document;
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.host.WallClock;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,7 +35,9 @@ public record NodeServices(
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
     Administration administration,
-    LongSupplier clusterTimeMs) {
+    WallClock clock) {
+ LongSupplier clusterTimeMs() { return clock::nowMs; }
+
   /** Reads an agent's durable events. */
   public interface EvidencePages {
     CompletableFuture<EvidencePage> from(int agent, long seq);

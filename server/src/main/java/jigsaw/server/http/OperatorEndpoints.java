@@ -46,7 +46,9 @@ final class OperatorEndpoints implements AutoCloseable {
   private final Supplier<Explainer> explainer;
   private final LongSupplier clockMs;
   private final String self;
-  private final IncidentDesk desk;
+  private final Batched<ObjectNode> situation;
+ private final Batched<ObjectNode> status;
+ private final IncidentDesk desk;
   private final Dispatcher dispatcher;
   private final List<Thread> threads;
 
@@ -73,7 +75,10 @@ final class OperatorEndpoints implements AutoCloseable {
                     node.tokens(now.settings()).read()));
     explainer =
         new Derived<>(current, now -> new Explainer(new Rulebook(now.mission()), cluster.get()));
-    Supplier<Acknowledgements> notes =
+    status = new Batched<>(() -> cluster.get().status());
+ situation = new Batched<>(() -> { Situation found = queries.situation().join();
+   return FleetPicture.situation(current.get().mission(), names.get(), found, clockMs.getAsLong()); });
+ Supplier<Acknowledgements> notes =
         new Derived<>(current, now -> new Acknowledgements(now.audit()));
     desk = new IncidentDesk(queries, () -> current.get().mission(), names, notes, clockMs, disk);
     dispatcher = new Dispatcher(node.index(), desk, current, cluster, clockMs, disk);
@@ -131,14 +136,10 @@ final class OperatorEndpoints implements AutoCloseable {
   }
 
   void situation(Context request, Reply reply) throws IOException {
-    Situation situation = reply.awaitDocument(queries.situation());
-    reply.document(
-        FleetPicture.situation(
-            current.get().mission(), names.get(), situation, clockMs.getAsLong()));
-  }
+    reply.document(reply.awaitDocument(situation.get())); }
 
   void cluster(Context request, Reply reply) throws IOException {
-    reply.document(reply.awaitDocument(inBackground(() -> cluster.get().status())));
+    reply.document(reply.awaitDocument(status.get()));
   }
 
   void alerts(Context request, Reply reply) throws IOException {
@@ -170,10 +171,9 @@ final class OperatorEndpoints implements AutoCloseable {
                         queries
                             .situation()
                             .thenCompose(
-                                situation ->
-                                    inBackground(
+                                found -> inBackground(
                                         () ->
-                                            explainer.get().explain(verdict, situation, page))))));
+                                            explainer.get().explain(verdict, found, page, clockMs.getAsLong()))))));
   }
 
   static <T> CompletableFuture<T> inBackground(Supplier<T> work) {

@@ -123,7 +123,10 @@ final class Reply {
 
   /** Waits without writing anything. */
   static <T> T awaitSilently(CompletableFuture<T> part) {
-    return poll(part, SILENT_PATIENCE_MS).orElseThrow(Reply::tooSlow);
+    return awaitSilently(part, SILENT_PATIENCE_MS); }
+
+  static <T> T awaitSilently(CompletableFuture<T> part, long patienceMs) {
+    return poll(part, patienceMs).orElseThrow(Reply::tooSlow);
   }
 
   private static <T> Optional<T> poll(CompletableFuture<T> part, long timeoutMs) {

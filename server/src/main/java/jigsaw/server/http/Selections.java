@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.query.Rollup;
+
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -66,20 +68,30 @@ final class Selections {
   }
 
   String region(Parameters parameters) {
-    return known(parameters, "region", regions);
+    return known("region", parameters.text("region"), regions);
   }
 
   String squad(Parameters parameters) {
-    return known(parameters, "squad", squads);
+    return known("squad", parameters.text("squad"), squads);
   }
 
   String placeOrSquad(Parameters parameters) {
     String name = parameters.text("place");
-    return squads.contains(name) ? name : known(parameters, "place", everyPlace);
+    return squads.contains(name) ? name : known("place", name, everyPlace);
   }
 
-  private static String known(Parameters parameters, String what, Set<String> all) {
-    String name = parameters.text(what);
+  /** The one squad, region or agent that a roll-up is narrowed to, or empty. */
+  String group(Rollup.Level level, Parameters parameters) {
+    String name = parameters.text("name");
+    return switch (level) {
+      case SQUAD -> known("squad", name, squads);
+      case REGION -> known("region", name, regions);
+      case AGENT -> name.isEmpty() ? name : names.agent(agentNamed(name));
+      case RULE, MISSION -> known("squad, region or agent", name, Set.of());
+    };
+  }
+
+  private static String known(String what, String name, Set<String> all) {
     if (!name.isEmpty() && !all.contains(name)) {
       throw ApiException.notFound(Spelling.unknown(what, name, all));
     }

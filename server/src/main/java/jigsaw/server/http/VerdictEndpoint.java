@@ -29,18 +29,18 @@ final class VerdictEndpoint {
 
   void verdicts(Context request, Reply reply) throws IOException {
     Parameters parameters =
-        new Parameters(request, "rule", "place", "from", "to", "rollup", "missing");
+        new Parameters(request, "rule", "place", "from", "to", "rollup", "name", "missing");
     Selection selection =
         switch (parameters.text("missing")) {
           case "", "true" -> selections.from(parameters);
           case "false" -> selections.from(parameters).withBlockersTo(0);
           default -> throw ApiException.badRequest("missing must be true or false");
         };
-    if (parameters.text("rollup").isEmpty()) {
-      scan(selection, reply);
+    if (parameters.text("rollup").isEmpty()) { if (!parameters.text("name").isEmpty()) { throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent"); }
+ scan(selection, reply);
     } else {
-      rollUp(
-          parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE), selection, reply);
+      Rollup.Level level = parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE);
+ rollUp(level, selections.group(level, parameters), selection, reply);
     }
   }
 
@@ -64,17 +64,34 @@ final class VerdictEndpoint {
     end(reply, records, unavailable);
   }
 
-  private void rollUp(Rollup.Level level, Selection selection, Reply reply) throws IOException {
+  private void rollUp(Rollup.Level level, String name, Selection selection, Reply reply) throws IOException {
     boolean ofAgents = level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
     if (ofAgents && (selection.rule() != Selection.EVERY_RULE || !selection.place().isEmpty())) {
       throw ApiException.badRequest(
           "a roll-up by squad, region or agent takes no rule and no place");
     }
-    List<Rollup> rollups = reply.await(queries.rollups(level, selection));
-    for (Rollup rollup : rollups) {
-      reply.line(toJson(rollup).toString());
+    List<Rollup> rollups =
+        reply.await(queries.rollups(level, selection)).stream()
+            .filter(rollup -> name.isEmpty() || rollup.name().equals(name))
+            .toList();
+    Involvement involvement = new Involvement(json, level);
+    if (ofAgents) {
+      VerdictScan scan = queries.verdicts(selection.withBlockersTo(0));
+      VerdictScan.Page page;
+      do {
+        page = reply.await(scan.next());
+        involvement.add(page);
+      } while (!page.last());
     }
-    end(reply, rollups.size(), rollups.stream().filter(Rollup::unavailable).count());
+    for (Rollup rollup : rollups) {
+      ObjectNode record = toJson(rollup);
+      if (ofAgents) {
+        involvement.addTo(record, rollup);
+      }
+      reply.line(record.toString());
+    }
+    long unavailable = rollups.stream().filter(Rollup::unavailable).count();
+    end(reply, rollups.size(), Math.max(unavailable, involvement.isWhole() ? 0 : 1));
   }
 
   private ObjectNode toJson(Rollup rollup) {

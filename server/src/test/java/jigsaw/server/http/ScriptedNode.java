@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.host.WallClock;
+
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,7 +66,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         List::of,
         () -> groups,
         this,
-        System::currentTimeMillis);
+        new WallClock(System::currentTimeMillis, System::nanoTime));
   }
 
   @Override

@@ -1,0 +1,24 @@
+package jigsaw.cli;
+
+import java.util.ArrayList;
+import jigsaw.client.ClusterClient;
+import java.util.function.Consumer;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads a paged list of the API to its end. */
+final class Pages {
+  private Pages() {}
+
+  /** The parameters are names and values in turn. */
+  static void forEach(
+      ClusterClient client, String path, List<String> parameters, Consumer<ObjectNode> pages) {
+    for (long offset = 0; offset >= 0; ) {
+      List<String> all = new ArrayList<>(parameters);
+      all.addAll(List.of("offset", Long.toString(offset), "limit", "20000"));
+      ObjectNode page = client.document(path, all.toArray(String[]::new));
+      pages.accept(page);
+      offset = page.hasNonNull("next_offset") ? page.path("next_offset").asLong() : -1;
+    }
+  }
+}

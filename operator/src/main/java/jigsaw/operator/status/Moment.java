@@ -1,0 +1,31 @@
+package jigsaw.operator.status;
+
+import jigsaw.core.spec.Mission;
+import jigsaw.mission.query.Selection;
+
+/**
+ * What "now" means for verdicts: the latest window whose markers should have come.
+ *
+ * @param toMs that window's end; no later than the mission's start if there is none yet
+ */
+public record Moment(Mission mission, long nowMs, long toMs) {
+  private static final long GRACE_MS = 2000;
+
+  public static Moment of(Mission mission, long nowMs) {
+    long endedMs = mission.startOf(mission.windowOf(nowMs - GRACE_MS));
+    return new Moment(mission, nowMs, Math.min(endedMs, mission.endOf(mission.lastWindow())));
+  }
+
+  public long fromMs() {
+    return toMs - mission.windowMs();
+  }
+
+  /** That window and the later ones that have begun, with the blockers of none. */
+  public Selection selection() {
+    return new Selection(Selection.EVERY_RULE, "", fromMs(), Mission.NO_END).withBlockersTo(0);
+  }
+
+  boolean isIn(long spanFromMs, long spanToMs) {
+    return spanFromMs < toMs && fromMs() < spanToMs;
+  }
+}

@@ -1,0 +1,208 @@
+package jigsaw.operator.status;
+
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.verdict.Answer;
+import java.util.ArrayList;
+import tools.jackson.databind.node.ArrayNode;
+import java.util.function.BiConsumer;
+import jigsaw.operator.incident.Causes;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import jigsaw.core.verdict.Evidence;
+import java.util.HashMap;
+import jigsaw.operator.incident.Incident;
+import jigsaw.files.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.spec.Mission;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.files.Names;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Objects;
+import jigsaw.mission.query.Rollup;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.files.Times;
+import java.util.TreeMap;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.client.VerdictQuery;
+import jigsaw.mission.query.VerdictScan;
+
+/**
+ * Answers "is everything all right now?": each rule's state in the latest window, what is open, and
+ * whom to chase. Older windows count only through their open incidents.
+ *
+ * @param scan the pages of {@link Moment#selection}
+ * @param limits the same windows, rolled up by agent
+ * @param open null if this node's incidents are not current
+ */
+public record Overview(
+    Moment moment,
+    Regions regions,
+    List<VerdictScan.Page> scan,
+    List<Rollup> limits,
+    List<MissionStatus.Blocker> blockers,
+    @Nullable List<Incident> open) {
+
+  /** What a place, or for limits an agent, is in now. The first that applies counts. */
+  public enum State {
+    VIOLATION,
+    CONTRADICTED,
+    UNAVAILABLE,
+    UNKNOWN,
+    LOST,
+    CLEAR
+  }
+
+  /** {@code region} is empty for the whole mission. */
+  public ObjectNode describe(String region) {
+    Mission mission = moment.mission();
+    ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", moment.nowMs());
+    document.put("region", region.isEmpty() ? null : region);
+    
+    document.put("phase", !hasWindow() ? "not_begun" : moment.nowMs() < mission.endsMs() ? "running" : "ended");
+    document.put("from", Times.format(moment.fromMs())).put("to", Times.format(moment.toMs()));
+    Map<String, Collection<State>> rules = states(region);
+    document.put("answer", answerOf(rules.values().stream().flatMap(Collection::stream).toList()));
+    List<Incident> own =
+        Objects.requireNonNullElse(open, List.<Incident>of()).stream()
+            .filter(one -> region.isEmpty() || one.concerns(List.of(region)))
+            .toList();
+    ArrayNode rows = document.putArray("rules");
+    rules.forEach(
+        (rule, states) -> {
+          ObjectNode row = rows.addObject().put("rule", rule).put("answer", answerOf(states));
+          for (State state : State.values()) {
+            row.put(Json.word(state), Collections.frequency(states, state));
+          }
+          long incidents = own.stream().filter(one -> one.rule().equals(rule)).count();
+          row.put("open_incidents", open == null ? null : Long.valueOf(incidents));
+        });
+    document.set("open", open == null ? null : Incident.countByKind(own));
+    addChase(region, document.putArray("chase"));
+    addLosses(region, document.putArray("lost"));
+    return document;
+  }
+
+  /** For each rule by name, and last for limits, the state of each place in force. */
+  private Map<String, Collection<State>> states(String region) {
+    Mission mission = moment.mission();
+    Map<String, Map<String, State>> byRule = new LinkedHashMap<>();
+    mission.rules().forEach(rule -> byRule.put(rule.name(), new HashMap<>()));
+    BiConsumer<Verdict.Subject, State> note =
+        (about, state) -> {
+          RuleSpec rule = mission.rules().get(about.rule());
+          Objects.requireNonNull(byRule.get(rule.name()))
+              .merge(rule.places().get(about.place()).name(), state, Overview::worse);
+        };
+    for (VerdictScan.Page page : scan) {
+      for (Verdict one : page.verdicts()) {
+        boolean counts = one.answer() == Answer.VIOLATION || moment.isIn(one.fromMs(), one.toMs());
+        if (one.rule() != Verdict.LIMITS && counts && regions.concerns(region, one)) {
+          note.accept(one.subject(), stateOf(one.answer(), one.evidence(), one.contradicted()));
+        }
+      }
+      // An agent of the region could have a part in any verdict that cannot be read.
+      page.unavailable().stream()
+          .filter(about -> about.rule() != Verdict.LIMITS)
+          .forEach(about -> note.accept(about, State.UNAVAILABLE));
+    }
+    byRule.values().removeIf(places -> places.isEmpty() && hasWindow());
+    byRule.put(Names.LIMITS, agentStates(region));
+    Map<String, Collection<State>> states = new LinkedHashMap<>();
+    byRule.forEach((rule, places) -> states.put(rule, places.values()));
+    return states;
+  }
+
+  private boolean hasWindow() {
+    return moment.toMs() > moment.mission().startsMs();
+  }
+
+  private Map<String, State> agentStates(String region) {
+    Names names = new Names(moment.mission());
+    Map<String, State> agents = new HashMap<>();
+    for (Rollup run : limits) {
+      boolean broken = run.answer() == Answer.VIOLATION;
+      if ((broken || run.unavailable() || moment.isIn(run.fromMs(), run.toMs()))
+          && regions.holds(region, names.agentNamed(run.name()))) {
+        State state =
+            run.unavailable() && !broken
+                ? State.UNAVAILABLE
+                : stateOf(run.answer(), run.evidence(), false);
+        agents.merge(run.name(), state, Overview::worse);
+      }
+    }
+    return agents;
+  }
+
+  private void addChase(String region, ArrayNode rows) {
+    for (MissionStatus.Blocker blocker : blockers) {
+      if (regions.holds(region, blocker.agent())) {
+        blocker.missing().stream()
+            .filter(missing -> Causes.isAwaited(missing.cause()))
+            .findFirst()
+            .ifPresent(missing -> rows.add(row(missing, blocker.places())));
+      }
+    }
+  }
+
+  /** The agents whose lost evidence keeps places Unknown now. Nobody can be chased for it. */
+  private void addLosses(String region, ArrayNode rows) {
+    Map<Integer, List<Missing>> byAgent = new TreeMap<>();
+    scan.stream()
+        .flatMap(page -> page.verdicts().stream())
+        .filter(one -> one.answer() == Answer.UNKNOWN && moment.isIn(one.fromMs(), one.toMs()))
+        .filter(one -> one.rule() != Verdict.LIMITS && regions.concerns(region, one))
+        .forEach(
+            one ->
+                one.missing().stream()
+                    .filter(missing -> Causes.isLoss(missing.cause()))
+                    .collect(Collectors.toMap(Missing::agent, first -> first, (first, _) -> first))
+                    .forEach(
+                        (agent, missing) ->
+                            byAgent.computeIfAbsent(agent, _ -> new ArrayList<>()).add(missing)));
+    byAgent.values().stream()
+        .sorted(Comparator.comparingInt(places -> -places.size()))
+        .forEach(places -> rows.add(row(places.getFirst(), places.size())));
+  }
+
+  private ObjectNode row(Missing missing, int places) {
+    AgentSpec agent = moment.mission().agents().get(missing.agent());
+    return Json.MAPPER
+        .createObjectNode()
+        .put("agent", agent.name())
+        .put("squad", agent.squad())
+        .put("region", agent.region())
+        .put("places", places)
+        .put("since", Times.format(missing.sinceMs()))
+        .put("cause", Json.word(missing.cause()));
+  }
+
+  private static State stateOf(Answer answer, Evidence evidence, boolean contradicted) {
+    return switch (answer) {
+      case VIOLATION -> State.VIOLATION;
+      case CLEAR -> contradicted ? State.CONTRADICTED : State.CLEAR;
+      case UNKNOWN -> evidence == Evidence.LOST ? State.LOST : State.UNKNOWN;
+    };
+  }
+
+  private static State worse(State one, State other) {
+    return one.compareTo(other) <= 0 ? one : other;
+  }
+
+  /** With no place there is nothing to call Clear. */
+  private static String answerOf(Collection<State> states) {
+    if (states.contains(State.VIOLATION)) {
+      return Json.word(Answer.VIOLATION);
+    }
+    if (states.contains(State.UNAVAILABLE)) {
+      return VerdictQuery.UNAVAILABLE;
+    }
+    boolean clear = !states.isEmpty() && states.stream().allMatch(State.CLEAR::equals);
+    return Json.word(clear ? Answer.CLEAR : Answer.UNKNOWN);
+  }
+}

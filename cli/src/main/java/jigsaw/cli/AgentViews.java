@@ -84,7 +84,7 @@ final class AgentViews {
           .limit(MAX_LISTED)
           .forEach(one -> lines.add("missing         " + text.describe(codec.readMissing(one))));
       int total = agent.path("blocks_total").asInt();
-      lines.add("places blocked  " + (total == 0 ? "none" : total));
+      lines.add("places blocked  " + (agent.path("or_more").asBoolean() ? "at least " + total : total == 0 ? "none" : total));
       agent.path("blocks").valueStream().limit(MAX_LISTED).forEach(one -> lines.add(block(one)));
       if (total > MAX_LISTED) {
         lines.add("  and " + (total - MAX_LISTED) + " more");

@@ -1,5 +1,10 @@
 package jigsaw.cli;
 
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.spec.Mission;
+import jigsaw.operator.status.Moment;
+
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -23,7 +28,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "prove",
-    description = "Writes a bundle from which anyone can check one Clear or Violation.")
+    description = "Writes a bundle from which anyone can check a place's Clears and Violations.")
 final class ProveCommand implements Callable<Integer> {
   @Mixin private VerdictAddress address = new VerdictAddress();
   @Mixin private ClusterOption cluster = new ClusterOption();
@@ -34,10 +39,16 @@ final class ProveCommand implements Callable<Integer> {
       description = "The bundle (default: proof.jsonl.gz).")
   private Path bundle = Path.of("proof.jsonl.gz");
 
+  @Option(
+      names = "--to",
+      paramLabel = "T",
+      description = "Prove every window from TIME's through the last that has ended by this time.")
+  private String to = "";
+
   @Override
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
-    Verdict verdict = Explainer.verdictAt(client, address.rule, address.place, address.timeMs(client));
+    List<Verdict> verdicts = verdicts(client);
     Path draft = bundle.resolveSibling(bundle.getFileName() + ".draft");
     draft.toFile().deleteOnExit();
     try {
@@ -47,7 +58,7 @@ final class ProveCommand implements Callable<Integer> {
                   new OutputStreamWriter(
                       new GZIPOutputStream(Files.newOutputStream(draft)),
                       StandardCharsets.UTF_8)))) {
-        Prover.write(client, verdict, out::println);
+        Prover.write(client, verdicts, out::println);
       }
       Verifier.Proved proved = VerifyCommand.verify(draft);
       Files.move(draft, bundle, StandardCopyOption.REPLACE_EXISTING);
@@ -62,5 +73,30 @@ final class ProveCommand implements Callable<Integer> {
       throw InputException.of(bundle.toString(), e);
     }
     return 0;
+  }
+
+  private List<Verdict> verdicts(ClusterClient client) {
+    long fromMs = address.timeMs(client);
+    if (to.isEmpty()) {
+      return List.of(Explainer.verdictAt(client, address.rule, address.place, fromMs));
+    }
+    Mission mission = client.mission();
+    // The markers of a window that has only just ended are still on their way.
+    long toMs =
+        Math.min(
+            mission.startOf(mission.windowOf(TimeOption.parse("--to", to, client::nowMs))),
+            Moment.of(mission, client.nowMs()).toMs());
+    if (toMs <= fromMs) {
+      throw new InputException("--to", 0, "no window from TIME on has ended by then");
+    }
+    List<Verdict> runs = new ArrayList<>();
+    for (Verdict run : Explainer.verdictsIn(client, address.rule, address.place, fromMs, toMs)) {
+      // An agent's Violations of different limits may overlap.
+      long beginsMs = runs.isEmpty() ? run.fromMs() : Math.max(run.fromMs(), runs.getLast().toMs());
+      if (beginsMs < run.toMs()) {
+        runs.add(run.over(beginsMs, run.toMs(), run.events()));
+      }
+    }
+    return runs;
   }
 }

@@ -63,12 +63,14 @@ final class VerifyCommand implements Callable<Integer> {
 
   static void print(Verifier.Proved proved) {
     try (Output out = new Output()) {
-      Verdict verdict = proved.verdict();
-      Verdict shown =
-          verdict.answer() == Answer.VIOLATION && verdict.rule() != Verdict.LIMITS
-              ? Verdict.violation(verdict.subject(), Evidence.COMPLETE, verdict.events(), List.of())
-              : verdict;
-      out.text(new VerdictText(proved.mission()).describe(shown));
+      VerdictText text = new VerdictText(proved.mission());
+      for (Verdict verdict : proved.verdicts()) {
+        Verdict shown =
+            verdict.answer() == Answer.VIOLATION && verdict.rule() != Verdict.LIMITS
+                ? Verdict.violation(verdict.subject(), Evidence.COMPLETE, verdict.events(), List.of())
+                : verdict;
+        out.text(text.describe(shown));
+      }
       out.text(
           "Proved by %,d signed events of %,d agents, given the keys and limits of mission %s, version %d."
               .formatted(
@@ -76,7 +78,8 @@ final class VerifyCommand implements Callable<Integer> {
                   proved.agents(),
                   proved.mission().name(),
                   proved.mission().version()));
-      if (proved.statedStarts() > 0) {
+      proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
+ if (proved.statedStarts() > 0) {
         out.text(
             "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is not signed."
                 .formatted(proved.statedStarts()));

@@ -125,8 +125,8 @@ class OperatorTest {
     for (long atMs : List.of(5000L, 15_000L)) {
       Verdict verdict = Explainer.verdictAt(client, "jigsaw", SCRIPT, STARTS_MS + atMs);
       List<String> whole = new ArrayList<>();
-      Prover.write(client, verdict, whole::add);
-      assertThat(Verifier.verify(whole.iterator()).verdict().answer())
+      Prover.write(client, List.of(verdict), whole::add);
+      assertThat(Verifier.verify(whole.iterator()).verdicts().getFirst().answer())
           .isEqualTo(atMs == 5000 ? Answer.CLEAR : Answer.VIOLATION);
       assertRejected(whole, line -> line.startsWith("{\"agent\":0,") ? "" : line);
       assertRejected(whole, line -> line.startsWith("{\"agent\":0,\"events\"") ? "" : line);

@@ -58,9 +58,14 @@ public final class Explainer {
    * @throws RefusedException if it has none
    */
   public static Verdict verdictAt(ClusterClient cluster, String rule, String place, long timeMs) {
+    return verdictsIn(cluster, rule, place, timeMs, timeMs + 1).getFirst();
+  }
+
+  /** The same for the windows that overlap a period, in order. */
+  public static List<Verdict> verdictsIn(ClusterClient cluster, String rule, String place, long timeMs, long toMs) {
     List<String> lines = new ArrayList<>();
     VerdictQuery query =
-        new VerdictQuery(rule, place, Long.toString(timeMs), Long.toString(timeMs + 1), "");
+        new VerdictQuery(rule, place, Long.toString(timeMs), Long.toString(toMs), "");
     if (!cluster.verdicts(query, lines::add)) {
       throw new UnreachableException("the shard that decides " + place + " cannot be reached");
     }
@@ -71,7 +76,8 @@ public final class Explainer {
               : "no window of the mission has begun";
       throw new RefusedException(why + " at " + Times.format(timeMs));
     }
-    return new VerdictJson(cluster.mission()).read(lines.getFirst()).verdict();
+    VerdictJson json = new VerdictJson(cluster.mission());
+    return lines.stream().map(line -> json.read(line).verdict()).sorted(Comparator.comparingLong(Verdict::fromMs)).toList();
   }
 
   public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) { ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));

@@ -129,8 +129,7 @@ public final class IncidentBook {
             blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
           }
         });
-    if (!unknown.settled()) {
-      blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
+    if (!unknown.settled() && !unknown.missing().isEmpty()) { blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
     }
   }
 

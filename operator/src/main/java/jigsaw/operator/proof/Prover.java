@@ -1,5 +1,9 @@
 package jigsaw.operator.proof;
 
+import tools.jackson.databind.node.ArrayNode;
+import java.util.stream.Stream;
+import jigsaw.files.VerdictText;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,29 +25,41 @@ import jigsaw.files.LogLines;
 import jigsaw.files.VerdictJson;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Gathers a bundle for one verdict: a header with the mission and the claim, then signed logs. */
+/** Gathers a bundle for one place's verdicts: a header with the mission and the claims, then signed logs. */
 public final class Prover {
-  static final int VERSION = 1;
+  /** A bundle of one window has one claim, as it had before there were periods. */
+  static final int ONE_WINDOW = 1;
+
+  static final int PERIOD = 2;
 
   private Prover() {}
 
-  public static void write(ClusterClient cluster, Verdict verdict, Consumer<String> lines) {
-    if (verdict.answer() == Answer.UNKNOWN
-        || verdict.contradicted()
-        || verdict.broke() == Limit.TWO_ACCOUNTS) {
-      throw new RefusedException(
-          "only a Clear that stands, or a Violation that signed logs show, can be proved");
-    }
+  public static void write(ClusterClient cluster, List<Verdict> runs, Consumer<String> lines) {
     Mission mission = cluster.mission();
-    ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", VERSION);
-    header.set("verdict", new VerdictJson(mission).toJson(verdict, null));
+    for (Verdict run : runs) {
+      if (run.answer() == Answer.UNKNOWN || run.contradicted() || run.broke() == Limit.TWO_ACCOUNTS) {
+        throw new RefusedException(
+            "only a Clear that stands, or a Violation that signed logs show, can be proved, and not this:\n"
+                + new VerdictText(mission).describe(run));
+      }
+    }
+    Claims claims = new Claims(runs);
+    VerdictJson json = new VerdictJson(mission);
+    ObjectNode header = Json.MAPPER.createObjectNode();
+    if (claims.toMs() - runs.getFirst().fromMs() == mission.windowMs()) {
+      header.put("jigsaw_proof", ONE_WINDOW).set("verdict", json.toJson(runs.getFirst(), null));
+    } else {
+      ArrayNode listed = header.put("jigsaw_proof", PERIOD).putArray("verdicts");
+      runs.forEach(run -> listed.add(json.toJson(run, null)));
+    }
     header.put("keys", cluster.keys().encode());
     lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
-    long window = mission.windowOf(verdict.fromMs());
-    for (Map.Entry<Integer, Long> needed : neededSeqs(new Rulebook(mission), verdict).entrySet()) {
-      logThrough(cluster, needed.getKey(), window, needed.getValue(), verdict.answer())
-          .forEach(lines);
-    }
+    Rulebook rulebook = new Rulebook(mission);
+    Map<Integer, Long> needed = new TreeMap<>();
+    Stream.concat(runs.stream().filter(run -> run.answer() != Answer.CLEAR), claims.lastClears().stream())
+        .forEach(run -> neededSeqs(rulebook, run).forEach((agent, seq) -> needed.merge(agent, seq, Math::max)));
+    long window = mission.windowOf(claims.toMs() - 1);
+    needed.forEach((agent, seq) -> logThrough(cluster, agent, window, seq, claims.anyClear()).forEach(lines));
   }
 
   /**
@@ -56,17 +72,17 @@ public final class Prover {
       Decider byRoster =
           new Decider(
               rulebook, (rule, place) -> rule == verdict.rule() && place == verdict.place());
-      byRoster.decide(verdict.toMs());
-      for (Verdict open : byRoster.open(verdict.rule(), verdict.place(), verdict.toMs())) {
-        open.missing().forEach(missing -> needed.put(missing.agent(), 0L));
-      }
+      // An agent that is declared lost blocks nothing, and leaves settled Unknowns instead.
+      Stream.concat(byRoster.decide(verdict.toMs()).stream(), byRoster.open(verdict.rule(), verdict.place(), verdict.toMs()).stream())
+          .flatMap(record -> record.missing().stream())
+          .forEach(missing -> needed.put(missing.agent(), 0L));
     }
     return needed;
   }
 
   /** The event that proves a stay may lie in a later window, and then needs a later marker. */
   private static List<String> logThrough(
-      ClusterClient cluster, int agent, long window, long seq, Answer answer) {
+      ClusterClient cluster, int agent, long window, long seq, boolean forClear) {
     for (long ahead = 0; ; ahead = 2 * ahead + 1) {
       List<String> lines = cluster.signedLog(agent, window + ahead);
       List<Marker> markers = new ArrayList<>();
@@ -78,7 +94,7 @@ public final class Prover {
         LogLines.read(lines.get(i), agent + 1, _ -> {}, markers::add, bases::add);
         bases.forEach(base -> markers.add(base.marker()));
         // A Clear rests on one unbroken run of each log.
-        firstLine = bases.isEmpty() || answer != Answer.CLEAR ? firstLine : i;
+        firstLine = bases.isEmpty() || !forClear ? firstLine : i;
         sealedLines = markers.size() > before ? i + 1 : sealedLines;
       }
       if (markers.isEmpty()

@@ -1,5 +1,9 @@
 package jigsaw.operator.proof;
 
+import jigsaw.core.log.RangeSet;
+import java.util.stream.Stream;
+import jigsaw.files.Times;
+
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +51,11 @@ import tools.jackson.databind.JsonNode;
 public final class Verifier implements EventSource {
   private final Rulebook rulebook;
   private final Mission mission;
-  private final Verdict claim;
+  private final Claims claims;
+  private final boolean anyClear;
+
+  /** The milliseconds whose events an inquiry may ask for. */
+  private final RangeSet inquired = new RangeSet();
   private final Outbox outbox = new Outbox();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final KeyRing ring;
@@ -75,31 +83,38 @@ public final class Verifier implements EventSource {
   /**
    * What a bundle proves.
    *
+   * @param verdicts in order of time
+   * @param orders the operators' orders that it rests on
    * @param fingerprint of the mission that it rests on, with the keys and limits
    * @param statedStarts how many logs begin from a position, and a freedom from blindness, that
    *     nobody has signed
    */
   public record Proved(
       Mission mission,
-      Verdict verdict,
-      String fingerprint,
+      List<Verdict> verdicts, List<String> orders, String fingerprint,
       int agents,
       long events,
       int statedStarts) {}
 
   private Verifier(JsonNode header) {
-    if (header.path("jigsaw_proof").asInt(0) != Prover.VERSION) {
-      throw new MalformedException("it is not a proof of version " + Prover.VERSION);
+    int version = header.path("jigsaw_proof").asInt(0);
+    if (version != Prover.ONE_WINDOW && version != Prover.PERIOD) {
+      throw new MalformedException("it is not a proof of version 1 or 2");
     }
     mission = MissionCodec.decode(header.required("mission").binaryValue());
     rulebook = new Rulebook(mission);
     ring = KeyRing.decode(header.required("keys").binaryValue());
-    claim = new VerdictJson(mission).read(header.required("verdict")).verdict();
-    if (claim.toMs() != claim.fromMs() + mission.windowMs() || claim.answer() == Answer.UNKNOWN) {
-      throw new MalformedException("its claim is not a Clear or a Violation of one window");
+    VerdictJson json = new VerdictJson(mission);
+    Stream<JsonNode> stated =
+        version == Prover.PERIOD ? header.required("verdicts").valueStream() : Stream.of(header.required("verdict"));
+    claims = Claims.of(mission, stated.map(run -> json.read(run).verdict()).toList());
+    anyClear = claims.anyClear();
+    for (Verdict run : claims.runs()) {
+      if (run.answer() == Answer.VIOLATION && run.rule() != Verdict.LIMITS && rulebook.rules().get(run.rule()).raisesInquiries()) {
+        inquired.add(Math.max(0, run.fromMs() - mission.rules().get(run.rule()).withinMs()), run.toMs());
+      }
     }
-    decider =
-        new Decider(rulebook, (rule, place) -> rule == claim.rule() && place == claim.place());
+    decider = new Decider(rulebook, claims::isAbout);
   }
 
   public static Proved verify(Iterator<String> lines) {
@@ -119,11 +134,10 @@ public final class Verifier implements EventSource {
       throw new RejectedException("line " + number + ": " + e.getMessage());
     }
     verifier.requireSealed();
-    Verdict reached = verifier.decide();
+    List<Verdict> reached = verifier.decide();
     return new Proved(
         verifier.mission,
-        reached,
-        fingerprint(verifier.mission, verifier.ring),
+        reached, Orders.behind(verifier.rulebook, verifier.claims, verifier::coverageOf), fingerprint(verifier.mission, verifier.ring),
         verifier.agents.size(),
         verifier.events,
         verifier.statedStarts);
@@ -146,8 +160,7 @@ public final class Verifier implements EventSource {
     }
     fold.fold(batch);
     events += batch.events().size();
-    if (claim.rule() != Verdict.LIMITS
-        && batch.last().timeMs() >= claim.fromMs() - mission.rules().get(claim.rule()).withinMs()) {
+    if (batch.events().stream().anyMatch(event -> inquired.contains(event.timeMs()))) {
       recent.computeIfAbsent(batch.agent(), _ -> new ArrayList<>()).add(batch);
     }
   }
@@ -167,10 +180,10 @@ public final class Verifier implements EventSource {
     if (!before.received().isEmpty()
         || base.lastSeq() < before.sealedSeq()
         || mission.endOf(base.marker().window()) < before.markedEndMs()
-        || (claim.answer() == Answer.CLEAR && !first)) {
+        || (anyClear && !first)) {
       throw new MalformedException("the log of " + nameOf(base.agent()) + " cannot skip to here");
     }
-    if (claim.answer() == Answer.CLEAR) {
+    if (anyClear) {
       statedStarts++;
       fold.skipTo(base);
     } else if (!fold.hasPassed(base)) {
@@ -202,7 +215,7 @@ public final class Verifier implements EventSource {
         throw new RejectedException("no marker seals the last events of " + nameOf(agent));
       }
     }
-    for (EventRange range : claim.events()) {
+    for (EventRange range : claims.runs().stream().flatMap(run -> run.events().stream()).toList()) {
       if (foldOf(range.agent()).coverage(range.agent()).sealedSeq() < range.last()) {
         throw new RejectedException(
             "no marker seals event " + range.last() + " of " + nameOf(range.agent()));
@@ -210,34 +223,59 @@ public final class Verifier implements EventSource {
     }
   }
 
-  private Verdict decide() {
-    List<Verdict> records = new ArrayList<>(decider.decide(claim.toMs()));
-    for (Inquiry inquiry : decider.inquiries()) {
-      inquiry
-          .squads()
-          .forEach(
-              squad -> decider.accept(Objects.requireNonNull(folds.get(squad)).testify(inquiry)));
+  private List<Verdict> decide() {
+    List<Verdict> records = new ArrayList<>(decider.decide(claims.toMs()));
+    // Each proof of a total may bring the next inquiry.
+    for (int before = -1; before < records.size(); ) {
+      before = records.size();
+      for (Inquiry inquiry : decider.inquiries()) {
+        inquiry
+            .squads()
+            .forEach(
+                squad -> decider.accept(Objects.requireNonNull(folds.get(squad)).testify(inquiry)));
+      }
+      records.addAll(decider.decide(claims.toMs()));
     }
-    records.addAll(decider.decide(claim.toMs()));
+    return claims.runs().stream().map(claim -> confirm(claim, records)).toList();
+  }
+
+  /** The claim with the events that the logs give it, if they give each window its answer. */
+  private Verdict confirm(Verdict claim, List<Verdict> decided) {
+    List<Verdict> records = new ArrayList<>(decided);
     if (claim.rule() != Verdict.LIMITS) {
       records.addAll(decider.open(claim.rule(), claim.place(), claim.toMs()));
     }
-    Verdict reached =
-        records.reversed().stream()
-            .filter(record -> record.rule() == claim.rule() && record.place() == claim.place())
-            .filter(record -> record.fromMs() <= claim.fromMs() && claim.toMs() <= record.toMs())
-            .findFirst()
-            .orElseThrow(() -> new RejectedException("its logs give no verdict for that window"));
-    Verdict ofWindow = reached.over(claim.fromMs(), claim.toMs(), reached.events());
-    if (reached.answer() != claim.answer()
-        && reached.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
+    RangeSet unconfirmed = RangeSet.of(claim.fromMs(), claim.toMs() - 1);
+    List<EventRange> events = new ArrayList<>();
+    Verdict reached = claim;
+    for (Verdict record : records.reversed()) {
+      if (record.rule() == claim.rule() && record.place() == claim.place() && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
+        requireAnswer(claim, record);
+        unconfirmed.remove(record.fromMs(), record.toMs() - 1);
+        events.addAll(record.events());
+        reached = record;
+      }
+    }
+    if (!unconfirmed.isEmpty()) {
+      throw new RejectedException("its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
+    }
+    return reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
+  }
+
+  private void requireAnswer(Verdict claim, Verdict reached) {
+    if (reached.answer() == claim.answer() && !reached.contradicted()) {
+      return;
+    }
+    if (reached.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
       throw new ExpiredException();
     }
-    if (reached.answer() != claim.answer()) {
-      throw new RejectedException(
-          "its logs give another answer: " + new VerdictText(mission).describe(ofWindow));
-    }
-    return ofWindow;
+    Verdict part =
+        reached.over(Math.max(claim.fromMs(), reached.fromMs()), Math.min(claim.toMs(), reached.toMs()), reached.events());
+    throw new RejectedException("its logs give another answer: " + new VerdictText(mission).describe(part));
+  }
+
+  private Coverage coverageOf(int agent) {
+    return agents.contains(agent) ? foldOf(agent).coverage(agent) : Coverage.initial(mission, agent);
   }
 
   private SquadFold foldOf(int agent) {

@@ -145,7 +145,7 @@ public record Overview(
         blocker.missing().stream()
             .filter(missing -> Causes.isAwaited(missing.cause()))
             .findFirst()
-            .ifPresent(missing -> rows.add(row(missing, blocker.places())));
+            .ifPresent(missing -> rows.add(row(missing, blocker.places()).put("or_more", blocker.orMore())));
       }
     }
   }

@@ -98,11 +98,11 @@ final class AgentEndpoints {
         reply.awaitDocument(whole).soFar().blockers().stream()
             .filter(one -> one.agent() == agent)
             .findFirst()
-            .orElse(new MissionStatus.Blocker(agent, List.of(), 0));
+            .orElse(new MissionStatus.Blocker(agent, List.of(), 0, false));
     document.putArray("missing").addAll(blocker.missing().stream().map(json.get()::toJson).toList());
-    List<ObjectNode> blocks = blocks(agent, roll.moment(), blocker.places() > 0, reply);
+    List<ObjectNode> blocks = blocks(agent, roll.moment(), !blocker.missing().isEmpty(), reply);
     document.putArray("blocks").addAll(blocks.stream().limit(MOST_BLOCKS).toList());
-    reply.document(document.put("blocks_total", Math.max(blocks.size(), blocker.places())));
+    reply.document(document.put("or_more", blocker.orMore()).put("blocks_total", Math.max(blocks.size(), blocker.places())));
   }
 
   /** What this node has heard from its squads' agents. */

@@ -14,11 +14,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "agent",
-    description = "Shows or runs an agent, ends its service, imports its spool, or enrols it again.",
+    description =
+        "Shows or runs an agent, ends its service, imports its spool, or enrols it again.",
     subcommands = {
       AgentViews.Show.class,
- AgentViews.Roll.class,
- AgentRunCommand.class,
+      AgentViews.Roll.class,
+      AgentRunCommand.class,
       AgentCommand.Lose.class,
       AgentCommand.Retire.class,
       AgentImportCommand.class,

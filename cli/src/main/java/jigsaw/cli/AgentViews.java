@@ -1,20 +1,20 @@
 package jigsaw.cli;
 
 import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import jigsaw.client.ClusterClient;
-import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterClient;
 import jigsaw.core.spec.Mission;
-import picocli.CommandLine.Mixin;
-import tools.jackson.databind.node.ObjectNode;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The commands that show agents. */
 final class AgentViews {
@@ -75,7 +75,9 @@ final class AgentViews {
               + (agent.hasNonNull("clock_offset_ms")
                   ? "%+d ms from the cluster's".formatted(agent.path("clock_offset_ms").asLong())
                   : "not known"));
-      agent.path("problems").forEach(one -> lines.add("problem         " + StatusText.problem(one)));
+      agent
+          .path("problems")
+          .forEach(one -> lines.add("problem         " + StatusText.problem(one)));
       VerdictJson codec = new VerdictJson(mission);
       VerdictText text = new VerdictText(mission);
       agent
@@ -84,7 +86,11 @@ final class AgentViews {
           .limit(MAX_LISTED)
           .forEach(one -> lines.add("missing         " + text.describe(codec.readMissing(one))));
       int total = agent.path("blocks_total").asInt();
-      lines.add("places blocked  " + (agent.path("or_more").asBoolean() ? "at least " + total : total == 0 ? "none" : total));
+      lines.add(
+          "places blocked  "
+              + (agent.path("places_at_least").asBoolean()
+                  ? "at least " + total
+                  : total == 0 ? "none" : total));
       agent.path("blocks").valueStream().limit(MAX_LISTED).forEach(one -> lines.add(block(one)));
       if (total > MAX_LISTED) {
         lines.add("  and " + (total - MAX_LISTED) + " more");
@@ -101,7 +107,9 @@ final class AgentViews {
     }
   }
 
-  @Command(name = "list", description = "Calls the roll, with those never heard and the late first.")
+  @Command(
+      name = "list",
+      description = "Calls the roll, with those never heard and the late first.")
   static final class Roll implements Callable<Integer> {
     @Mixin private ClusterOption cluster = new ClusterOption();
 
@@ -124,14 +132,18 @@ final class AgentViews {
     public Integer call() {
       ClusterClient client = ClusterClient.connect(cluster.folder());
       List<ObjectNode> pages = new ArrayList<>();
-      Pages.forEach(client, "agents", List.of("state", states, "squad", squad, "region", region), pages::add);
+      Pages.forEach(
+          client, "agents", List.of("state", states, "squad", squad, "region", region), pages::add);
       try (Output out = new Output()) {
         if (!json) {
           out.text(StatusText.counts(pages.getFirst().path("states")));
         }
         for (ObjectNode page : pages) {
           for (JsonNode agent : page.path("agents")) {
-            out.data(json ? agent.toString() : Output.printable(row(agent, page.path("now_ms").asLong())));
+            out.data(
+                json
+                    ? agent.toString()
+                    : Output.printable(row(agent, page.path("now_ms").asLong())));
           }
         }
       }
@@ -141,7 +153,10 @@ final class AgentViews {
     private static String row(JsonNode agent, long nowMs) {
       return "%-11s  %-12s  %-12s  last contact %s"
           .formatted(
-              state(agent), agent.path("agent").asString(), agent.path("squad").asString(), contact(agent, nowMs));
+              state(agent),
+              agent.path("agent").asString(),
+              agent.path("squad").asString(),
+              contact(agent, nowMs));
     }
   }
 

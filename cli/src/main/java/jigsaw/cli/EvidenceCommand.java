@@ -37,14 +37,22 @@ final class EvidenceCommand implements Callable<Integer> {
           "Of an agent that was enrolled again: which log, from 1. By default the latest.")
   private int log;
 
-  @Option(names = "--from", paramLabel = "T", description = "Only from this time: " + TimeOption.FORMS)
+  @Option(
+      names = "--from",
+      paramLabel = "T",
+      description = "Only from this time: " + TimeOption.FORMS)
   private String from = "";
 
   @Option(names = "--to", paramLabel = "T", description = "Only before this time.")
   private String to = "";
 
-  @Override public Integer call() { ClusterClient client = ClusterClient.connect(cluster.folder());
-  ClusterClient.Period period = new ClusterClient.Period(TimeOption.parse("--from", from, client, 0), TimeOption.parse("--to", to, client, Mission.NO_END));
+  @Override
+  public Integer call() {
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    ClusterClient.Period period =
+        new ClusterClient.Period(
+            TimeOption.parse("--from", from, client, 0),
+            TimeOption.parse("--to", to, client, Mission.NO_END));
     try (Output out = new Output()) {
       Consumer<String> print = json ? out::data : line -> out.text(describe(line));
       if (agent == null) {

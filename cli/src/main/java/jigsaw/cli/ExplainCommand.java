@@ -2,17 +2,10 @@ package jigsaw.cli;
 
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
-import jigsaw.core.spec.Mission;
-import jigsaw.files.Times;
-import jigsaw.files.VerdictJson;
-import jigsaw.files.VerdictText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "explain",

@@ -1,16 +1,16 @@
 package jigsaw.cli;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import jigsaw.client.ClusterClient;
-import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
-import jigsaw.core.spec.Mission;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Prints why a verdict is what it is, for a person. */
 record ExplanationText(ClusterClient client, boolean all, Output out) {
@@ -20,16 +20,22 @@ record ExplanationText(ClusterClient client, boolean all, Output out) {
 
   void print(String rule, String place, String at) {
     AtomicBoolean first = new AtomicBoolean(true);
-    Pages.forEach(client, "explain", query(rule, place, at, all), page -> print(page, first.getAndSet(false)));
+    Pages.forEach(
+        client,
+        "explain",
+        query(rule, place, at, all),
+        page -> print(page, first.getAndSet(false)));
   }
 
   private void print(JsonNode page, boolean first) {
- Mission mission = client.mission();
+    Mission mission = client.mission();
     if (first) {
       Stream.concat(Stream.of(page.path("verdict")), page.path("contradicted_by").valueStream())
-   .map(record -> new VerdictJson(mission).read(record).verdict())
-   .forEach(verdict -> out.text(new VerdictText(mission).describe(verdict)));
- if (page.has("measure")) { out.text("By how much: " + page.path("measure").path("text").asString()); }
+          .map(record -> new VerdictJson(mission).read(record).verdict())
+          .forEach(verdict -> out.text(new VerdictText(mission).describe(verdict)));
+      if (page.has("measure")) {
+        out.text("By how much: " + page.path("measure").path("text").asString());
+      }
       page.path("blockers").forEach(blocker -> out.text(reason("blocks", blocker)));
       if (page.path("evidence_expired").asBoolean(false)) {
         out.text("Evidence of that time has expired. The verdict stands.");
@@ -61,7 +67,9 @@ record ExplanationText(ClusterClient client, boolean all, Output out) {
           event
               .propertyStream()
               .map(field -> " " + field.getKey() + "=" + field.getValue())
-              .collect(Collectors.joining("", head, piece.has("offending") ? "  <- broke the limit" : "")));
+              .collect(
+                  Collectors.joining(
+                      "", head, piece.has("offending") ? "  <- broke the limit" : "")));
     }
   }
 

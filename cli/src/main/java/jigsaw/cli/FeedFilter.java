@@ -1,21 +1,21 @@
 package jigsaw.cli;
 
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.verdict.Answer;
 import java.util.ArrayList;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.files.InputException;
 import java.util.List;
-import jigsaw.core.verdict.Missing;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.Names;
-import picocli.CommandLine.Option;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
-import jigsaw.files.Spelling;
-import java.util.stream.Stream;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.InputException;
+import jigsaw.files.Names;
+import jigsaw.files.Spelling;
 import jigsaw.files.VerdictJson;
+import picocli.CommandLine.Option;
 
 /** Which of the feed's records {@code watch} prints. */
 final class FeedFilter {
@@ -47,7 +47,9 @@ final class FeedFilter {
             .filter(one -> rule.isEmpty() || one.name().equals(rule))
             .flatMap(one -> one.places().stream().map(PlaceSpec::name));
     Stream<String> agents =
-        mission.agents().stream().map(AgentSpec::name).filter(_ -> rule.isEmpty() || rule.equals(Names.LIMITS));
+        mission.agents().stream()
+            .map(AgentSpec::name)
+            .filter(_ -> rule.isEmpty() || rule.equals(Names.LIMITS));
     require("place", place, Stream.concat(places, agents));
     require("agent", agent, mission.agents().stream().map(AgentSpec::name));
     require("region", region, mission.agents().stream().map(AgentSpec::region));

@@ -119,9 +119,7 @@ final class GenerateCommand implements Callable<Integer> {
     return switch (when) {
       case "soon" -> sized.withLiveFromMs(nowMs + SOON_MS + (long) (lines / LINES_PER_MS));
       case "past" -> sized.endedBy(nowMs);
-      default ->
-          sized.withLiveFromMs(
-              Times.parse(when, () -> nowMs));
+      default -> sized.withLiveFromMs(Times.parse(when, () -> nowMs));
     };
   }
 

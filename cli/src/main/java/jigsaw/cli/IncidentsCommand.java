@@ -1,15 +1,15 @@
 package jigsaw.cli;
 
-import java.util.concurrent.Callable;
-import jigsaw.client.ClusterClient;
-import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import jigsaw.client.ClusterClient;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "incidents", description = "Lists incidents, newest first.")
 final class IncidentsCommand implements Callable<Integer> {
@@ -47,15 +47,29 @@ final class IncidentsCommand implements Callable<Integer> {
     ClusterClient client = ClusterClient.connect(cluster.folder());
     List<String> filter =
         List.of(
-            "id", id, "open", open ? "true" : "", "kind", kinds, "rule", rule, "place", place,
-            "agent", agent, "region", region);
+            "id",
+            id,
+            "open",
+            open ? "true" : "",
+            "kind",
+            kinds,
+            "rule",
+            rule,
+            "place",
+            place,
+            "agent",
+            agent,
+            "region",
+            region);
     // New incidents push older ones onto later pages while these are read.
     Map<String, JsonNode> found = new LinkedHashMap<>();
     Pages.forEach(
         client,
         "incidents",
         filter,
-        page -> page.path("incidents").forEach(one -> found.putIfAbsent(one.path("id").asString(), one)));
+        page ->
+            page.path("incidents")
+                .forEach(one -> found.putIfAbsent(one.path("id").asString(), one)));
     try (Output out = new Output()) {
       for (JsonNode incident : found.values()) {
         if (json) {
@@ -66,7 +80,10 @@ final class IncidentsCommand implements Callable<Integer> {
         if (!id.isEmpty() && !json && incident.has("explain")) {
           JsonNode at = incident.path("explain");
           new ExplanationText(client, false, out)
-              .print(at.path("rule").asString(), at.path("place").asString(), at.path("at").asString());
+              .print(
+                  at.path("rule").asString(),
+                  at.path("place").asString(),
+                  at.path("at").asString());
         }
       }
       if (found.isEmpty() && !json) {
@@ -78,11 +95,14 @@ final class IncidentsCommand implements Callable<Integer> {
 
   private static String describe(JsonNode incident) {
     String state =
-        incident.path("open").asBoolean() ? "OPEN" : incident.hasNonNull("resolved") ? "resolved" : "closed";
+        incident.path("open").asBoolean()
+            ? "OPEN"
+            : incident.hasNonNull("resolved") ? "resolved" : "closed";
     StringBuilder text =
         new StringBuilder(
             "%s  %-8s  %s"
-                .formatted(incident.path("id").asString(), state, incident.path("summary").asString()));
+                .formatted(
+                    incident.path("id").asString(), state, incident.path("summary").asString()));
     if (incident.path("kind").asString().equals("lost")) {
       for (JsonNode gap : incident.path("missing")) {
         text.append(
@@ -99,10 +119,17 @@ final class IncidentsCommand implements Callable<Integer> {
       text.append(
           "%sacknowledged by %s at %s: %s"
               .formatted(
-                  Output.DETAIL, note.path("who").asString(), note.path("at").asString(), note.path("note").asString()));
+                  Output.DETAIL,
+                  note.path("who").asString(),
+                  note.path("at").asString(),
+                  note.path("note").asString()));
     }
-    if (incident.has("renewed") && !incident.has("acknowledged") && incident.path("episode").asInt() > 1) {
-      text.append(Output.DETAIL).append("it happened again at ").append(incident.path("renewed").asString());
+    if (incident.has("renewed")
+        && !incident.has("acknowledged")
+        && incident.path("episode").asInt() > 1) {
+      text.append(Output.DETAIL)
+          .append("it happened again at ")
+          .append(incident.path("renewed").asString());
     }
     return text.toString();
   }

@@ -73,8 +73,6 @@ final class KeyCommand {
     }
   }
 
-  
-
   @Command(name = "rotate", description = "Gives agents new keys. Their old markers stay valid.")
   static final class Rotate implements Callable<Integer> {
     @Mixin private OrderOptions order = new OrderOptions();
@@ -162,7 +160,7 @@ final class KeyCommand {
     @Override
     public Integer call() {
       ClusterClient client = ClusterClient.connect(cluster.folder());
- listClears(client, agent, TimeOption.parse("--from", from, client::nowMs), json);
+      listClears(client, agent, TimeOption.parse("--from", from, client::nowMs), json);
       return 0;
     }
   }

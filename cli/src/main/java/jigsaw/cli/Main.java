@@ -1,10 +1,9 @@
 package jigsaw.cli;
 
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.stream.Stream;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.InputException;
@@ -66,9 +65,12 @@ public final class Main {
 
   static CommandLine commandLine() {
     CommandLine command = new CommandLine(new Main());
- // Their TIME may be -1h.
- Stream.of("explain", "prove").map(command.getSubcommands()::get).filter(Objects::nonNull).forEach(timed -> timed.setUnmatchedOptionsArePositionalParams(true));
- return command
+    // Their TIME may be -1h.
+    Stream.of("explain", "prove")
+        .map(command.getSubcommands()::get)
+        .filter(Objects::nonNull)
+        .forEach(timed -> timed.setUnmatchedOptionsArePositionalParams(true));
+    return command
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(Main::report);

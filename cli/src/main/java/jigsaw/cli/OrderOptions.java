@@ -1,8 +1,5 @@
 package jigsaw.cli;
 
-import jigsaw.client.ClusterClient;
-import jigsaw.files.Times;
-
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
@@ -10,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.files.InputException;
+import jigsaw.files.Times;
 import jigsaw.wire.keys.SigningKey;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +51,8 @@ final class OrderOptions {
 
   /** A time for an order, fixed now so that a second try means the same. */
   String time(String option, String text) {
-    return Times.format(TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
+    return Times.format(
+        TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
   }
 
   boolean json() {

@@ -20,7 +20,7 @@ final class Output implements AutoCloseable {
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069]");
 
   /** Begins an indented line in {@link #text}. */
- static final String DETAIL = "\n    ";
+  static final String DETAIL = "\n    ";
 
   private final Writer out =
       new BufferedWriter(

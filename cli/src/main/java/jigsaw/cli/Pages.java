@@ -1,9 +1,9 @@
 package jigsaw.cli;
 
 import java.util.ArrayList;
-import jigsaw.client.ClusterClient;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.client.ClusterClient;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a paged list of the API to its end. */

@@ -1,10 +1,5 @@
 package jigsaw.cli;
 
-import java.util.ArrayList;
-import java.util.List;
-import jigsaw.core.spec.Mission;
-import jigsaw.operator.status.Moment;
-
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -13,15 +8,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.InputException;
 import jigsaw.operator.explain.Explainer;
 import jigsaw.operator.proof.Prover;
 import jigsaw.operator.proof.Verifier;
+import jigsaw.operator.status.Moment;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

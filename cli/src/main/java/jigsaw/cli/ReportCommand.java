@@ -61,6 +61,4 @@ final class ReportCommand implements Callable<Integer> {
     }
     return 0;
   }
-
-  
 }

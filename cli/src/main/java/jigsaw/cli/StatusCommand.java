@@ -9,7 +9,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "status",
-    description = "Prints each rule's state now, what is open, whom to chase, and the nodes' health.")
+    description =
+        "Prints each rule's state now, what is open, whom to chase, and the nodes' health.")
 final class StatusCommand implements Callable<Integer> {
   @Mixin private ClusterOption cluster = new ClusterOption();
 

@@ -1,21 +1,20 @@
 package jigsaw.cli;
 
-import jigsaw.files.Names;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Set;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Json;
+import jigsaw.files.Names;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The status document, for a person. */
 final class StatusText {
@@ -36,17 +35,41 @@ final class StatusText {
     addNow(lines, status.path("mission").asString(), status.path("now"));
     boolean everyShard =
         status.path("shards").valueStream().allMatch(shard -> shard.path("available").asBoolean());
-    Set<String> chased = status.path("now").path("chase").valueStream().map(one -> one.path("agent").asString()).collect(Collectors.toSet());
-    ArrayNode blockers = Json.MAPPER.createArrayNode().addAll(
-        status.path("blockers").valueStream().filter(one -> chased.contains(one.path("agent").asString())).toList());
+    Set<String> chased =
+        status
+            .path("now")
+            .path("chase")
+            .valueStream()
+            .map(one -> one.path("agent").asString())
+            .collect(Collectors.toSet());
+    ArrayNode blockers =
+        Json.MAPPER
+            .createArrayNode()
+            .addAll(
+                status
+                    .path("blockers")
+                    .valueStream()
+                    .filter(one -> chased.contains(one.path("agent").asString()))
+                    .toList());
     shortSection(
         lines,
         everyShard ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
         blockers,
         this::blocker);
-    lines.addAll(List.of("", "Mission " + status.path("mission").asString() + ": " + answer(status) + " since its start (counts are of places times windows)"));
+    lines.addAll(
+        List.of(
+            "",
+            "Mission "
+                + status.path("mission").asString()
+                + ": "
+                + answer(status)
+                + " since its start (counts are of places times windows)"));
     status.path("rules").forEach(rule -> lines.add("  " + rule(rule)));
-    shortSection(lines, "Agents' problems", status.path("problems"), one -> one.path("agent").asString() + ": " + problem(one));
+    shortSection(
+        lines,
+        "Agents' problems",
+        status.path("problems"),
+        one -> one.path("agent").asString() + ": " + problem(one));
     shortSection(
         lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
     section(lines, "Nodes", status.path("nodes"), StatusText::node);
@@ -69,14 +92,24 @@ final class StatusText {
                 }));
     now.path("rules").forEach(rule -> lines.add("  " + ruleNow(rule)));
     lines.addAll(
-        List.of("", "Open incidents: " + (now.hasNonNull("open") ? counts(now.path("open")) : "NOT KNOWN, since not every shard is heard")));
+        List.of(
+            "",
+            "Open incidents: "
+                + (now.hasNonNull("open")
+                    ? counts(now.path("open"))
+                    : "NOT KNOWN, since not every shard is heard")));
     if (!now.path("lost").isEmpty()) {
-      shortSection(lines, "Agents whose lost evidence keeps places Unknown", now.path("lost"), StatusText::loss);
+      shortSection(
+          lines,
+          "Agents whose lost evidence keeps places Unknown",
+          now.path("lost"),
+          StatusText::loss);
     }
   }
 
   private static String ruleNow(JsonNode rule) {
-    ObjectNode states = ((ObjectNode) rule).deepCopy().without(List.of("rule", "answer", "open_incidents"));
+    ObjectNode states =
+        ((ObjectNode) rule).deepCopy().without(List.of("rule", "answer", "open_incidents"));
     int open = rule.path("open_incidents").asInt(0);
     return "%-11s  %-16s  %s: %s%s"
         .formatted(
@@ -142,17 +175,20 @@ final class StatusText {
   private String blocker(JsonNode blocker) {
     JsonNode missing = blocker.path("missing");
     int places = blocker.path("places").asInt();
-    return "%s (squad %s) blocks %d %s%s%s"
+    return "%s (squad %s) blocks %s%d %s%s%s"
         .formatted(
             blocker.path("agent").asString(),
             blocker.path("squad").asString(),
+            blocker.path("places_at_least").asBoolean(false) ? "at least " : "",
             places,
             places == 1 ? "place" : "places",
             missing.isEmpty() ? "" : "; " + text.describe(json.readMissing(missing.get(0))),
             missing.size() > 1 ? "; and " + (missing.size() - 1) + " more" : "");
   }
 
-  static String problem(JsonNode problem) { return "%s at %s: %s".formatted(
+  static String problem(JsonNode problem) {
+    return "%s at %s: %s"
+        .formatted(
             problem.path("cause").asString().replace('_', ' '),
             problem.path("at").asString(),
             problem.path("detail").asString());

@@ -1,8 +1,8 @@
 package jigsaw.cli;
 
+import java.util.function.LongSupplier;
 import jigsaw.client.ClusterClient;
 import jigsaw.files.InputException;
-import java.util.function.LongSupplier;
 import jigsaw.files.Times;
 
 /** A time that an operator gives. {@code now} and {@code -1h} go by the cluster's time. */

@@ -1,9 +1,6 @@
 package jigsaw.cli;
 
 import jigsaw.client.ClusterClient;
-
-import jigsaw.files.InputException;
-import jigsaw.files.Times;
 import picocli.CommandLine.Parameters;
 
 /** The words that name one verdict. */
@@ -20,5 +17,7 @@ final class VerdictAddress {
       description = "A time in the window: " + TimeOption.FORMS)
   private String time = "";
 
-  long timeMs(ClusterClient cluster) { return TimeOption.parse("TIME", time, cluster::nowMs); }
+  long timeMs(ClusterClient cluster) {
+    return TimeOption.parse("TIME", time, cluster::nowMs);
+  }
 }

@@ -1,8 +1,7 @@
 package jigsaw.cli;
 
-import java.util.stream.Collectors;
-
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
@@ -89,20 +88,28 @@ final class VerdictsCommand implements Callable<Integer> {
         record.path("answer").asString().equals(VerdictQuery.UNAVAILABLE)
             ? describeUnavailable(record)
             : text.describe(codec.read(record).verdict());
-    return group.isEmpty() ? description : group + ": " + ofAgents(record, description); }
+    return group.isEmpty() ? description : group + ": " + ofAgents(record, description);
+  }
 
   /** Such a roll-up covers only limits, so it must not read as all-clear. */
   private static String ofAgents(JsonNode record, String description) {
     String limits =
         record.path("answer").asString().equals("clear")
-            ? "kept its own limits, %s to %s".formatted(record.path("from").asString(), record.path("to").asString())
+            ? "kept its own limits, %s to %s"
+                .formatted(record.path("from").asString(), record.path("to").asString())
             : description;
     int more = record.path("part_in_total").asInt() - record.path("part_in").size();
     return record
         .path("part_in")
         .valueStream()
-        .map(at -> "%shas a part in the VIOLATION of %s at %s".formatted(Output.DETAIL, at.path("rule").asString(), at.path("place").asString()))
-        .collect(Collectors.joining("", limits, more > 0 ? Output.DETAIL + "and " + more + " more" : ""));
+        .map(
+            at ->
+                "%shas a part in the VIOLATION of %s at %s"
+                    .formatted(
+                        Output.DETAIL, at.path("rule").asString(), at.path("place").asString()))
+        .collect(
+            Collectors.joining(
+                "", limits, more > 0 ? Output.DETAIL + "and " + more + " more" : ""));
   }
 
   private static String describeUnavailable(JsonNode record) {

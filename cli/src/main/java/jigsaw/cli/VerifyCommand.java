@@ -67,7 +67,8 @@ final class VerifyCommand implements Callable<Integer> {
       for (Verdict verdict : proved.verdicts()) {
         Verdict shown =
             verdict.answer() == Answer.VIOLATION && verdict.rule() != Verdict.LIMITS
-                ? Verdict.violation(verdict.subject(), Evidence.COMPLETE, verdict.events(), List.of())
+                ? Verdict.violation(
+                    verdict.subject(), Evidence.COMPLETE, verdict.events(), List.of())
                 : verdict;
         out.text(text.describe(shown));
       }
@@ -79,7 +80,7 @@ final class VerifyCommand implements Callable<Integer> {
                   proved.mission().name(),
                   proved.mission().version()));
       proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
- if (proved.statedStarts() > 0) {
+      if (proved.statedStarts() > 0) {
         out.text(
             "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is not signed."
                 .formatted(proved.statedStarts()));

@@ -30,7 +30,7 @@ final class WatchCommand implements Callable<Integer> {
 
   @Mixin private FeedFilter filter = new FeedFilter();
 
- @ArgGroup private Start start = new Start();
+  @ArgGroup private Start start = new Start();
 
   private static final class Start {
     @Option(names = "--from-start", description = "Begin with the mission's first record.")
@@ -47,11 +47,14 @@ final class WatchCommand implements Callable<Integer> {
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
     filter.check(client.mission());
- Map<Integer, VerdictText> byVersion = new HashMap<>();
+    Map<Integer, VerdictText> byVersion = new HashMap<>();
     Output out = new Output();
     Consumer<FeedRecord> print =
-        record -> { if (!filter.passes(record.verdict(), record.names())) { return; }
- if (json) {
+        record -> {
+          if (!filter.passes(record.verdict(), record.names())) {
+            return;
+          }
+          if (json) {
             out.data(record.json());
           } else {
             Mission mission = record.names().mission();

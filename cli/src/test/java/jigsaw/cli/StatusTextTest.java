@@ -44,7 +44,11 @@ class StatusTextTest {
 
     assertThat(String.join("|", new StatusText(MISSION).lines(Json.MAPPER.readTree(status))))
         .contains(
-            "Now: UNAVAILABLE", "Open incidents: NOT KNOWN", "g-7 (squad s): no fix from S", "ITS CLOCK is -3600000 ms", "Mission m: UNAVAILABLE",
+            "Now: UNAVAILABLE",
+            "Open incidents: NOT KNOWN",
+            "g-7 (squad s): no fix from S",
+            "ITS CLOCK is -3600000 ms",
+            "Mission m: UNAVAILABLE",
             "1 unavailable, 2 unknown, 5 clear",
             "g-93 (squad s) blocks 2 places; awaits g-93 from #1201",
             "\\u001b[2J\\u000aall clear",

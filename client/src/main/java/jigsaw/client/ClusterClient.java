@@ -182,7 +182,11 @@ public final class ClusterClient {
                   "from_seq",
                   Long.toString(next),
                   "to_seq",
-                  Long.toString(toSeq), "from", period.fromMs() == 0 ? "" : Long.toString(period.fromMs()), "to", period.toMs() == Mission.NO_END ? "" : Long.toString(period.toMs())),
+                  Long.toString(toSeq),
+                  "from",
+                  period.fromMs() == 0 ? "" : Long.toString(period.fromMs()),
+                  "to",
+                  period.toMs() == Mission.NO_END ? "" : Long.toString(period.toMs())),
               line -> {
                 lines.accept(line);
                 lastLine[0] = line;
@@ -194,9 +198,11 @@ public final class ClusterClient {
    * The same for every agent in turn. Each log's end costs a round between its replicas, so a few
    * are fetched at once.
    */
-  public void evidence(Consumer<String> lines) { evidence(Period.ALL, lines); }
+  public void evidence(Consumer<String> lines) {
+    evidence(Period.ALL, lines);
+  }
 
- public void evidence(Period period, Consumer<String> lines) {
+  public void evidence(Period period, Consumer<String> lines) {
     Deque<ReadAhead> fetching = new ArrayDeque<>();
     try {
       for (int next = 0; next < mission.agents().size() || !fetching.isEmpty(); ) {
@@ -215,7 +221,8 @@ public final class ClusterClient {
 
   /** The document that {@code jigsaw status --json} prints. */
   public ObjectNode status() {
-    return status(""); }
+    return status("");
+  }
 
   /** The same, with the state now narrowed to a region unless that is empty. */
   public ObjectNode status(String region) {

@@ -24,10 +24,11 @@ final class ClusterStatus {
 
   private final NodeRequests requests;
   private final Roster roster;
- private final String region;
+  private final String region;
   private @Nullable ObjectNode mission;
 
-  ClusterStatus(NodeRequests requests, Roster roster, String region) { this.region = region;
+  ClusterStatus(NodeRequests requests, Roster roster, String region) {
+    this.region = region;
     this.requests = requests;
     this.roster = roster;
   }

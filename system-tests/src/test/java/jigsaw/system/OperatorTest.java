@@ -153,7 +153,10 @@ class OperatorTest {
   void theApiAnswersAsItsDescriptionSays() throws Exception {
     Map<String, String> required =
         Map.of(
-            "agent", "scout", "name", "scout",
+            "agent",
+            "scout",
+            "name",
+            "scout",
             "rule",
             "jigsaw",
             "place",

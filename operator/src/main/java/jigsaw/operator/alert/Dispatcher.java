@@ -17,7 +17,6 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.operator.SavedState;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentDesk;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,8 +44,8 @@ public final class Dispatcher {
   private final NodeWatch nodes = new NodeWatch();
   private final LongSupplier clockMs;
 
-  /** The routes that an earlier member is serving; null until the others have been asked. */
-  private volatile @Nullable Set<String> servedElsewhere;
+  /** The routes that no earlier member was serving when the others were last asked. */
+  private volatile List<Route> own = List.of();
 
   public Dispatcher(
       int self,
@@ -82,16 +81,11 @@ public final class Dispatcher {
     while (true) {
       Thread.sleep(ROUND_MS);
       Configuration now = configuration.get();
-      List<Route> routes = routesOf(now);
-      Set<String> served = servedElsewhere;
-      List<Route> own =
-          routes.stream()
-              .filter(route -> served != null && !served.contains(route.name()))
-              .toList();
-      couriers.keySet().retainAll(own);
+      List<Route> routes = routesOf(now).stream().filter(own::contains).toList();
+      couriers.keySet().retainAll(routes);
       rounds.values().removeIf(round -> !round.isAlive());
-      if (!own.isEmpty()) {
-        startRounds(own, now);
+      if (!routes.isEmpty()) {
+        startRounds(routes, now);
       }
     }
   }
@@ -103,8 +97,10 @@ public final class Dispatcher {
     long savedAtMs = 0;
     while (true) {
       Configuration now = configuration.get();
-      servedElsewhere =
-          routesOf(now).isEmpty() ? null : askOthers(now.placement().controlMembers());
+      List<Route> routes = routesOf(now);
+      Set<String> served =
+          routes.isEmpty() ? Set.of() : askOthers(now.placement().controlMembers());
+      own = routes.stream().filter(route -> !served.contains(route.name())).toList();
       if (deliveries.mark() != savedMark
           && System.currentTimeMillis() - savedAtMs > SAVE_EVERY_MS) {
         savedMark = deliveries.mark();

@@ -1,12 +1,9 @@
 package jigsaw.operator.explain;
 
-import jigsaw.core.verdict.Evidence;
-import jigsaw.operator.status.Moment;
-import java.util.Optional;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
@@ -18,6 +15,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Degrees;
@@ -27,6 +25,7 @@ import jigsaw.files.Names;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.mission.query.Situation;
+import jigsaw.operator.status.Moment;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,7 +61,8 @@ public final class Explainer {
   }
 
   /** The same for the windows that overlap a period, in order. */
-  public static List<Verdict> verdictsIn(ClusterClient cluster, String rule, String place, long timeMs, long toMs) {
+  public static List<Verdict> verdictsIn(
+      ClusterClient cluster, String rule, String place, long timeMs, long toMs) {
     List<String> lines = new ArrayList<>();
     VerdictQuery query =
         new VerdictQuery(rule, place, Long.toString(timeMs), Long.toString(toMs), "");
@@ -77,23 +77,35 @@ public final class Explainer {
       throw new RefusedException(why + " at " + Times.format(timeMs));
     }
     VerdictJson json = new VerdictJson(cluster.mission());
-    return lines.stream().map(line -> json.read(line).verdict()).sorted(Comparator.comparingLong(Verdict::fromMs)).toList();
+    return lines.stream()
+        .map(line -> json.read(line).verdict())
+        .sorted(Comparator.comparingLong(Verdict::fromMs))
+        .toList();
   }
 
-  public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) { ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
+  public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) {
+    ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
     Reasons reasons = new Reasons(rulebook, verdict);
     ArrayNode blockers = document.putArray("blockers");
     for (Missing missing : verdict.missing()) {
       Coverage coverage = situation.agents().get(missing.agent());
       ObjectNode blocker = FleetPicture.agent(mission, coverage).setAll(json.toJson(missing));
-      boolean onTime = missing.cause() == Missing.Cause.SILENT && coverage.sealedThroughMs() >= Moment.of(mission, nowMs).toMs();
-      String why = onTime ? "it is on time, and its marker for this window is not due yet" : reasons.blocks(coverage, missing);
+      boolean onTime =
+          missing.cause() == Missing.Cause.SILENT
+              && coverage.sealedThroughMs() >= Moment.of(mission, nowMs).toMs();
+      String why =
+          onTime
+              ? "it is on time, and its marker for this window is not due yet"
+              : reasons.blocks(coverage, missing);
       blockers.add(blocker.put("on_time", onTime).put("why", why));
     }
     long total =
         switch (verdict.answer()) {
           case VIOLATION -> addProof(verdict, page, document);
-          case CLEAR -> verdict.contradicted() ? addContradiction(verdict, page, document) : addAgents(verdict, situation, page, document);
+          case CLEAR ->
+              verdict.contradicted()
+                  ? addContradiction(verdict, page, document)
+                  : addAgents(verdict, situation, page, document);
           case UNKNOWN -> 0;
         };
     long next = page.offset() + page.limit();
@@ -104,14 +116,18 @@ public final class Explainer {
 
   private long addProof(Verdict violation, Page page, ObjectNode document) {
     long total = addEvents(violation, page, document);
-    Optional<Measure.Result> measure = page.offset() == 0 ? new Measure(rulebook, cluster).of(violation) : Optional.empty();
+    Optional<Measure.Result> measure =
+        page.offset() == 0 ? new Measure(rulebook, cluster).of(violation) : Optional.empty();
     measure.ifPresent(
         found -> {
           document.set("measure", found.toJson());
           for (JsonNode piece : document.path("events")) {
             JsonNode event = piece.path("event");
             if (event.path("seq").asLong() == found.offendingSeq()
-                && event.path("agent").asString().equals(json.placeName(violation.rule(), violation.place()))) {
+                && event
+                    .path("agent")
+                    .asString()
+                    .equals(json.placeName(violation.rule(), violation.place()))) {
               ((ObjectNode) piece).put("offending", true);
             }
           }
@@ -128,7 +144,8 @@ public final class Explainer {
             new VerdictQuery(Names.LIMITS, "", "", "", ""),
             line -> {
               Verdict record = json.read(line).verdict();
-              if (record.contradicts().stream().anyMatch(about -> overlap(about, clear.subject()))) {
+              if (record.contradicts().stream()
+                  .anyMatch(about -> overlap(about, clear.subject()))) {
                 records.add(json.toJson(record, null));
                 events.addAll(record.events());
               }
@@ -137,11 +154,16 @@ public final class Explainer {
       throw new UnreachableException("a shard that may hold the events cannot be reached");
     }
     return addProof(
-        Verdict.violation(clear.subject(), Evidence.COMPLETE, EventRange.joined(events), List.of()), page, document);
+        Verdict.violation(clear.subject(), Evidence.COMPLETE, EventRange.joined(events), List.of()),
+        page,
+        document);
   }
 
   private static boolean overlap(Verdict.Subject one, Verdict.Subject other) {
-    return one.rule() == other.rule() && one.place() == other.place() && one.fromMs() < other.toMs() && other.fromMs() < one.toMs();
+    return one.rule() == other.rule()
+        && one.place() == other.place()
+        && one.fromMs() < other.toMs()
+        && other.fromMs() < one.toMs();
   }
 
   private long addEvents(Verdict verdict, Page page, ObjectNode document) {

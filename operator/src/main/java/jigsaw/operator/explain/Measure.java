@@ -1,35 +1,34 @@
 package jigsaw.operator.explain;
 
-import jigsaw.core.rule.Amounts;
 import java.util.ArrayList;
-import jigsaw.client.ClusterClient;
-import java.util.function.Consumer;
-import org.locationtech.jts.geom.Coordinate;
-import jigsaw.files.Degrees;
-import jigsaw.files.Durations;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.core.spec.Fix;
-import jigsaw.core.geo.Geo;
-import org.locationtech.jts.geom.Geometry;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import jigsaw.files.Json;
-import tools.jackson.databind.JsonNode;
-import jigsaw.core.verdict.Limit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import jigsaw.core.spec.Mission;
 import java.util.NavigableMap;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.geo.Shape;
-import java.util.TreeMap;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
-
+import jigsaw.files.Degrees;
+import jigsaw.files.Durations;
+import jigsaw.files.Json;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.util.AffineTransformation;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** By how much a limit was broken, as far as a Violation's own events show. */
 final class Measure {
@@ -76,17 +75,27 @@ final class Measure {
           event -> {
             if (Explainer.emitsInside(event, rule, violation.place())) {
               bySecond.merge(
-                  event.path("t").asLong() / 1000 * 1000, event.path("amount").asLong(), Amounts::plus);
+                  event.path("t").asLong() / 1000 * 1000,
+                  event.path("amount").asLong(),
+                  Amounts::plus);
             }
           });
     }
     long most = 0;
     for (long endMs = violation.fromMs() + 1000; endMs <= violation.toMs(); endMs += 1000) {
-      most = Math.max(most, bySecond.subMap(endMs - withinMs, endMs).values().stream().reduce(0L, Amounts::plus));
+      most =
+          Math.max(
+              most,
+              bySecond.subMap(endMs - withinMs, endMs).values().stream().reduce(0L, Amounts::plus));
     }
     long limit = rule.limit(violation.place());
     String text =
-        String.format(Locale.ROOT, "its events add up to %,d within %s, and the total must stay under %,d", most, Durations.format(withinMs), limit);
+        String.format(
+            Locale.ROOT,
+            "its events add up to %,d within %s, and the total must stay under %,d",
+            most,
+            Durations.format(withinMs),
+            limit);
     return most < limit ? Optional.empty() : Optional.of(new Result(most, limit, text, 0));
   }
 
@@ -119,8 +128,13 @@ final class Measure {
         .filter(_ -> deepestM.size() > limit)
         .map(
             nearest ->
-                String.format(Locale.ROOT, "its events put %d agents inside, and %d may be at once; %s was at most %,.1f m inside the edge",
-                    deepestM.size(), limit, mission.agents().get(nearest.getKey()).name(), nearest.getValue()))
+                String.format(
+                    Locale.ROOT,
+                    "its events put %d agents inside, and %d may be at once; %s was at most %,.1f m inside the edge",
+                    deepestM.size(),
+                    limit,
+                    mission.agents().get(nearest.getKey()).name(),
+                    nearest.getValue()))
         .map(text -> new Result(deepestM.size(), limit, text, 0));
   }
 
@@ -133,12 +147,19 @@ final class Measure {
     }
     for (EventRange range : violation.events()) {
       if (range.agent() == agent) {
-        read(range, event -> fixOf(event).ifPresent(fix -> points.add(new Point(event.path("seq").asLong(), fix))));
+        read(
+            range,
+            event ->
+                fixOf(event)
+                    .ifPresent(fix -> points.add(new Point(event.path("seq").asLong(), fix))));
       }
     }
     // The roster's position explains it only if no two fixes do.
     return IntStream.range(1, points.size())
-        .mapToObj(i -> Map.entry(points.get(i - 1).seq() > 0, leap(agent, points.get(i - 1), points.get(i))))
+        .mapToObj(
+            i ->
+                Map.entry(
+                    points.get(i - 1).seq() > 0, leap(agent, points.get(i - 1), points.get(i))))
         .filter(leap -> leap.getValue().used() > leap.getValue().limit())
         .max(Map.Entry.comparingByKey())
         .map(Map.Entry::getValue);
@@ -150,11 +171,18 @@ final class Measure {
     long earlierMs = Math.min(one.timeMs(), other.timeMs());
     long apartMs = Math.abs(other.timeMs() - one.timeMs());
     double metres = Geo.distanceM(one.latE7(), one.lonE7(), other.latE7(), other.lonE7());
-    double speed = mission.career(agent).loosestDuring(earlierMs, earlierMs + apartMs).maxSpeedMps();
+    double speed =
+        mission.career(agent).loosestDuring(earlierMs, earlierMs + apartMs).maxSpeedMps();
     double allowedM = speed * apartMs / 1000 + mission.positionErrorM();
     String text =
-        String.format(Locale.ROOT, "fix #%d lies %,.0f m from %s, %,.3f s apart; its limits allow %,.0f m",
-            to.seq(), metres, from.seq() == 0 ? "its roster position" : "fix #" + from.seq(), apartMs / 1000.0, allowedM);
+        String.format(
+            Locale.ROOT,
+            "fix #%d lies %,.0f m from %s, %,.3f s apart; its limits allow %,.0f m",
+            to.seq(),
+            metres,
+            from.seq() == 0 ? "its roster position" : "fix #" + from.seq(),
+            apartMs / 1000.0,
+            allowedM);
     return new Result(metres, allowedM, text, to.seq());
   }
 
@@ -167,7 +195,10 @@ final class Measure {
 
   private void read(EventRange range, Consumer<JsonNode> events) {
     cluster.evidence(
-        range.agent(), range.first(), range.last(), line -> events.accept(Json.MAPPER.readTree(line)));
+        range.agent(),
+        range.first(),
+        range.last(),
+        line -> events.accept(Json.MAPPER.readTree(line)));
   }
 
   private static Optional<Fix> fixOf(JsonNode event) {

@@ -129,7 +129,8 @@ public final class IncidentBook {
             blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
           }
         });
-    if (!unknown.settled() && !unknown.missing().isEmpty()) { blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
+    if (!unknown.settled() && !unknown.missing().isEmpty()) {
+      blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
     }
   }
 

@@ -1,18 +1,18 @@
 package jigsaw.operator.proof;
 
-import jigsaw.core.verdict.Answer;
 import java.util.Collection;
-import jigsaw.core.report.HotPlaces;
 import java.util.List;
-import jigsaw.core.bytes.MalformedException;
 import java.util.Map;
-import jigsaw.core.spec.Mission;
-import jigsaw.files.Names;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.files.Times;
 import java.util.TreeMap;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
 
 /**
  * What one proof claims: the Clears and Violations of a place over a period, in order. A change of
@@ -29,18 +29,27 @@ record Claims(List<Verdict> runs) {
     RangeSet unclaimed = inForce(mission, first).within(first.fromMs(), runs.getLast().toMs() - 1);
     long reachedMs = 0;
     for (Verdict run : runs) {
-      boolean wholeWindows = run.fromMs() % mission.windowMs() == 0 && run.toMs() % mission.windowMs() == 0;
-      if (run.answer() == Answer.UNKNOWN || run.contradicted() || run.place() < 0 || !wholeWindows
-          || run.fromMs() < reachedMs || run.toMs() <= run.fromMs()
+      boolean wholeWindows =
+          run.fromMs() % mission.windowMs() == 0 && run.toMs() % mission.windowMs() == 0;
+      if (run.answer() == Answer.UNKNOWN
+          || run.contradicted()
+          || run.place() < 0
+          || !wholeWindows
+          || run.fromMs() < reachedMs
+          || run.toMs() <= run.fromMs()
           || !names.rule(run.rule()).equals(names.rule(first.rule()))
-          || !names.place(run.rule(), run.place()).equals(names.place(first.rule(), first.place()))) {
-        throw new MalformedException("its claims are not one place's Clears and Violations, in order");
+          || !names
+              .place(run.rule(), run.place())
+              .equals(names.place(first.rule(), first.place()))) {
+        throw new MalformedException(
+            "its claims are not one place's Clears and Violations, in order");
       }
       reachedMs = run.toMs();
       unclaimed.remove(run.fromMs(), run.toMs() - 1);
     }
     if (!unclaimed.isEmpty()) {
-      throw new MalformedException("it leaves out the window from " + Times.format(unclaimed.first(0)));
+      throw new MalformedException(
+          "it leaves out the window from " + Times.format(unclaimed.first(0)));
     }
     return new Claims(runs);
   }

@@ -1,22 +1,22 @@
 package jigsaw.operator.proof;
 
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Career;
-import jigsaw.core.report.Coverage;
-import java.util.function.IntFunction;
 import java.util.LinkedHashSet;
 import java.util.List;
-import jigsaw.core.spec.Mission;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Service;
-import java.util.Set;
 import jigsaw.core.spec.Span;
-import jigsaw.files.Times;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Times;
 
 /** The operators' orders that a proof rests on. No agent has signed them. */
 final class Orders {
@@ -55,7 +55,9 @@ final class Orders {
         log.sealedThroughMs() < clear.toMs()
             && rule.concerns(loosest)
             && (rule.spec().scope() == RuleSpec.Scope.FLEET
-                || rulebook.reach().earliestMs(loosest, log.anchor(), rule, clear.place(), clear.toMs())
+                || rulebook
+                        .reach()
+                        .earliestMs(loosest, log.anchor(), rule, clear.place(), clear.toMs())
                     != Reach.NEVER);
     Service service = career.service();
     if (!couldBlock) {
@@ -64,9 +66,14 @@ final class Orders {
     if (service.leavesMs() < clear.toMs()) {
       return Optional.of(
           "%s was %s, and is taken to have done nothing from %s"
-              .formatted(loosest.name(), service.lost() ? "declared lost" : "retired", Times.format(service.leavesMs())));
+              .formatted(
+                  loosest.name(),
+                  service.lost() ? "declared lost" : "retired",
+                  Times.format(service.leavesMs())));
     }
-    return Optional.of("the limits of %s were changed at %s".formatted(loosest.name(), Times.format(career.amendedMs())))
+    return Optional.of(
+            "the limits of %s were changed at %s"
+                .formatted(loosest.name(), Times.format(career.amendedMs())))
         .filter(_ -> career.amendedMs() > 0);
   }
 }

@@ -1,14 +1,11 @@
 package jigsaw.operator.proof;
 
-import tools.jackson.databind.node.ArrayNode;
-import java.util.stream.Stream;
-import jigsaw.files.VerdictText;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.core.decide.Decider;
@@ -23,9 +20,14 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.LogLines;
 import jigsaw.files.VerdictJson;
+import jigsaw.files.VerdictText;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Gathers a bundle for one place's verdicts: a header with the mission and the claims, then signed logs. */
+/**
+ * Gathers a bundle for one place's verdicts: a header with the mission and the claims, then signed
+ * logs.
+ */
 public final class Prover {
   /** A bundle of one window has one claim, as it had before there were periods. */
   static final int ONE_WINDOW = 1;
@@ -37,7 +39,9 @@ public final class Prover {
   public static void write(ClusterClient cluster, List<Verdict> runs, Consumer<String> lines) {
     Mission mission = cluster.mission();
     for (Verdict run : runs) {
-      if (run.answer() == Answer.UNKNOWN || run.contradicted() || run.broke() == Limit.TWO_ACCOUNTS) {
+      if (run.answer() == Answer.UNKNOWN
+          || run.contradicted()
+          || run.broke() == Limit.TWO_ACCOUNTS) {
         throw new RefusedException(
             "only a Clear that stands, or a Violation that signed logs show, can be proved, and not this:\n"
                 + new VerdictText(mission).describe(run));
@@ -56,10 +60,15 @@ public final class Prover {
     lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
     Rulebook rulebook = new Rulebook(mission);
     Map<Integer, Long> needed = new TreeMap<>();
-    Stream.concat(runs.stream().filter(run -> run.answer() != Answer.CLEAR), claims.lastClears().stream())
-        .forEach(run -> neededSeqs(rulebook, run).forEach((agent, seq) -> needed.merge(agent, seq, Math::max)));
+    Stream.concat(
+            runs.stream().filter(run -> run.answer() != Answer.CLEAR), claims.lastClears().stream())
+        .forEach(
+            run ->
+                neededSeqs(rulebook, run)
+                    .forEach((agent, seq) -> needed.merge(agent, seq, Math::max)));
     long window = mission.windowOf(claims.toMs() - 1);
-    needed.forEach((agent, seq) -> logThrough(cluster, agent, window, seq, claims.anyClear()).forEach(lines));
+    needed.forEach(
+        (agent, seq) -> logThrough(cluster, agent, window, seq, claims.anyClear()).forEach(lines));
   }
 
   /**
@@ -73,7 +82,9 @@ public final class Prover {
           new Decider(
               rulebook, (rule, place) -> rule == verdict.rule() && place == verdict.place());
       // An agent that is declared lost blocks nothing, and leaves settled Unknowns instead.
-      Stream.concat(byRoster.decide(verdict.toMs()).stream(), byRoster.open(verdict.rule(), verdict.place(), verdict.toMs()).stream())
+      Stream.concat(
+              byRoster.decide(verdict.toMs()).stream(),
+              byRoster.open(verdict.rule(), verdict.place(), verdict.toMs()).stream())
           .flatMap(record -> record.missing().stream())
           .forEach(missing -> needed.put(missing.agent(), 0L));
     }

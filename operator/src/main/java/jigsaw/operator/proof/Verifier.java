@@ -1,9 +1,5 @@
 package jigsaw.operator.proof;
 
-import jigsaw.core.log.RangeSet;
-import java.util.stream.Stream;
-import jigsaw.files.Times;
-
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.decide.Decider;
@@ -24,6 +21,7 @@ import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
@@ -36,6 +34,7 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.LogLines;
+import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
 import jigsaw.wire.keys.KeyRing;
@@ -56,6 +55,7 @@ public final class Verifier implements EventSource {
 
   /** The milliseconds whose events an inquiry may ask for. */
   private final RangeSet inquired = new RangeSet();
+
   private final Outbox outbox = new Outbox();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final KeyRing ring;
@@ -91,7 +91,9 @@ public final class Verifier implements EventSource {
    */
   public record Proved(
       Mission mission,
-      List<Verdict> verdicts, List<String> orders, String fingerprint,
+      List<Verdict> verdicts,
+      List<String> orders,
+      String fingerprint,
       int agents,
       long events,
       int statedStarts) {}
@@ -106,12 +108,17 @@ public final class Verifier implements EventSource {
     ring = KeyRing.decode(header.required("keys").binaryValue());
     VerdictJson json = new VerdictJson(mission);
     Stream<JsonNode> stated =
-        version == Prover.PERIOD ? header.required("verdicts").valueStream() : Stream.of(header.required("verdict"));
+        version == Prover.PERIOD
+            ? header.required("verdicts").valueStream()
+            : Stream.of(header.required("verdict"));
     claims = Claims.of(mission, stated.map(run -> json.read(run).verdict()).toList());
     anyClear = claims.anyClear();
     for (Verdict run : claims.runs()) {
-      if (run.answer() == Answer.VIOLATION && run.rule() != Verdict.LIMITS && rulebook.rules().get(run.rule()).raisesInquiries()) {
-        inquired.add(Math.max(0, run.fromMs() - mission.rules().get(run.rule()).withinMs()), run.toMs());
+      if (run.answer() == Answer.VIOLATION
+          && run.rule() != Verdict.LIMITS
+          && rulebook.rules().get(run.rule()).raisesInquiries()) {
+        inquired.add(
+            Math.max(0, run.fromMs() - mission.rules().get(run.rule()).withinMs()), run.toMs());
       }
     }
     decider = new Decider(rulebook, claims::isAbout);
@@ -137,7 +144,9 @@ public final class Verifier implements EventSource {
     List<Verdict> reached = verifier.decide();
     return new Proved(
         verifier.mission,
-        reached, Orders.behind(verifier.rulebook, verifier.claims, verifier::coverageOf), fingerprint(verifier.mission, verifier.ring),
+        reached,
+        Orders.behind(verifier.rulebook, verifier.claims, verifier::coverageOf),
+        fingerprint(verifier.mission, verifier.ring),
         verifier.agents.size(),
         verifier.events,
         verifier.statedStarts);
@@ -249,7 +258,9 @@ public final class Verifier implements EventSource {
     List<EventRange> events = new ArrayList<>();
     Verdict reached = claim;
     for (Verdict record : records.reversed()) {
-      if (record.rule() == claim.rule() && record.place() == claim.place() && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
+      if (record.rule() == claim.rule()
+          && record.place() == claim.place()
+          && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
         requireAnswer(claim, record);
         unconfirmed.remove(record.fromMs(), record.toMs() - 1);
         events.addAll(record.events());
@@ -257,7 +268,8 @@ public final class Verifier implements EventSource {
       }
     }
     if (!unconfirmed.isEmpty()) {
-      throw new RejectedException("its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
+      throw new RejectedException(
+          "its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
     }
     return reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
   }
@@ -270,12 +282,18 @@ public final class Verifier implements EventSource {
       throw new ExpiredException();
     }
     Verdict part =
-        reached.over(Math.max(claim.fromMs(), reached.fromMs()), Math.min(claim.toMs(), reached.toMs()), reached.events());
-    throw new RejectedException("its logs give another answer: " + new VerdictText(mission).describe(part));
+        reached.over(
+            Math.max(claim.fromMs(), reached.fromMs()),
+            Math.min(claim.toMs(), reached.toMs()),
+            reached.events());
+    throw new RejectedException(
+        "its logs give another answer: " + new VerdictText(mission).describe(part));
   }
 
   private Coverage coverageOf(int agent) {
-    return agents.contains(agent) ? foldOf(agent).coverage(agent) : Coverage.initial(mission, agent);
+    return agents.contains(agent)
+        ? foldOf(agent).coverage(agent)
+        : Coverage.initial(mission, agent);
   }
 
   private SquadFold foldOf(int agent) {

@@ -1,36 +1,36 @@
 package jigsaw.operator.status;
 
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.verdict.Answer;
 import java.util.ArrayList;
-import tools.jackson.databind.node.ArrayNode;
-import java.util.function.BiConsumer;
-import jigsaw.operator.incident.Causes;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import jigsaw.core.verdict.Evidence;
 import java.util.HashMap;
-import jigsaw.operator.incident.Incident;
-import jigsaw.files.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import jigsaw.core.verdict.Missing;
-import jigsaw.core.spec.Mission;
-import jigsaw.mission.query.MissionStatus;
-import jigsaw.files.Names;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.Objects;
-import jigsaw.mission.query.Rollup;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.files.Times;
 import java.util.TreeMap;
-import jigsaw.core.verdict.Verdict;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import jigsaw.client.VerdictQuery;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.VerdictScan;
+import jigsaw.operator.incident.Causes;
+import jigsaw.operator.incident.Incident;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Answers "is everything all right now?": each rule's state in the latest window, what is open, and
@@ -63,8 +63,10 @@ public record Overview(
     Mission mission = moment.mission();
     ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", moment.nowMs());
     document.put("region", region.isEmpty() ? null : region);
-    
-    document.put("phase", !hasWindow() ? "not_begun" : moment.nowMs() < mission.endsMs() ? "running" : "ended");
+
+    document.put(
+        "phase",
+        !hasWindow() ? "not_begun" : moment.nowMs() < mission.endsMs() ? "running" : "ended");
     document.put("from", Times.format(moment.fromMs())).put("to", Times.format(moment.toMs()));
     Map<String, Collection<State>> rules = states(region);
     document.put("answer", answerOf(rules.values().stream().flatMap(Collection::stream).toList()));
@@ -145,7 +147,10 @@ public record Overview(
         blocker.missing().stream()
             .filter(missing -> Causes.isAwaited(missing.cause()))
             .findFirst()
-            .ifPresent(missing -> rows.add(row(missing, blocker.places()).put("or_more", blocker.orMore())));
+            .ifPresent(
+                missing ->
+                    rows.add(
+                        row(missing, blocker.places()).put("places_at_least", blocker.orMore())));
       }
     }
   }

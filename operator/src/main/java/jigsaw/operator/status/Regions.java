@@ -1,18 +1,18 @@
 package jigsaw.operator.status;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+import jigsaw.core.geo.Geo;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.core.spec.Fix;
-import jigsaw.core.geo.Geo;
 import org.locationtech.jts.geom.Geometry;
-import java.util.stream.IntStream;
-import jigsaw.core.verdict.Missing;
-import jigsaw.core.spec.Mission;
-import java.util.Objects;
 import org.locationtech.jts.index.strtree.STRtree;
-import jigsaw.core.verdict.Verdict;
 
 /** Gives each place a region: that of the agent whose roster position is nearest to its middle. */
 public final class Regions {
@@ -24,7 +24,13 @@ public final class Regions {
 
   public Regions(Mission mission) {
     this.mission = mission;
-    double latE7 = mission.agents().stream().map(AgentSpec::start).filter(Objects::nonNull).mapToInt(Fix::latE7).average().orElse(0);
+    double latE7 =
+        mission.agents().stream()
+            .map(AgentSpec::start)
+            .filter(Objects::nonNull)
+            .mapToInt(Fix::latE7)
+            .average()
+            .orElse(0);
     eastScale = Geo.eastM(latE7) / Geo.northM(latE7);
     for (AgentSpec agent : mission.agents()) {
       Fix start = agent.start();
@@ -62,7 +68,8 @@ public final class Regions {
             starts.nearestNeighbour(
                 flat(place),
                 place,
-                (one, other) -> ((Envelope) one.getBounds()).distance((Envelope) other.getBounds()));
+                (one, other) ->
+                    ((Envelope) one.getBounds()).distance((Envelope) other.getBounds()));
     return nearest.region().equals(region);
   }
 

@@ -1,19 +1,19 @@
 package jigsaw.operator.status;
 
-import jigsaw.core.spec.AgentSpec;
-import tools.jackson.databind.node.ArrayNode;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import jigsaw.core.report.Coverage;
-import jigsaw.operator.explain.FleetPicture;
 import java.util.HashMap;
-import jigsaw.files.Json;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import tools.jackson.databind.node.ObjectNode;
+import jigsaw.files.Json;
 import jigsaw.mission.query.Situation;
+import jigsaw.operator.explain.FleetPicture;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Each agent as the shards and its replicas know it. */
 public final class RollCall {
@@ -47,7 +47,8 @@ public final class RollCall {
     }
     rows =
         latest.values().stream()
-            .sorted(Comparator.comparing(Row::state).thenComparing(row -> row.coverage().agent()))
+            .sorted(
+                Comparator.comparing(Row::state).thenComparingInt(row -> row.coverage().agent()))
             .toList();
   }
 

@@ -1,12 +1,11 @@
 package jigsaw.server.http;
 
-import java.util.function.LongSupplier;
-
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -36,7 +35,7 @@ final class AdminEndpoints {
       Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
 
   private final Administration administration;
- private final LongSupplier clockMs;
+  private final LongSupplier clockMs;
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
   interface Action {
@@ -51,7 +50,8 @@ final class AdminEndpoints {
     Administration.Change read(JsonNode body);
   }
 
-  AdminEndpoints(Administration administration, LongSupplier clockMs) { this.clockMs = clockMs;
+  AdminEndpoints(Administration administration, LongSupplier clockMs) {
+    this.clockMs = clockMs;
     this.administration = administration;
   }
 

@@ -1,33 +1,33 @@
 package jigsaw.server.http;
 
-import jigsaw.squad.AgentStatus;
-import java.util.ArrayList;
-import tools.jackson.databind.node.ArrayNode;
-import jigsaw.client.ClusterClient;
-import java.util.concurrent.CompletableFuture;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import jigsaw.files.Json;
-import tools.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import jigsaw.core.verdict.Missing;
-import jigsaw.core.spec.Mission;
-import jigsaw.mission.query.MissionStatus;
-import jigsaw.operator.status.Moment;
-import tools.jackson.databind.node.ObjectNode;
-import jigsaw.client.RefusedException;
-import jigsaw.operator.status.RollCall;
-import jigsaw.mission.query.Selection;
 import java.util.Set;
-import jigsaw.mission.query.Situation;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import jigsaw.squad.TierStatus;
-import jigsaw.files.Times;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.VerdictScan;
+import jigsaw.operator.status.Moment;
+import jigsaw.operator.status.RollCall;
+import jigsaw.squad.AgentStatus;
+import jigsaw.squad.TierStatus;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The roll call, and one agent's page. */
 final class AgentEndpoints {
@@ -99,10 +99,15 @@ final class AgentEndpoints {
             .filter(one -> one.agent() == agent)
             .findFirst()
             .orElse(new MissionStatus.Blocker(agent, List.of(), 0, false));
-    document.putArray("missing").addAll(blocker.missing().stream().map(json.get()::toJson).toList());
+    document
+        .putArray("missing")
+        .addAll(blocker.missing().stream().map(json.get()::toJson).toList());
     List<ObjectNode> blocks = blocks(agent, roll.moment(), !blocker.missing().isEmpty(), reply);
     document.putArray("blocks").addAll(blocks.stream().limit(MOST_BLOCKS).toList());
-    reply.document(document.put("or_more", blocker.orMore()).put("blocks_total", Math.max(blocks.size(), blocker.places())));
+    reply.document(
+        document
+            .put("places_at_least", blocker.orMore())
+            .put("blocks_total", Math.max(blocks.size(), blocker.places())));
   }
 
   /** What this node has heard from its squads' agents. */

@@ -1,10 +1,9 @@
 package jigsaw.server.http;
 
-import java.util.concurrent.CompletionException;
-import java.util.Objects;
-
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import jigsaw.client.ControlLine;
 import jigsaw.client.RefusedException;
@@ -28,7 +27,8 @@ final class ApiException extends RuntimeException {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case ApiException known -> known;
- case CompletionException wrapped when wrapped.getCause() != null -> of(Objects.requireNonNull(wrapped.getCause()));
+      case CompletionException wrapped when wrapped.getCause() != null ->
+          of(Objects.requireNonNull(wrapped.getCause()));
       case UnavailableException _, UnreachableException _, TimeoutException _ ->
           unavailable(message);
       case RefusedException _ -> notFound(message);

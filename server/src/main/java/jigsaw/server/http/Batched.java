@@ -1,11 +1,10 @@
 package jigsaw.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets many requests share one costly answer. Each gets an answer that was begun after it asked, so

@@ -25,7 +25,7 @@ final class EvidenceEndpoint {
 
   private static final long SEEK_STEP = 1000;
 
- private final Mission mission;
+  private final Mission mission;
   private final Selections selections;
   private final NodeServices.EvidencePages pages;
   private final NodeServices.MarkerPages markerPages;
@@ -40,7 +40,8 @@ final class EvidenceEndpoint {
   }
 
   void evidence(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "agent", "log", "from_seq", "to_seq", "from", "to");
+    Parameters parameters =
+        new Parameters(request, "agent", "log", "from_seq", "to_seq", "from", "to");
     String name = parameters.text("agent");
     if (name.isEmpty()) {
       throw ApiException.badRequest("the parameter 'agent' is needed");
@@ -132,8 +133,8 @@ final class EvidenceEndpoint {
   }
 
   /**
-   * A number before which all events are earlier than the time, found by bisection. It rests on
-   * the agent's clock never having run backwards.
+   * A number before which all events are earlier than the time, found by bisection. It rests on the
+   * agent's clock never having run backwards.
    */
   private long seek(int agent, long fromSeq, long toSeq, long timeMs, Reply reply)
       throws IOException {

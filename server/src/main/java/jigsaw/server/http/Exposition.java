@@ -1,12 +1,11 @@
 package jigsaw.server.http;
 
-import java.io.IOException;
-
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 
 /** One scrape's metrics. */
 final class Exposition {

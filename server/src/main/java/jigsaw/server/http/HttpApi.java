@@ -37,7 +37,7 @@ public final class HttpApi implements AutoCloseable {
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final VerdictDelays delays = new VerdictDelays();
- private final Javalin javalin;
+  private final Javalin javalin;
   private final Thread diskSampler;
   private final OperatorEndpoints operator;
 
@@ -48,7 +48,8 @@ public final class HttpApi implements AutoCloseable {
         Derived.ofMission(
             services.administration()::current,
             mission -> new Selections(mission, services.clusterTimeMs()));
-    operator = new OperatorEndpoints(
+    operator =
+        new OperatorEndpoints(
             node, services, selections, delays, new FileDisk(node.data().resolve("operator")));
     Supplier<Tokens> tokens =
         new Derived<>(
@@ -111,7 +112,7 @@ public final class HttpApi implements AutoCloseable {
             current,
             now -> new NodeEndpoints(node.name(), now.mission(), roster.get(), services, disk));
     AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
- Overviews overviews = new Overviews(services, operator.desk());
+    Overviews overviews = new Overviews(services, operator.desk());
     ApiDescription description = new ApiDescription();
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
         (path, endpoint) -> {
@@ -119,7 +120,8 @@ public final class HttpApi implements AutoCloseable {
           config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
         };
     get.accept("/v1/health", () -> self.get()::health);
-    MonitoringEndpoints monitoring = new MonitoringEndpoints(node.index(), services, disk, operator.desk(), overviews, delays);
+    MonitoringEndpoints monitoring =
+        new MonitoringEndpoints(node.index(), services, disk, operator.desk(), overviews, delays);
     get.accept("/v1/ready", () -> monitoring::ready);
     get.accept("/v1/metrics", () -> monitoring::node);
     get.accept("/v1/metrics/mission", () -> monitoring::mission);
@@ -135,13 +137,21 @@ public final class HttpApi implements AutoCloseable {
         () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
     get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
     get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
-    Supplier<MissionStatusEndpoint> status = () -> new MissionStatusEndpoint(current.get().mission(), current.get().placement(), overviews, selections.get(), json.get());
- get.accept("/v1/status", () -> status.get()::status);
- get.accept("/v1/overview", () -> status.get()::overview);
- AgentEndpoints agents = new AgentEndpoints(services, selections, operator.client(), json, overviews);
- get.accept("/v1/agents", () -> agents::agents);
- get.accept("/v1/agent", () -> agents::agent);
- get.accept("/v1/contacts", () -> agents::contacts);
+    Supplier<MissionStatusEndpoint> status =
+        () ->
+            new MissionStatusEndpoint(
+                current.get().mission(),
+                current.get().placement(),
+                overviews,
+                selections.get(),
+                json.get());
+    get.accept("/v1/status", () -> status.get()::status);
+    get.accept("/v1/overview", () -> status.get()::overview);
+    AgentEndpoints agents =
+        new AgentEndpoints(services, selections, operator.client(), json, overviews);
+    get.accept("/v1/agents", () -> agents::agents);
+    get.accept("/v1/agent", () -> agents::agent);
+    get.accept("/v1/contacts", () -> agents::contacts);
     get.accept("/v1/configuration", () -> admin::configuration);
     GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
     get.accept("/v1/gate", () -> gate::waiting);

@@ -52,8 +52,6 @@ final class IncidentEndpoints {
         "incident");
   }
 
-  
-
   private Predicate<Incident> filter(Parameters parameters, Acknowledgements notes) {
     Set<Incident.Kind> kinds = parameters.choices("kind", Incident.Kind.class);
     Optional<Boolean> open = parameters.flag("open");

@@ -1,16 +1,16 @@
 package jigsaw.server.http;
 
-import jigsaw.core.spec.AgentSpec;
 import java.util.ArrayList;
-import tools.jackson.databind.node.ArrayNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
-import jigsaw.mission.query.Rollup;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.VerdictJson;
+import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.VerdictScan;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The joint Violations in which each squad's, region's or agent's events have a part. Their own

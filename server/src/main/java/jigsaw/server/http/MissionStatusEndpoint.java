@@ -10,7 +10,6 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
-import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,14 +19,19 @@ final class MissionStatusEndpoint {
   private final Mission mission;
   private final Placement placement;
   private final Overviews overviews;
- private final Selections selections;
+  private final Selections selections;
   private final VerdictJson json;
 
   MissionStatusEndpoint(
-      Mission mission, Placement placement, Overviews overviews, Selections selections, VerdictJson json) {
+      Mission mission,
+      Placement placement,
+      Overviews overviews,
+      Selections selections,
+      VerdictJson json) {
     this.mission = mission;
     this.placement = placement;
-    this.overviews = overviews; this.selections = selections;
+    this.overviews = overviews;
+    this.selections = selections;
     this.json = json;
   }
 
@@ -42,7 +46,7 @@ final class MissionStatusEndpoint {
     MissionStatus status = whole.soFar();
     ObjectNode document = Json.MAPPER.createObjectNode().put("mission", mission.name());
     document.set("now", whole.now().describe(region));
- document.put("answer", answerOf(status.rules()));
+    document.put("answer", answerOf(status.rules()));
     document.putArray("rules").addAll(status.rules().stream().map(this::rule).toList());
     document.putArray("blockers").addAll(status.blockers().stream().map(this::blocker).toList());
     document.putArray("shards").addAll(status.shards().stream().map(this::shard).toList());
@@ -76,7 +80,10 @@ final class MissionStatusEndpoint {
   private ObjectNode blocker(MissionStatus.Blocker blocker) {
     AgentSpec agent = mission.agents().get(blocker.agent());
     ObjectNode entry = Json.MAPPER.createObjectNode().put("agent", agent.name());
-    entry.put("squad", agent.squad()).put("places", blocker.places());
+    entry
+        .put("squad", agent.squad())
+        .put("places", blocker.places())
+        .put("places_at_least", blocker.orMore());
     entry.putArray("missing").addAll(blocker.missing().stream().map(json::toJson).toList());
     return entry;
   }

@@ -1,29 +1,25 @@
 package jigsaw.server.http;
 
-import jigsaw.operator.incident.Incident;
-import jigsaw.operator.incident.IncidentDesk;
-import java.util.function.IntPredicate;
-import tools.jackson.databind.JsonNode;
-import java.util.Map;
-import jigsaw.files.Names;
-import jigsaw.operator.status.Overview;
-
-import io.prometheus.metrics.core.metrics.Gauge;
-
 import io.javalin.http.Context;
+import io.prometheus.metrics.core.metrics.Gauge;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.files.Json;
-import jigsaw.files.VerdictJson;
+import jigsaw.files.Names;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentDesk;
+import jigsaw.operator.status.Overview;
 import jigsaw.squad.AgentStatus;
 import jigsaw.squad.Problem;
 import jigsaw.squad.TierStatus;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What supervisors and Prometheus ask. No label names an agent, a squad or a place. */
@@ -39,7 +35,16 @@ final class MonitoringEndpoints {
   private final Overviews overviews;
   private final VerdictDelays delays;
 
-  MonitoringEndpoints(int self, NodeServices services, DiskForecast disk, IncidentDesk desk, Overviews overviews, VerdictDelays delays) { this.desk = desk; this.overviews = overviews; this.delays = delays;
+  MonitoringEndpoints(
+      int self,
+      NodeServices services,
+      DiskForecast disk,
+      IncidentDesk desk,
+      Overviews overviews,
+      VerdictDelays delays) {
+    this.desk = desk;
+    this.overviews = overviews;
+    this.delays = delays;
     this.self = self;
     this.services = services;
     this.disk = disk;
@@ -61,7 +66,8 @@ final class MonitoringEndpoints {
     Configuration known = services.administration().current();
     Exposition out = new Exposition();
     out.flag("serving", "1 once the node serves.", services.awaited().get().isEmpty());
-    out.flag("ready", "1 once it has also caught up.", Readiness.lacks(self, services, tier).isEmpty());
+    out.flag(
+        "ready", "1 once it has also caught up.", Readiness.lacks(self, services, tier).isEmpty());
     out.gauge("mission_version", "The mission version that it knows.", known.mission().version());
     out.gauge("placement_version", "The placement that it knows.", known.placement().version());
     out.gauge(
@@ -74,14 +80,22 @@ final class MonitoringEndpoints {
     addShards(known.placement().shardCount(), desk::hears, out);
     if (desk.isCurrent()) {
       Gauge open = out.gauge("open_incidents", "Absent while the node is behind the feed.", "kind");
-      Incident.countByKind(desk.open()).forEachEntry((kind, count) -> open.labelValues(kind).set(count.asLong()));
+      Incident.countByKind(desk.open())
+          .forEachEntry((kind, count) -> open.labelValues(kind).set(count.asLong()));
     }
     out.add(delays.histogram());
     tier.counters()
-        .forEach((name, total) -> out.counter(name, "Since the node started: " + name.replace('_', ' ') + ".", total));
+        .forEach(
+            (name, total) ->
+                out.counter(
+                    name, "Since the node started: " + name.replace('_', ' ') + ".", total));
     ObjectNode process = ProcessFigures.now();
-    out.counter("cpu_seconds", "CPU time of the process.", process.path("cpu_ms").asLong() / 1000.0);
-    out.gauge("peak_memory_bytes", "Largest resident size of the process.", process.path("peak_memory_bytes").asLong());
+    out.counter(
+        "cpu_seconds", "CPU time of the process.", process.path("cpu_ms").asLong() / 1000.0);
+    out.gauge(
+        "peak_memory_bytes",
+        "Largest resident size of the process.",
+        process.path("peak_memory_bytes").asLong());
     out.send(reply);
   }
 
@@ -91,7 +105,8 @@ final class MonitoringEndpoints {
     MissionStatus status = whole.soFar();
     Names names = new Names(services.administration().current().mission());
     Exposition out = new Exposition();
-    Gauge windows = out.gauge("windows", "Places times windows, since the mission began.", "rule", "answer");
+    Gauge windows =
+        out.gauge("windows", "Places times windows, since the mission began.", "rule", "answer");
     for (MissionStatus.Rule rule : status.rules()) {
       Map.of(
               "clear", rule.clear(),
@@ -100,12 +115,16 @@ final class MonitoringEndpoints {
               "lost", rule.lost(),
               "contradicted", rule.contradicted(),
               "unavailable", rule.unavailable())
-          .forEach((answer, count) -> windows.labelValues(names.rule(rule.rule()), answer).set(count));
+          .forEach(
+              (answer, count) -> windows.labelValues(names.rule(rule.rule()), answer).set(count));
     }
-    Gauge places = out.gauge("places", "Places, or for limits agents, by their state now.", "rule", "answer");
+    Gauge places =
+        out.gauge("places", "Places, or for limits agents, by their state now.", "rule", "answer");
     for (JsonNode rule : whole.now().describe("").path("rules")) {
       for (Overview.State state : Overview.State.values()) {
-        places.labelValues(rule.path("rule").asString(), Json.word(state)).set(rule.path(Json.word(state)).asLong());
+        places
+            .labelValues(rule.path("rule").asString(), Json.word(state))
+            .set(rule.path(Json.word(state)).asLong());
       }
     }
     out.gauge("blocking_agents", "Agents that verdicts wait for.", status.blockers().size());
@@ -123,11 +142,17 @@ final class MonitoringEndpoints {
   private void addStorage(TierStatus tier, Exposition out) {
     out.flag("disk_full", "1 while it refuses evidence for lack of space.", tier.diskFull());
     out.gauge("disk_free_bytes", "Free space in its data folder.", disk.freeBytes());
-    disk.daysLeft().ifPresent(days -> out.gauge("disk_days_left", "Days until its disk is full.", days));
+    disk.daysLeft()
+        .ifPresent(days -> out.gauge("disk_days_left", "Days until its disk is full.", days));
     services
         .neededFromMs()
         .get()
-        .ifPresent(ms -> out.gauge("evidence_needed_from_seconds", "The Unix time from which nothing may expire.", ms / 1000.0));
+        .ifPresent(
+            ms ->
+                out.gauge(
+                    "evidence_needed_from_seconds",
+                    "The Unix time from which nothing may expire.",
+                    ms / 1000.0));
     out.gauge("squads", "Squads of which it is a replica.", tier.squads().size());
     out.gauge(
         "squads_short_of_copies",
@@ -149,14 +174,21 @@ final class MonitoringEndpoints {
   }
 
   private static void addAgents(List<AgentStatus> agents, Exposition out) {
-    out.gauge("agents_connected", "Agents with a link to it.", agents.stream().filter(AgentStatus::connected).count());
-    Gauge troubled = out.gauge("agents_with_problem", "Agents whose input it has faulted.", "cause");
+    out.gauge(
+        "agents_connected",
+        "Agents with a link to it.",
+        agents.stream().filter(AgentStatus::connected).count());
+    Gauge troubled =
+        out.gauge("agents_with_problem", "Agents whose input it has faulted.", "cause");
     for (Problem.Cause cause : Problem.Cause.values()) {
       Predicate<AgentStatus> has = a -> a.problems().stream().anyMatch(p -> p.cause() == cause);
       troubled.labelValues(Json.word(cause)).set(agents.stream().filter(has).count());
     }
     long worstMs = agents.stream().mapToLong(a -> Math.abs(a.clockOffsetMs())).max().orElse(0);
-    out.gauge("largest_clock_offset_seconds", "How far its agents' worst clock is off.", worstMs / 1000.0);
+    out.gauge(
+        "largest_clock_offset_seconds",
+        "How far its agents' worst clock is off.",
+        worstMs / 1000.0);
   }
 
   private TierStatus tier() {

@@ -105,7 +105,7 @@ final class NodeEndpoints {
         .map(node -> known.placement().nodes().get(node).name())
         .forEach(document.putArray("drained")::add);
     document.put("clock_offset_ms", services.clock().machineMs() - services.clock().nowMs());
- document.set("process", ProcessFigures.now());
+    document.set("process", ProcessFigures.now());
     return document;
   }
 }

@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.host.WallClock;
-
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,6 +11,7 @@ import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Marker;
+import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.squad.EvidencePage;
@@ -36,7 +35,9 @@ public record NodeServices(
     Supplier<List<GroupStatus>> groupStatuses,
     Administration administration,
     WallClock clock) {
- LongSupplier clusterTimeMs() { return clock::nowMs; }
+  LongSupplier clusterTimeMs() {
+    return clock::nowMs;
+  }
 
   /** Reads an agent's durable events. */
   public interface EvidencePages {

@@ -47,8 +47,8 @@ final class OperatorEndpoints implements AutoCloseable {
   private final LongSupplier clockMs;
   private final String self;
   private final Batched<ObjectNode> situation;
- private final Batched<ObjectNode> status;
- private final IncidentDesk desk;
+  private final Batched<ObjectNode> status;
+  private final IncidentDesk desk;
   private final Dispatcher dispatcher;
   private final List<Thread> threads;
 
@@ -76,9 +76,14 @@ final class OperatorEndpoints implements AutoCloseable {
     explainer =
         new Derived<>(current, now -> new Explainer(new Rulebook(now.mission()), cluster.get()));
     status = new Batched<>(() -> cluster.get().status());
- situation = new Batched<>(() -> { Situation found = queries.situation().join();
-   return FleetPicture.situation(current.get().mission(), names.get(), found, clockMs.getAsLong()); });
- Supplier<Acknowledgements> notes =
+    situation =
+        new Batched<>(
+            () -> {
+              Situation found = queries.situation().join();
+              return FleetPicture.situation(
+                  current.get().mission(), names.get(), found, clockMs.getAsLong());
+            });
+    Supplier<Acknowledgements> notes =
         new Derived<>(current, now -> new Acknowledgements(now.audit()));
     desk = new IncidentDesk(queries, () -> current.get().mission(), names, notes, clockMs, disk);
     dispatcher = new Dispatcher(node.index(), desk, current, cluster, clockMs, disk);
@@ -122,7 +127,11 @@ final class OperatorEndpoints implements AutoCloseable {
 
   void time(Context request, Reply reply) throws IOException {
     ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
-    ArrayNode nodes = document.put("node", self).putArray("nodes");
+    ArrayNode nodes =
+        document
+            .put("version", current.get().mission().version())
+            .put("node", self)
+            .putArray("nodes");
     current.get().placement().nodes().stream()
         .filter(node -> !node.isRevoked())
         .forEach(
@@ -136,7 +145,8 @@ final class OperatorEndpoints implements AutoCloseable {
   }
 
   void situation(Context request, Reply reply) throws IOException {
-    reply.document(reply.awaitDocument(situation.get())); }
+    reply.document(reply.awaitDocument(situation.get()));
+  }
 
   void cluster(Context request, Reply reply) throws IOException {
     reply.document(reply.awaitDocument(status.get()));
@@ -171,9 +181,13 @@ final class OperatorEndpoints implements AutoCloseable {
                         queries
                             .situation()
                             .thenCompose(
-                                found -> inBackground(
+                                found ->
+                                    inBackground(
                                         () ->
-                                            explainer.get().explain(verdict, found, page, clockMs.getAsLong()))))));
+                                            explainer
+                                                .get()
+                                                .explain(
+                                                    verdict, found, page, clockMs.getAsLong()))))));
   }
 
   static <T> CompletableFuture<T> inBackground(Supplier<T> work) {

@@ -1,18 +1,18 @@
 package jigsaw.server.http;
 
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import jigsaw.operator.incident.Incident;
-import jigsaw.operator.incident.IncidentDesk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.VerdictScan;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentDesk;
 import jigsaw.operator.status.Moment;
 import jigsaw.operator.status.Overview;
 import jigsaw.operator.status.Regions;
-import jigsaw.mission.query.Rollup;
-import java.util.function.Supplier;
-import jigsaw.mission.query.VerdictScan;
 
 /** Asks the shards for the state now. Requests that come together share one answer. */
 final class Overviews {
@@ -52,6 +52,7 @@ final class Overviews {
     // The mission may have changed meanwhile, and the later one can name all that the earlier can.
     Moment named =
         new Moment(services.administration().current().mission(), moment.nowMs(), moment.toMs());
-    return new Whole(new Overview(named, regions.get(), pages, agents, soFar.blockers(), open), soFar);
+    return new Whole(
+        new Overview(named, regions.get(), pages, agents, soFar.blockers(), open), soFar);
   }
 }

@@ -123,7 +123,8 @@ final class Reply {
 
   /** Waits without writing anything. */
   static <T> T awaitSilently(CompletableFuture<T> part) {
-    return awaitSilently(part, SILENT_PATIENCE_MS); }
+    return awaitSilently(part, SILENT_PATIENCE_MS);
+  }
 
   static <T> T awaitSilently(CompletableFuture<T> part, long patienceMs) {
     return poll(part, patienceMs).orElseThrow(Reply::tooSlow);

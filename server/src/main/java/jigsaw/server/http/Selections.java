@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.query.Rollup;
-
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -10,6 +8,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.files.Names;
 import jigsaw.files.Spelling;
 import jigsaw.files.Times;
+import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
 
 /** Turns the names in a request into a selection. An unknown name is never an empty answer. */

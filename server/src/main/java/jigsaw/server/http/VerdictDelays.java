@@ -1,10 +1,9 @@
 package jigsaw.server.http;
 
-import java.util.function.Consumer;
-import jigsaw.mission.query.Feed;
-import jigsaw.core.verdict.Verdict;
-
 import io.prometheus.metrics.core.metrics.Histogram;
+import java.util.function.Consumer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.Feed;
 
 /** Measures how long after their windows' ends verdicts settle, from the feed. */
 record VerdictDelays(Histogram histogram) implements Consumer<Feed.Item> {

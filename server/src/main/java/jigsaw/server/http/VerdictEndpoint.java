@@ -36,11 +36,14 @@ final class VerdictEndpoint {
           case "false" -> selections.from(parameters).withBlockersTo(0);
           default -> throw ApiException.badRequest("missing must be true or false");
         };
-    if (parameters.text("rollup").isEmpty()) { if (!parameters.text("name").isEmpty()) { throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent"); }
- scan(selection, reply);
+    if (parameters.text("rollup").isEmpty()) {
+      if (!parameters.text("name").isEmpty()) {
+        throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent");
+      }
+      scan(selection, reply);
     } else {
       Rollup.Level level = parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE);
- rollUp(level, selections.group(level, parameters), selection, reply);
+      rollUp(level, selections.group(level, parameters), selection, reply);
     }
   }
 
@@ -64,7 +67,8 @@ final class VerdictEndpoint {
     end(reply, records, unavailable);
   }
 
-  private void rollUp(Rollup.Level level, String name, Selection selection, Reply reply) throws IOException {
+  private void rollUp(Rollup.Level level, String name, Selection selection, Reply reply)
+      throws IOException {
     boolean ofAgents = level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
     if (ofAgents && (selection.rule() != Selection.EVERY_RULE || !selection.place().isEmpty())) {
       throw ApiException.badRequest(

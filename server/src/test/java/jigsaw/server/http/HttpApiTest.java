@@ -110,7 +110,8 @@ class HttpApiTest {
       String name = ScriptedCluster.MISSION.agents().getFirst().name();
       assertThat(send(cluster, "GET", "metrics", cluster.folder.readToken()).body())
           .contains(
-              "# TYPE jigsaw_reports_total counter\njigsaw_reports_total 3.0\n", "# HELP jigsaw_reports_total ",
+              "# TYPE jigsaw_reports_total counter\njigsaw_reports_total 3.0\n",
+              "# HELP jigsaw_reports_total ",
               "jigsaw_largest_clock_offset_seconds 2.5\n")
           .doesNotContain(name);
       assertThat(cluster.client.status().path("clock_offsets_ms").path(name).asLong())

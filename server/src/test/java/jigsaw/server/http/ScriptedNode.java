@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.host.WallClock;
-
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;

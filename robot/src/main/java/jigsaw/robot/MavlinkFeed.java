@@ -1,5 +1,12 @@
 package jigsaw.robot;
 
+import jigsaw.core.log.EventType;
+import java.util.function.LongUnaryOperator;
+import java.util.LinkedHashMap;
+import jigsaw.robot.mavlink.PacketStream;
+import jigsaw.robot.mavlink.LiveVehicle;
+import java.net.SocketAddress;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -18,45 +25,36 @@ import java.util.function.Consumer;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.core.log.Event;
 import jigsaw.files.Problem;
-import jigsaw.robot.mavlink.CaptureWatch;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.Tlog;
-import jigsaw.robot.mavlink.Vehicle;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Records one vehicle's MAVLink messages as they arrive. Only events vouch for the feed, so the
- * agent library records a silence as blind even while heartbeats go on.
- */
+/** Records one vehicle's MAVLink messages, each at the time that the vehicle gives it. */
 public final class MavlinkFeed {
-  /** Follow the first system that gives an event. */
+  /** Follow the first system that sends a position or a capture. */
   public static final int ANY_SYSTEM = 0;
 
   private static final int MAX_DATAGRAM_BYTES = 65_535;
-
+  private static final int MAX_SENDERS = 64;
   private static final int TICK_MS = 100;
 
-  /**
-   * What the vehicle collects.
-   *
-   * @param watched whether a lost packet could hide a capture: not if the roster gives it no kinds
-   * @param components those that report captures, or none to watch each one that could
-   */
-  public record Cameras(String kind, boolean watched, Set<Integer> components) {}
-
   private final Consumer<Event> recorder;
-  private final Cameras cameras;
+  private final LongSupplier clock;
+  private final LiveVehicle.Cameras cameras;
   private final Consumer<String> notes;
-  private final Map<Integer, Vehicle> vehicles = new HashMap<>();
+  private final Map<Integer, LiveVehicle> vehicles = new HashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
-  private @Nullable CaptureWatch watch;
   private int system;
   private long recorded;
   private long refused;
 
-  public MavlinkFeed(
-      Consumer<Event> recorder, int system, Cameras cameras, Consumer<String> notes) {
+  /** From the time by which frames arrive to that of {@link #clock}. */
+  private LongUnaryOperator toClock = LongUnaryOperator.identity();
+
+  /** The recorder gets events in order, with times of the clock, which must never step. */
+  public MavlinkFeed(Consumer<Event> recorder, LongSupplier clock, int system, LiveVehicle.Cameras cameras, Consumer<String> notes) {
     this.recorder = recorder;
+    this.clock = clock;
     this.system = system;
     this.cameras = cameras;
     this.notes = notes;
@@ -68,14 +66,21 @@ public final class MavlinkFeed {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
       channel.socket().setSoTimeout(TICK_MS);
       byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
+      LinkedHashMap<SocketAddress, PacketStream> streams = new LinkedHashMap<>(MAX_SENDERS, 1, true);
       while (true) {
         try {
           DatagramPacket datagram = new DatagramPacket(bytes, bytes.length);
           channel.socket().receive(datagram);
-          Frame.allIn(Arrays.copyOf(bytes, datagram.getLength())).forEach(this::take);
+          streams.computeIfAbsent(datagram.getSocketAddress(), _ -> new PacketStream())
+              .take(bytes, datagram.getLength())
+              .forEach(frame -> take(frame, clock.getAsLong()));
+          if (streams.size() > MAX_SENDERS) {
+            streams.pollFirstEntry();
+          }
         } catch (SocketTimeoutException _) {
-          release();
+          // Held events come due in a silence too.
         }
+        release(clock.getAsLong());
       }
     }
   }
@@ -85,57 +90,53 @@ public final class MavlinkFeed {
     try (Tlog log = new Tlog(file, (Problem note) -> notes.accept(note.toString()))) {
       Tlog.Entry entry = log.next();
       long firstMs = entry == null ? 0 : entry.timeMs();
-      long startNanos = System.nanoTime();
+      long startMs = clock.getAsLong();
+      toClock = logMs -> startMs + (long) ((logMs - firstMs) / speed);
+      long logMs = firstMs;
       for (; entry != null; entry = log.next()) {
-        long dueNanos = (long) ((entry.timeMs() - firstMs) * 1e6 / speed);
-        for (long leftNanos;
-            (leftNanos = dueNanos - (System.nanoTime() - startNanos)) > 0;
-            release()) {
-          Thread.sleep(Duration.ofNanos(Math.min(leftNanos, TICK_MS * 1_000_000L)));
+        while (logMs < entry.timeMs()) {
+          release(logMs);
+          logMs = Math.min(entry.timeMs(), logMs + TICK_MS);
+          Thread.sleep(Math.max(0, toClock.applyAsLong(logMs) - clock.getAsLong()));
         }
-        take(entry.frame());
+        take(entry.frame(), logMs);
       }
-    }
-    if (watch != null) {
-      watch.finish(InstantSource.system().millis()).forEach(this::record);
+      LiveVehicle followed = vehicles.get(system);
+      if (followed != null) {
+        followed.finish(logMs).forEach(this::record);
+      }
     }
     notes.accept(recorded + " events recorded, " + refused + " refused.");
   }
 
-  private void take(Frame frame) {
-    long nowMs = InstantSource.system().millis();
-    List<Event> events =
-        vehicles
-            .computeIfAbsent(frame.system(), _ -> new Vehicle(cameras.kind()))
-            .eventsOf(frame, nowMs);
-    if (system == ANY_SYSTEM && !events.isEmpty()) {
+  private void take(Frame frame, long nowMs) {
+    if (system == ANY_SYSTEM && frame.isOfVehicle()) {
       system = frame.system();
+      vehicles.keySet().retainAll(Set.of(system));
       notes.accept("Following MAVLink system " + system);
     }
-    if (frame.system() != system) {
-      if (!events.isEmpty() && ignored.add(frame.system())) {
-        notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
-      }
-    } else if (cameras.watched()) {
-      if (watch == null) {
-        watch = new CaptureWatch(cameras.components(), nowMs);
-      }
-      watch.hear(frame, nowMs, events);
-    } else {
-      events.forEach(this::record);
+    if (system == ANY_SYSTEM || system == frame.system()) {
+      vehicles.computeIfAbsent(frame.system(), _ -> new LiveVehicle(cameras, nowMs)).hear(frame, nowMs);
+    } else if (frame.isOfVehicle() && ignored.add(frame.system())) {
+      notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
     }
-    release();
   }
 
-  private void release() {
-    if (watch != null) {
-      watch.release(InstantSource.system().millis()).forEach(this::record);
-    }
+  private void release(long nowMs) {
+    vehicles.forEach(
+        (id, vehicle) -> {
+          List<Event> events = vehicle.release(nowMs);
+          if (id == system) {
+            events.forEach(this::record);
+          }
+        });
   }
 
   private void record(Event event) {
+    long untilMs = event.type() == EventType.BLIND ? toClock.applyAsLong(event.value()) : 0;
     try {
-      recorder.accept(event);
+      recorder.accept(
+          new Event(0, toClock.applyAsLong(event.timeMs()), event.type(), event.latE7(), event.lonE7(), untilMs, event.label(), event.site(), event.extra()));
       recorded++;
     } catch (NotRecordedException _) {
       // The library reports the cause, and records the span as blind.

@@ -18,9 +18,9 @@ import jigsaw.core.log.EventType;
  * proves that nothing was lost between them. The agent signs no marker beyond its last event, so a
  * span that is held here is never sealed.
  */
-public final class CaptureWatch {
-  /** Longer than a heartbeat's period, and well short of the silence that the library doubts. */
-  public static final long MAX_HOLD_MS = 1500;
+final class CaptureWatch {
+  /** Longer than a heartbeat's period. In a longer silence, the numbers may have come round. */
+  static final long MAX_HOLD_MS = 1500;
 
   private static final int NO_SEQUENCE = -1;
 
@@ -29,54 +29,75 @@ public final class CaptureWatch {
   /** A component that may report captures: its last packet, and how far it is accounted for. */
   private record Sender(int sequence, long accountedMs) {}
 
-  private final boolean named;
+  private final boolean watchesAny;
   private final long startedMs;
   private final Map<Integer, Sender> senders = new HashMap<>();
   private final PriorityQueue<Held> held =
       new PriorityQueue<>(
-          Comparator.comparingLong((Held each) -> each.event.timeMs())
-              .thenComparingLong(Held::order));
+          Comparator.comparingLong((Held each) -> each.event.timeMs()).thenComparingLong(Held::order));
   private long count;
   private long releasedMs;
 
   /**
-   * @param components those that report captures, or none to watch each one that could
+   * @param components those that report captures
+   * @param expected whether, if none is named, to watch each one that could
    */
-  public CaptureWatch(Set<Integer> components, long nowMs) {
-    named = !components.isEmpty();
+  CaptureWatch(Set<Integer> components, boolean expected, long nowMs) {
+    watchesAny = expected && components.isEmpty();
     startedMs = nowMs;
     releasedMs = nowMs;
     components.forEach(component -> senders.put(component, new Sender(NO_SEQUENCE, nowMs)));
   }
 
-  /** Takes each of the vehicle's frames, with the events that it gave. */
-  public void hear(Frame frame, long nowMs, List<Event> events) {
+  boolean isWatching() {
+    return watchesAny || !senders.isEmpty();
+  }
+
+  /** Takes each of the vehicle's frames, with the time at which it was sent. */
+  void hear(Frame frame, long sentMs) {
     Sender last = senders.get(frame.component());
-    if (last == null && (frame.isOfCamera() || (!named && frame.couldReportCaptures()))) {
+    if (last == null && (frame.isOfCamera() || (watchesAny && frame.couldReportCaptures()))) {
       last = new Sender(NO_SEQUENCE, releasedMs);
     }
     if (last != null && frame.sequence() != last.sequence) {
-      if (last.sequence == NO_SEQUENCE
-          || frame.sequence() != (last.sequence + 1) % Frame.SEQUENCES
-          || nowMs - last.accountedMs > MAX_HOLD_MS) {
-        doubt(last.accountedMs, nowMs);
+      boolean whole = last.sequence == NO_SEQUENCE ? sentMs == startedMs : frame.follows(last.sequence) && sentMs - last.accountedMs <= MAX_HOLD_MS;
+      if (!whole) {
+        hold(Imagery.doubt(last.accountedMs, sentMs));
       }
-      senders.put(frame.component(), new Sender(frame.sequence(), nowMs));
+      senders.put(frame.component(), new Sender(frame.sequence(), Math.max(sentMs, last.accountedMs)));
     }
-    events.forEach(this::hold);
   }
 
-  /** The events that may be recorded now, in order. Call it often, also while nothing is heard. */
-  public List<Event> release(long nowMs) {
+  /** Takes an event. One from before those already released can no longer keep its time. */
+  void hold(Event event) {
+    long lateMs = releasedMs - event.timeMs();
+    if (lateMs <= 0) {
+      held.add(new Held(event, count++));
+    } else if (event.type() == EventType.BLIND) {
+      hold(Imagery.doubt(releasedMs, event.value()));
+    } else if (event.type() == EventType.COLLECT) {
+      // In as long again the vehicle could be back there, so this doubt reaches the picture's place.
+      hold(Event.blind(releasedMs, 0, 0, releasedMs + lateMs));
+    }
+  }
+
+  /**
+   * The events that may be recorded, in order.
+   *
+   * @param nowMs a component that has been silent for too long by then is given up on
+   * @param horizonMs no later event is released
+   */
+  List<Event> release(long nowMs, long horizonMs) {
     giveUpOnSendersBefore(nowMs - MAX_HOLD_MS, nowMs);
     // A camera's first heartbeat may still be on its way.
-    return nowMs - startedMs < MAX_HOLD_MS ? List.of() : accountedFor(nowMs);
+    return isWatching() && nowMs - startedMs < MAX_HOLD_MS ? List.of() : accountedFor(horizonMs);
   }
 
   /** All that is still held when the feed ends. */
-  public List<Event> finish(long nowMs) {
+  List<Event> finish(long nowMs) {
     giveUpOnSendersBefore(nowMs, nowMs);
-    return accountedFor(nowMs);
+    senders.clear();
+    return accountedFor(Long.MAX_VALUE);
   }
 
   private void giveUpOnSendersBefore(long limitMs, long nowMs) {
@@ -85,22 +106,23 @@ public final class CaptureWatch {
           if (sender.accountedMs >= limitMs) {
             return sender;
           }
-          doubt(sender.accountedMs, nowMs);
+          hold(Imagery.doubt(sender.accountedMs, nowMs));
           return new Sender(NO_SEQUENCE, nowMs);
         });
   }
 
-  private List<Event> accountedFor(long nowMs) {
-    releasedMs = senders.values().stream().mapToLong(Sender::accountedMs).min().orElse(nowMs);
+  private List<Event> accountedFor(long horizonMs) {
+    long accountedMs = senders.values().stream().mapToLong(Sender::accountedMs).reduce(horizonMs, Math::min);
+    releasedMs = Math.max(releasedMs, accountedMs);
     List<Event> events = new ArrayList<>();
     List<Event> remainders = new ArrayList<>();
     while (!held.isEmpty() && held.element().event.timeMs() <= releasedMs) {
       Event event = held.remove().event;
       if (event.type() == EventType.BLIND && event.value() > releasedMs) {
         // The whole span would let the agent mark past events that are still held.
-        remainders.add(Event.blind(releasedMs, 0, 0, event.value()));
+        remainders.add(part(event, releasedMs, event.value()));
         if (event.timeMs() < releasedMs) {
-          events.add(Event.blind(event.timeMs(), 0, 0, releasedMs));
+          events.add(part(event, event.timeMs(), releasedMs));
         }
       } else {
         events.add(event);
@@ -110,12 +132,7 @@ public final class CaptureWatch {
     return events;
   }
 
-  private void doubt(long fromMs, long untilMs) {
-    // Packets can be lost between two that arrive within one millisecond.
-    hold(Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs + 1)));
-  }
-
-  private void hold(Event event) {
-    held.add(new Held(event, count++));
+  private static Event part(Event blind, long fromMs, long untilMs) {
+    return new Event(0, fromMs, EventType.BLIND, 0, 0, untilMs, blind.label(), "", "");
   }
 }

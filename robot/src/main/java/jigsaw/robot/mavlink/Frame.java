@@ -1,5 +1,15 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
+import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
+import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
+import io.dronefleet.mavlink.common.SystemTime;
+import io.dronefleet.mavlink.common.VideoStreamInformation;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
+import io.dronefleet.mavlink.common.CommandInt;
+import io.dronefleet.mavlink.common.CommandLong;
+import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.MavlinkDialect;
 import io.dronefleet.mavlink.annotations.MavlinkMessageInfo;
 import io.dronefleet.mavlink.ardupilotmega.ArdupilotmegaDialect;
@@ -24,14 +34,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence its sender's count of packets, modulo {@link #SEQUENCES}
  * @param message null unless its type bears on evidence
+ * @param hash of all its bytes
  */
-public record Frame(int system, int component, int sequence, @Nullable Object message) {
+public record Frame(int system, int component, int sequence, @Nullable Object message, int hash) {
   static final int SEQUENCES = 256;
 
   /** How many of a packet's first bytes give its length. */
   static final int PREFIX_BYTES = 3;
 
-  private static final int AUTOPILOT = 1;
+  static final int AUTOPILOT = 1;
   private static final int FIRST_CAMERA = 100;
   private static final int LAST_CAMERA = 105;
   private static final MavlinkDialect DIALECT = new ArdupilotmegaDialect();
@@ -46,11 +57,14 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
           Gps2Raw.class,
           CameraImageCaptured.class,
           CameraFeedback.class,
-          CameraCaptureStatus.class);
+          CameraCaptureStatus.class, CameraTrigger.class, CameraStatus.class, DigicamControl.class,
+ VideoStreamStatus.class, VideoStreamInformation.class, GoproHeartbeat.class, CommandLong.class, CommandInt.class, CommandAck.class, SystemTime.class);
 
   boolean isOfCamera() {
     return message instanceof CameraImageCaptured
         || message instanceof CameraFeedback
+        || message instanceof CameraTrigger
+|| message instanceof CameraStatus
         || message instanceof CameraCaptureStatus;
   }
 
@@ -61,20 +75,13 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
         || message instanceof GlobalPositionInt;
   }
 
-  /** The frames of a datagram. Whatever else it holds is passed over. */
-  public static List<Frame> allIn(byte[] bytes) {
-    List<Frame> frames = new ArrayList<>();
-    int at = 0;
-    while (at + PREFIX_BYTES <= bytes.length) {
-      int length = packetBytes(bytes, at);
-      if (length == 0 || at + length > bytes.length) {
-        at++;
-      } else {
-        decode(Arrays.copyOfRange(bytes, at, at + length)).ifPresent(frames::add);
-        at += length;
-      }
-    }
-    return frames;
+  boolean follows(int lastSequence) {
+    return sequence == (lastSequence + 1) % SEQUENCES;
+  }
+
+  /** Whether it shows that its system is a vehicle, and not a ground station or a radio. */
+  public boolean isOfVehicle() {
+    return message instanceof GlobalPositionInt || isOfCamera();
   }
 
   /** The length of the packet that starts here, or 0 if none does. */
@@ -87,13 +94,19 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
     };
   }
 
-  static Optional<Frame> decode(byte[] bytes) {
+  /**
+   * The frame, unless its checksum is wrong.
+   *
+   * @param aligned whether a packet surely starts here. The checksum of an unknown type cannot be
+   *     checked, so it is otherwise taken for noise
+   */
+  static Optional<Frame> decode(byte[] bytes, boolean aligned) {
     MavlinkPacket packet =
         Byte.toUnsignedInt(bytes[0]) == V1
             ? MavlinkPacket.fromV1Bytes(bytes)
             : MavlinkPacket.fromV2Bytes(bytes);
     Class<?> type = DIALECT.resolve(packet.getMessageId());
-    if (type != null && !packet.validateCrc(info(type).crc())) {
+    if (type == null ? !aligned : !packet.validateCrc(info(type).crc())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -103,7 +116,7 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
             packet.getSequence(),
             type != null && TYPES.contains(type)
                 ? PAYLOADS.deserialize(packet.getPayload(), type)
-                : null));
+                : null, Arrays.hashCode(bytes)));
   }
 
   private static MavlinkMessageInfo info(Class<?> type) {

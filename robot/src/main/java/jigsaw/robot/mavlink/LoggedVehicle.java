@@ -1,40 +1,51 @@
 package jigsaw.robot.mavlink;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
 /**
- * One system of a finished log. The next capture's index shows whether a lost packet was a capture,
- * so only those lost after the last capture are doubted, and none if it took no images.
+ * One system of a finished log. A later picture's number shows whether a lost packet was one, so
+ * lost packets are doubted only where none would, and never if the vehicle took no imagery.
  */
 final class LoggedVehicle {
-  private final Vehicle vehicle;
-  private final CaptureWatch watch;
-  private final List<Event> events = new ArrayList<>();
-  private final List<Event> doubts = new ArrayList<>();
-  private boolean captured;
+  private static final long SETTLE_MS = 60_000;
 
-  LoggedVehicle(String kind, long firstMs) {
-    vehicle = new Vehicle(kind);
-    watch = new CaptureWatch(Set.of(), firstMs);
+  private final String kind;
+  private final Timeline timeline = new Timeline(SETTLE_MS);
+  private final List<DatedFrame> frames = new ArrayList<>();
+
+  LoggedVehicle(String kind) {
+    this.kind = kind;
   }
 
-  void hear(Frame frame, long timeMs) {
-    List<Event> heard = vehicle.eventsOf(frame, timeMs);
-    events.addAll(heard);
-    watch.hear(frame, timeMs, List.of());
-    doubts.addAll(watch.release(timeMs));
-    if (heard.stream().anyMatch(event -> event.type() == EventType.COLLECT)) {
-      captured = true;
-      doubts.clear();
-    }
+  void hear(Frame frame, long arrivalMs) {
+    timeline.hear(frame, arrivalMs);
+    frames.addAll(timeline.take(arrivalMs));
   }
 
+  /** Its events in time order, once the log has ended. */
   List<Event> track() {
-    return captured ? Stream.concat(events.stream(), doubts.stream()).toList() : events;
+    frames.addAll(timeline.finish());
+    long firstMs = frames.getFirst().timeMs();
+    Vehicle vehicle = new Vehicle(kind, firstMs);
+    CaptureWatch watch = new CaptureWatch(Set.of(), true, firstMs);
+    List<Event> events = new ArrayList<>();
+    List<Event> doubts = new ArrayList<>();
+    for (DatedFrame dated : frames) {
+      events.addAll(vehicle.eventsOf(dated));
+      watch.hear(dated.frame(), dated.timeMs());
+      doubts.addAll(watch.release(dated.timeMs(), dated.timeMs()));
+    }
+    events.addAll(vehicle.stopWaiting());
+    if (events.stream().anyMatch(event -> event.type() != EventType.POSITION)) {
+      doubts.removeIf(doubt -> vehicle.counts().wouldShowALossIn(doubt.timeMs(), doubt.value()));
+      events.addAll(doubts);
+    }
+    events.sort(Comparator.comparingLong(Event::timeMs));
+    return events;
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.robot.mavlink;
 
+import jigsaw.files.Compression;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +35,7 @@ public final class Tlog implements AutoCloseable {
     this.name = file.toString();
     this.notes = notes;
     try {
-      in = new BufferedInputStream(Files.newInputStream(file));
+      in = new BufferedInputStream(Compression.unpacked(Files.newInputStream(file)));
     } catch (IOException e) {
       throw InputException.of(name, e);
     }
@@ -50,7 +51,7 @@ public final class Tlog implements AutoCloseable {
         long timeMs = entry.timeMs();
         progress.accept(timeMs);
         vehicles
-            .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind, timeMs))
+            .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind))
             .hear(entry.frame(), timeMs);
       }
     }
@@ -81,7 +82,7 @@ public final class Tlog implements AutoCloseable {
         return cutShort();
       }
       offset += Long.BYTES + length;
-      Optional<Frame> frame = Frame.decode(packet);
+      Optional<Frame> frame = Frame.decode(packet, true);
       if (frame.isPresent()) {
         return new Entry(timeMs, frame.get());
       }

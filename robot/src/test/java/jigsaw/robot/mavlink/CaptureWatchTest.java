@@ -58,16 +58,17 @@ class CaptureWatchTest {
 
   private void fly(
       Set<Integer> named, int camera, LongPredicate autopilotLost, LongPredicate cameraLost) {
-    CaptureWatch watch = new CaptureWatch(named, 0);
+    CaptureWatch watch = new CaptureWatch(named, true, 0);
     for (long ms = 0; ms < 40_000; ms += 100) {
       if (!autopilotLost.test(ms)) {
-        Frame frame = new Frame(1, AUTOPILOT, (int) (ms / 100 % 256), POSITION);
-        watch.hear(frame, ms, List.of(Event.position(ms, 10, 20)));
+        Frame frame = new Frame(1, AUTOPILOT, (int) (ms / 100 % 256), POSITION, 0);
+ watch.hear(frame, ms);
+ watch.hold(Event.position(ms, 10, 20));
       }
       if (ms % 1000 == 500 && !cameraLost.test(ms)) {
-        watch.hear(new Frame(1, camera, (int) (ms / 1000), null), ms, List.of());
+        watch.hear(new Frame(1, camera, (int) (ms / 1000), null, 0), ms);
       }
-      for (Event event : watch.release(ms)) {
+      for (Event event : watch.release(ms, ms)) {
         recorded.add(event);
         if (event.hasFix() && event.timeMs() > CaptureWatch.MAX_HOLD_MS) {
           longestHoldMs = Math.max(longestHoldMs, ms - event.timeMs());

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class VehicleTest {
   private static final Object POSITION = GlobalPositionInt.builder().lat(10).lon(20).build();
 
-  private final Vehicle vehicle = new Vehicle("imagery");
+  private final Vehicle vehicle = new Vehicle("imagery", 0);
 
   @Test
   void anEstimateWithoutAFixIsNoFix() throws IOException {
@@ -84,11 +84,11 @@ class VehicleTest {
 
   @Test
   void aLogDoubtsPacketsLostAfterItsLastCapture() throws IOException {
-    LoggedVehicle logged = new LoggedVehicle("imagery", 0);
+    LoggedVehicle logged = new LoggedVehicle("imagery");
     for (int sequence = 0; sequence < 20; sequence++) {
       if (sequence != 3 && sequence != 15) {
         logged.hear(
-            new Frame(1, 1, sequence, sequence == 10 ? image(0, 1) : null), sequence * 500L);
+            new Frame(1, 1, sequence, sequence == 10 ? image(0, 1) : null, 0), sequence * 500L);
       }
     }
     assertThat(logged.track())
@@ -99,7 +99,7 @@ class VehicleTest {
   void aDamagedPacketGivesNothing() throws IOException {
     byte[] bytes = packet(POSITION);
     bytes[14] ^= 1;
-    assertThat(Frame.allIn(bytes)).isEmpty();
+    assertThat(new PacketStream().take(bytes, bytes.length)).isEmpty();
   }
 
   @Test
@@ -113,7 +113,8 @@ class VehicleTest {
   }
 
   private List<Event> hear(long timeMs, Object message) throws IOException {
-    return vehicle.eventsOf(Frame.allIn(packet(message)).getFirst(), timeMs);
+    Frame frame = Frame.decode(packet(message), true).orElseThrow();
+ return vehicle.eventsOf(new DatedFrame(frame, timeMs, null, null, false));
   }
 
   private static byte[] packet(Object message) throws IOException {

@@ -1,0 +1,16 @@
+package jigsaw.robot.mavlink;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frame with the time, on the receiver's clock, at which the vehicle sent it.
+ *
+ * @param reading for a position, what its own time says about it
+ * @param epoch of its sender's clock, or else of the autopilot's, or null if none is known
+ * @param ownClock whether the epoch is its sender's
+ */
+record DatedFrame(Frame frame, long timeMs, BootClock.@Nullable Reading reading, BootClock.@Nullable Epoch epoch, boolean ownClock) {
+  DatedFrame at(long newTimeMs) {
+    return new DatedFrame(frame, newTimeMs, reading, epoch, ownClock);
+  }
+}

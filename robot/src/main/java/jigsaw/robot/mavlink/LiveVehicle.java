@@ -1,0 +1,81 @@
+package jigsaw.robot.mavlink;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import jigsaw.core.log.Event;
+
+/** One system as it is heard. It gives its events in time order, once none can come before them. */
+public final class LiveVehicle {
+  /** How late a camera may report a picture, and have it count where and when it was taken. */
+  static final long CAPTURE_DELAY_MS = 3500;
+
+  /** A link that has stalled may still deliver all. After this long, it is taken to have lost some. */
+  static final long MAX_STALL_MS = 10_000;
+
+  private static final long REORDER_MS = 200;
+  private static final long SETTLE_MS = 1000;
+  private static final long STEP_MS = 100;
+
+  /**
+   * What the vehicle collects.
+   *
+   * @param watched whether a lost packet could hide a capture: not if the roster gives it no kinds
+   * @param components those that report captures, or none to watch each one that could
+   */
+  public record Cameras(String kind, boolean watched, Set<Integer> components) {}
+
+  private final Timeline timeline = new Timeline(SETTLE_MS);
+  private final Vehicle vehicle;
+  private final Cameras cameras;
+  private @Nullable CaptureWatch watch;
+  private long latestMs = Long.MIN_VALUE;
+  private long latestTakenMs;
+
+  public LiveVehicle(Cameras cameras, long nowMs) {
+    this.cameras = cameras;
+    vehicle = new Vehicle(cameras.kind(), nowMs);
+  }
+
+  public void hear(Frame frame, long nowMs) {
+    timeline.hear(frame, nowMs);
+  }
+
+  /** The events that may be recorded now. Call it often, also while nothing is heard. */
+  public List<Event> release(long nowMs) {
+    timeline.take(nowMs).forEach(dated -> take(dated, nowMs));
+    if (watch == null) {
+      return List.of();
+    }
+    long quietMs = nowMs - latestTakenMs;
+    if (quietMs > RecentTrack.MAX_STEP_MS) {
+      vehicle.stopWaiting().forEach(watch::hold);
+    }
+    long vehicleNowMs = latestMs + quietMs;
+    long horizonMs = vehicleNowMs - (watch.isWatching() ? CAPTURE_DELAY_MS : REORDER_MS);
+    long limitMs = watch.isWatching() ? vehicle.awaitedMs() : Math.min(latestMs, vehicle.awaitedMs());
+    return watch.release(
+        quietMs > MAX_STALL_MS ? vehicleNowMs : latestMs,
+        Math.min(Math.floorDiv(horizonMs, STEP_MS) * STEP_MS, limitMs));
+  }
+
+  /** All that is still held when the feed ends. */
+  public List<Event> finish(long nowMs) {
+    timeline.finish().forEach(dated -> take(dated, nowMs));
+    if (watch == null) {
+      return List.of();
+    }
+    vehicle.stopWaiting().forEach(watch::hold);
+    return watch.finish(latestMs);
+  }
+
+  private void take(DatedFrame dated, long nowMs) {
+    if (watch == null) {
+      watch = new CaptureWatch(cameras.components(), cameras.watched(), dated.timeMs());
+    }
+    latestMs = Math.max(latestMs, dated.timeMs());
+    latestTakenMs = nowMs;
+    watch.hear(dated.frame(), dated.timeMs());
+    vehicle.eventsOf(dated).forEach(watch::hold);
+  }
+}

@@ -1,0 +1,33 @@
+package jigsaw.robot.mavlink;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Arrays;
+
+/** Finds the packets in one sender's bytes, wherever its datagrams cut them. */
+public final class PacketStream {
+  private byte[] rest = new byte[0];
+  private boolean aligned = true;
+
+  /** The frames that these bytes complete. Noise and damaged packets are passed over. */
+  public List<Frame> take(byte[] datagram, int length) {
+    byte[] bytes = Arrays.copyOf(rest, rest.length + length);
+    System.arraycopy(datagram, 0, bytes, rest.length, length);
+    List<Frame> frames = new ArrayList<>();
+    int at = 0;
+    while (at + Frame.PREFIX_BYTES <= bytes.length) {
+      int end = at + Frame.packetBytes(bytes, at);
+      if (end > bytes.length) {
+        break;
+      }
+      Optional<Frame> frame = end == at ? Optional.empty() : Frame.decode(Arrays.copyOfRange(bytes, at, end), aligned);
+      frame.ifPresent(frames::add);
+      aligned = frame.isPresent();
+      // A packet that lost a piece has swallowed the start of the next.
+      at = aligned ? end : at + 1;
+    }
+    rest = Arrays.copyOfRange(bytes, at, bytes.length);
+    return frames;
+  }
+}

@@ -1,0 +1,70 @@
+package jigsaw.robot.mavlink;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import jigsaw.core.log.Event;
+import jigsaw.core.geo.Geo;
+
+/** A vehicle's last ten minutes of positions, which place its captures and check their times. */
+final class RecentTrack {
+  static final long LENGTH_MS = 600_000;
+
+  /** Fixes further apart than this say too little of the way between them. */
+  static final long MAX_STEP_MS = 3000;
+
+  /** How far a capture's place may lie from the track at its time. */
+  private static final double AGREEMENT_M = 15;
+
+  private final NavigableMap<Long, Event> positions = new TreeMap<>();
+
+  void add(Event position) {
+    positions.put(position.timeMs(), position);
+    positions.headMap(position.timeMs() - LENGTH_MS).clear();
+  }
+
+  boolean reaches(long timeMs) {
+    return positions.ceilingKey(timeMs) != null;
+  }
+
+  /** The position between the fixes on either side. It has no fix if they are lacking. */
+  Event at(long timeMs) {
+    Map.Entry<Long, Event> before = positions.floorEntry(timeMs);
+    Map.Entry<Long, Event> after = positions.ceilingEntry(timeMs);
+    if (before == null || after == null || !before.getValue().hasFix() || !after.getValue().hasFix() || after.getKey() - before.getKey() > MAX_STEP_MS) {
+      return Event.position(timeMs, 0, 0);
+    }
+    Event from = before.getValue();
+    Event to = after.getValue();
+    double share = (double) (timeMs - from.timeMs()) / Math.max(1, to.timeMs() - from.timeMs());
+    double eastE7 = Math.IEEEremainder((double) to.lonE7() - from.lonE7(), 360e7);
+    return Event.position(timeMs, from.latE7() + (int) (share * (to.latE7() - from.latE7())), (int) Math.IEEEremainder(from.lonE7() + share * eastE7, 360e7));
+  }
+
+  /**
+   * When the vehicle was at a capture's place: the first of these times that fits the track, else
+   * the time of the nearest fix if that fits, else the first of them.
+   */
+  long timeAt(Event place, List<Long> timesMs) {
+    if (!place.hasFix()) {
+      return timesMs.getFirst();
+    }
+    for (long timeMs : timesMs) {
+      Event then = reaches(timeMs) || positions.isEmpty() ? at(timeMs) : positions.lastEntry().getValue();
+      if (!then.hasFix() || distanceM(then, place) <= AGREEMENT_M) {
+        return timeMs;
+      }
+    }
+    return positions.descendingMap().values().stream()
+        .filter(fix -> fix.hasFix() && distanceM(fix, place) <= AGREEMENT_M)
+        .min(Comparator.comparingDouble(fix -> distanceM(fix, place)))
+        .map(Event::timeMs)
+        .orElse(timesMs.getFirst());
+  }
+
+  private static double distanceM(Event one, Event other) {
+    return Geo.distanceM(one.latE7(), one.lonE7(), other.latE7(), other.lonE7());
+  }
+}

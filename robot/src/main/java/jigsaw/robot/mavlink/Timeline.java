@@ -1,0 +1,89 @@
+package jigsaw.robot.mavlink;
+
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.dronefleet.mavlink.common.GlobalPositionInt;
+
+/**
+ * Dates one system's frames by its own clock, and leaves out repeats. A position states its time.
+ * Any other frame was sent no later than the position that follows it, so it waits for that.
+ */
+final class Timeline {
+  /** Longer than the period of the slowest usual stream of positions. */
+  private static final long POSITION_WAIT_MS = 1200;
+
+  private final long settleMs;
+  private final Repeats repeats = new Repeats();
+  private final Map<Integer, BootClock> clocks = new HashMap<>();
+
+  /** Each still has the time of its arrival. */
+  private final Deque<DatedFrame> waiting = new ArrayDeque<>();
+
+  private @Nullable BootClock latestClock;
+
+  /**
+   * @param settleMs for how long to watch a new clock before going by it, since its first packets
+   *     may be late ones
+   */
+  Timeline(long settleMs) {
+    this.settleMs = settleMs;
+  }
+
+  void hear(Frame frame, long arrivalMs) {
+    if (repeats.isRepeat(frame, arrivalMs)) {
+      return;
+    }
+    BootClock own = clocks.get(frame.component());
+    BootClock.Reading reading = null;
+    if (frame.message() instanceof GlobalPositionInt at) {
+      reading = own == null ? BootClock.Reading.FRESH : own.read(at, arrivalMs);
+      own = clocks.computeIfAbsent(frame.component(), _ -> new BootClock(at, arrivalMs));
+      latestClock = own;
+    }
+    BootClock clock = own != null ? own : latestClock;
+    waiting.add(new DatedFrame(frame, arrivalMs, reading, clock == null ? null : clock.epoch(), own != null));
+  }
+
+  /** The frames that can be dated by now, in the order of their arrival. */
+  List<DatedFrame> take(long nowMs) {
+    List<DatedFrame> dated = new ArrayList<>();
+    for (DatedFrame position = nextPosition(); position != null; position = nextPosition()) {
+      long sentMs = position.timeMs();
+      if (position.reading() == BootClock.Reading.FRESH && position.frame().message() instanceof GlobalPositionInt at) {
+        BootClock.Epoch epoch = Objects.requireNonNull(position.epoch());
+        if (nowMs - settleMs < epoch.startedMs) {
+          return dated;
+        }
+        sentMs = Math.min(sentMs, epoch.timeOf(at.timeBootMs()));
+      }
+      DatedFrame next;
+      do {
+        next = waiting.remove();
+        dated.add(next.at(Math.min(next.timeMs(), sentMs)));
+      } while (!isNewPosition(next));
+    }
+    while (!waiting.isEmpty() && waiting.element().timeMs() < nowMs - POSITION_WAIT_MS) {
+      dated.add(waiting.remove());
+    }
+    return dated;
+  }
+
+  /** All that still waits when the feed ends. */
+  List<DatedFrame> finish() {
+    return take(Long.MAX_VALUE);
+  }
+
+  private @Nullable DatedFrame nextPosition() {
+    return waiting.stream().filter(Timeline::isNewPosition).findFirst().orElse(null);
+  }
+
+  private static boolean isNewPosition(DatedFrame frame) {
+    return frame.reading() == BootClock.Reading.FRESH || frame.reading() == BootClock.Reading.UNTIMED;
+  }
+}

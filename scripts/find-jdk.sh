@@ -25,3 +25,10 @@ require_jdk() {
     "brew install openjdk@25, or https://adoptium.net), or set JAVA_HOME to it." >&2
   exit 2
 }
+
+# Java decodes arguments and file names by the locale, and with none it loses all but ASCII.
+default_to_utf8() {
+  case "${LC_ALL:-${LC_CTYPE:-${LANG:-C}}}" in
+    C | POSIX) export LC_ALL=C.UTF-8 ;;
+  esac
+}

@@ -1,5 +1,6 @@
 package jigsaw.cli;
 
+import jigsaw.files.TraceCheck;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,26 +59,12 @@ final class CheckCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     Consumer<Problem> notes = note -> err.println(Output.printable("note: " + note));
     Mission mission = MissionFiles.read(missionFile, notes);
-    List<Verdict> verdicts = new ArrayList<>();
-    Checker checker = new Checker(mission, verdicts::add);
-    Progress progress = new Progress(err);
+    List<Verdict> verdicts;
     try (TraceReader trace =
         traceFile.toString().equals("-")
             ? TraceReader.open(System.in, "standard input", mission, notes)
             : TraceReader.open(traceFile, mission, notes)) {
-      for (TraceLine line = trace.next(); line != null; line = trace.next()) {
-        if (line instanceof TraceLine.Recorded(int agent, Event event)) {
-          checker.accept(agent, event);
-        }
-        progress.accept(line);
-      }
-    }
-    checker.finish();
-    if (verdicts.isEmpty() && !mission.rules().isEmpty()) {
-      throw new InputException(
-          traceFile.toString(),
-          0,
-          "it has no events and the mission has no 'ends', so there is nothing to check");
+      verdicts = TraceCheck.verdicts(mission, trace, new Progress(err));
     }
     try (Output out = new Output()) {
       if (json) {

@@ -1,5 +1,8 @@
 package jigsaw.cli;
 
+import java.util.OptionalLong;
+import jigsaw.robot.importing.StartingTolerance;
+import jigsaw.core.spec.Tolerance;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -109,17 +112,20 @@ final class ImportCommand implements Callable<Integer> {
       }
       tracks.addAll(found);
     }
-    tracks.doubtSilences(maxGapMs(tracks));
+    OptionalLong maxGapMs = maxGapMs(tracks);
+    Tolerance tolerance = "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);
+    maxGapMs.ifPresent(tracks::doubtSilences);
     if (live) {
       tracks.beginAt(InstantSource.system().millis());
     }
-    new StartingMission(zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live)
+    new StartingMission(zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live, tolerance)
         .write(tracks, folder, notes, new Progress(err, "events written"));
     System.err.printf(
         Locale.ROOT,
         """
         Agents: %,d. Events: %,d, from %s to %s.
         The limits in roster.csv are guessed from the tracks; replace them with the true ones.
+        Clear also rests on the tolerance in mission.yaml.
         Next: jigsaw check %s %s
         """,
         tracks.byAgent().size(),
@@ -131,19 +137,19 @@ final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private long maxGapMs(Tracks tracks) {
+  private OptionalLong maxGapMs(Tracks tracks) {
     if (maxGap == null) {
       if (files.stream().anyMatch(ImportCommand::isTlog)) {
-        return AgentSettings.DEFAULT.silenceMs();
+        return OptionalLong.of(Tolerance.DEFAULT.silenceMs());
       }
       Silences.askAboutUnusual(tracks);
-      return Long.MAX_VALUE;
+      return OptionalLong.empty();
     }
     if (maxGap.equals("none")) {
-      return Long.MAX_VALUE;
+      return OptionalLong.empty();
     }
     try {
-      return Durations.parse(maxGap);
+      return OptionalLong.of(Durations.parse(maxGap));
     } catch (IllegalArgumentException e) {
       throw new InputException("--max-gap", 0, String.valueOf(e.getMessage()));
     }

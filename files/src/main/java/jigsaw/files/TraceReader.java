@@ -188,7 +188,8 @@ public final class TraceReader implements TraceSource {
     }
   }
 
-  private Problem here(String cause) {
+  /** A problem at the line that was read last. */
+  public Problem here(String cause) {
     return new Problem(file, lines.number(), cause);
   }
 

@@ -33,17 +33,8 @@ record Checked(Path folder) {
 
   /** The rules that the trace breaks. */
   static List<String> broken(Mission mission, String trace) {
-    List<Verdict> verdicts = new ArrayList<>();
-    Checker checker = new Checker(mission, verdicts::add);
     InputStream in = new ByteArrayInputStream(trace.getBytes(StandardCharsets.UTF_8));
-    try (TraceReader reader = TraceReader.open(in, "trace", mission, _ -> {})) {
-      for (TraceLine line = reader.next(); line != null; line = reader.next()) {
-        if (line instanceof TraceLine.Recorded(int agent, Event event)) {
-          checker.accept(agent, event);
-        }
-      }
-    }
-    checker.finish();
+    List<Verdict> verdicts = TraceCheck.verdicts(mission, TraceReader.open(in, "trace", mission, _ -> {}), _ -> {});
     return verdicts.stream()
         .filter(verdict -> verdict.answer() == Answer.VIOLATION)
         .map(verdict -> new Names(mission).rule(verdict.rule()))

@@ -133,10 +133,8 @@ public final class MavlinkFeed {
   }
 
   private void record(Event event) {
-    long untilMs = event.type() == EventType.BLIND ? toClock.applyAsLong(event.value()) : 0;
     try {
-      recorder.accept(
-          new Event(0, toClock.applyAsLong(event.timeMs()), event.type(), event.latE7(), event.lonE7(), untilMs, event.label(), event.site(), event.extra()));
+ recorder.accept(EventTimes.moved(event, toClock));
       recorded++;
     } catch (NotRecordedException _) {
       // The library reports the cause, and records the span as blind.

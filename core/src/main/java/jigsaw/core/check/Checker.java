@@ -1,5 +1,6 @@
 package jigsaw.core.check;
 
+import jigsaw.core.report.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -27,6 +28,21 @@ public final class Checker {
   private static final long STREAM = 0;
   private static final long NO_WINDOW = -1;
 
+  /** A stay or a doubt costs a fact or a record for each window, so a long stretch is judged in steps. */
+  private static final long MIN_STEP_WINDOWS = 1 << 10;
+
+  private static final long MAX_STEP_WINDOWS = 1 << 18;
+  private static final long MAX_RECORDS_BETWEEN_EVENTS = 2_000_000;
+
+  /** A stretch without events would take too long to judge, which usually means a wrong date. */
+  public static final class TooLongException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private TooLongException(long windows) {
+      super("a stay or a doubt goes on through " + windows + " windows without any event, which is too long to judge");
+    }
+  }
+
   private final Mission mission;
   private final Roster roster;
   private final Consumer<Verdict> out;
@@ -37,11 +53,14 @@ public final class Checker {
   private final long lookbackMs;
   private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
   private long window = NO_WINDOW;
+  private long sealedWindow;
+  private long recordCount;
 
   /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
   public Checker(Mission mission, Consumer<Verdict> out) {
     Rulebook rulebook = new Rulebook(mission);
     this.mission = mission;
+ this.sealedWindow = mission.firstWindow() - 1;
     this.roster = rulebook.roster();
     this.out = out;
     this.logs =
@@ -67,7 +86,7 @@ public final class Checker {
     if (eventWindow > mission.lastWindow()) {
       return;
     }
-    if (window != NO_WINDOW && eventWindow > window) {
+    if (eventWindow > window && (window != NO_WINDOW || eventWindow - sealedWindow > MIN_STEP_WINDOWS)) {
       sealThrough(eventWindow - 1);
     }
     window = Math.max(window, eventWindow);
@@ -86,14 +105,31 @@ public final class Checker {
   }
 
   private void sealThrough(long last) {
+    long windows = last - sealedWindow;
+    long recordsBefore = recordCount;
+    for (long step = MIN_STEP_WINDOWS; last - sealedWindow > step; ) {
+      long before = recordCount;
+      sealAtOnce(sealedWindow + step);
+      if (recordCount - recordsBefore > MAX_RECORDS_BETWEEN_EVENTS) {
+        throw new TooLongException(windows);
+      }
+      step = recordCount - before < step ? Math.min(2 * step, MAX_STEP_WINDOWS) : MIN_STEP_WINDOWS;
+    }
+    sealAtOnce(last);
+  }
+
+  private void sealAtOnce(long last) {
     if (last < mission.firstWindow()) {
       return;
     }
     for (int agent = 0; agent < logs.size(); agent++) {
       logs.get(agent).foldThrough(last, folds.get(roster.squadOf(agent)));
     }
+    sealedWindow = last;
     long nowMs = mission.endOf(last);
-    decider.accept(STREAM, outbox.take(Integer.MAX_VALUE));
+    Report report = outbox.take(Integer.MAX_VALUE);
+    recordCount += report.facts().size();
+    decider.accept(STREAM, report);
     decider.decide(nowMs).forEach(this::keep);
     for (Inquiry inquiry : decider.inquiries()) {
       inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
@@ -104,6 +140,7 @@ public final class Checker {
   }
 
   private void keep(Verdict record) {
+    recordCount++;
     if (!record.settled()) {
       return;
     }

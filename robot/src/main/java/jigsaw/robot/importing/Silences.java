@@ -22,21 +22,25 @@ public final class Silences {
     tracks.byAgent().forEach((agent, track) -> askAboutUnusual(agent, track, endMs));
   }
 
+  /** The usual time from one event to the next, or 0 if there is only one. */
+  static long medianStepMs(List<Event> track) {
+    long[] stepsMs = stepsMs(track).sorted().toArray();
+    return stepsMs.length == 0 ? 0 : stepsMs[(stepsMs.length - 1) / 2];
+  }
+
+  private static LongStream stepsMs(List<Event> track) {
+    return IntStream.range(1, track.size()).mapToLong(i -> track.get(i).timeMs() - track.get(i - 1).timeMs());
+  }
+
   private static void askAboutUnusual(String agent, List<Event> track, long endMs) {
-    long[] stepsMs =
-        IntStream.range(1, track.size())
-            .mapToLong(i -> track.get(i).timeMs() - track.get(i - 1).timeMs())
-            .sorted()
-            .toArray();
-    long medianMs = stepsMs.length == 0 ? 0 : stepsMs[(stepsMs.length - 1) / 2];
-    long usualMs = Math.max(MINUTE_MS, USUAL_STEPS * medianMs);
-    long longestMs = LongStream.of(stepsMs).reduce(endMs - track.getLast().timeMs(), Math::max);
+    long usualMs = Math.max(MINUTE_MS, USUAL_STEPS * medianStepMs(track));
+    long longestMs = stepsMs(track).reduce(endMs - track.getLast().timeMs(), Math::max);
     if (longestMs > usualMs) {
       throw new InputException(
           "import",
           0,
           ("agent '%s' is silent for %s. Did it stay where it was last heard? If agents did, add"
-                  + " --max-gap none. If that is unknown, add --max-gap %s, and longer silences"
+                  + " --max-gap none, and the tracks are judged exactly as recorded. If that is unknown, add --max-gap %s, and longer silences"
                   + " count as blind")
               .formatted(agent, inWholeMinutes(longestMs), inWholeMinutes(usualMs)));
     }

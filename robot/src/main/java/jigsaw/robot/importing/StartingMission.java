@@ -1,5 +1,8 @@
 package jigsaw.robot.importing;
 
+import jigsaw.files.Durations;
+import java.util.stream.Stream;
+import jigsaw.core.spec.Tolerance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param zones a file of places, or null for a grid over the tracks
  * @param endless whether the mission goes on after the last event
  */
-public record StartingMission(@Nullable Path zones, int atMost, boolean endless) {
+public record StartingMission(@Nullable Path zones, int atMost, boolean endless, Tolerance tolerance) {
   public static final String MISSION = "mission.yaml";
   public static final String TRACE = "trace.jsonl";
   private static final long WINDOW_MS = 10_000;
@@ -34,7 +37,7 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
     try (NewFiles files = new NewFiles(folder)) {
       Path missionFile = files.add(MISSION);
       Files.writeString(missionFile, yaml(tracks, writePlaces(tracks, files)));
-      Files.writeString(files.add("roster.csv"), StartingRoster.csv(tracks));
+      Files.writeString(files.add("roster.csv"), StartingRoster.csv(tracks, notes));
       Mission mission = MissionFiles.read(missionFile, notes);
       try (TraceWriter trace = TraceWriter.create(files.add(TRACE), mission)) {
         tracks.inTimeOrder(new Roster(mission), progress.andThen(trace::write));
@@ -45,7 +48,7 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
 
   private String writePlaces(Tracks tracks, NewFiles files) throws IOException {
     if (zones != null) {
-      String name = zones.toString().endsWith(".zip") ? "zones.zip" : "zones.json";
+      String name = "zones" + Stream.of(".zip", ".gz").filter(zones.toString()::endsWith).findFirst().orElse(".json");
       try {
         Files.write(files.add(name), Files.readAllBytes(zones));
       } catch (IOException e) {
@@ -62,6 +65,12 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
     return "cells.geojson";
   }
 
+  private String toleranceYaml() {
+    return tolerance.isNone()
+        ? "none  # Each agent stays at a fix until its next, so a place crossed between two is missed."
+        : "{clock: %s, fix: %dm, silence: %s}  # Guessed from the tracks.".formatted(Durations.format(tolerance.clockMs()), Math.round(tolerance.fixM()), Durations.format(tolerance.silenceMs()));
+  }
+
   private String yaml(Tracks tracks, String places) {
     String ends = "ends: " + Times.format((tracks.lastMs() / WINDOW_MS + 1) * WINDOW_MS) + "\n";
     return """
@@ -69,6 +78,7 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
         starts: %s
         %swindow: %ss
         position_error: 30m
+        tolerance: %s
         roster: roster.csv  # Its limits are guessed from the tracks. Replace them with the true ones.
         rules:
           - name: %s
@@ -80,6 +90,7 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless)
             Times.format(tracks.firstMs() / WINDOW_MS * WINDOW_MS),
             endless ? "" : ends,
             WINDOW_MS / 1000,
+ toleranceYaml(),
             zones == null ? "crowding" : "zones",
             places,
             atMost);

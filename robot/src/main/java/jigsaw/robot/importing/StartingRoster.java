@@ -1,5 +1,9 @@
 package jigsaw.robot.importing;
 
+import jigsaw.files.Durations;
+import jigsaw.files.Times;
+import jigsaw.files.Problem;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -14,17 +18,18 @@ final class StartingRoster {
   private static final int SENSOR_RANGE_M = 100;
   private static final double SPEED_HEADROOM = 1.5;
 
-  /** Over less time than this, a fix's noise looks like speed. */
-  private static final long MIN_LEG_MS = 1000;
+
 
   private StartingRoster() {}
 
-  static String csv(Tracks tracks) {
+  static String csv(Tracks tracks, Consumer<Problem> notes) {
     StringBuilder text =
         new StringBuilder("agent,squad,region,lat,lon,max_speed,kinds,sensor_range\n");
     int row = 0;
     for (Map.Entry<String, List<Event>> track : tracks.byAgent().entrySet()) {
       List<Event> fixes = track.getValue().stream().filter(Event::hasFix).toList();
+      TopSpeed top = TopSpeed.of(fixes);
+ noteJumps(track.getKey(), top.jumps(), notes);
       String kinds =
           track.getValue().stream()
               .filter(event -> event.type() == EventType.COLLECT)
@@ -38,7 +43,7 @@ final class StartingRoster {
               "all",
               fixes.isEmpty() ? "" : Degrees.format(fixes.getFirst().latE7()),
               fixes.isEmpty() ? "" : Degrees.format(fixes.getFirst().lonE7()),
-              Long.toString(1 + (long) (SPEED_HEADROOM * topSpeedMps(fixes))),
+              Long.toString(1 + (long) (SPEED_HEADROOM * top.mps())),
               quoted(kinds),
               Integer.toString(kinds.isEmpty() ? 0 : SENSOR_RANGE_M));
       text.append(String.join(",", cells)).append('\n');
@@ -46,22 +51,13 @@ final class StartingRoster {
     return text.toString();
   }
 
-  private static double topSpeedMps(List<Event> fixes) {
-    double top = 0;
-    int start = 0;
-    for (int i = 1; i < fixes.size(); i++) {
-      Event from = fixes.get(start);
-      Event to = fixes.get(i);
-      long legMs = to.timeMs() - from.timeMs();
-      if (legMs >= MIN_LEG_MS) {
-        top =
-            Math.max(
-                top,
-                Geo.distanceM(from.latE7(), from.lonE7(), to.latE7(), to.lonE7()) * 1000 / legMs);
-        start = i;
-      }
+  private static void noteJumps(String agent, List<TopSpeed.Leg> jumps, Consumer<Problem> notes) {
+    if (!jumps.isEmpty()) {
+      TopSpeed.Leg first = jumps.getFirst();
+      notes.accept(new Problem("import", 0,
+          "agent '%s' jumps %d m in %s at %s (jumps in all: %d). Its max_speed leaves that out, so check will show a breach of limits"
+              .formatted(agent, Math.round(first.metres()), Durations.format(first.to().timeMs() - first.from().timeMs()), Times.format(first.to().timeMs()), jumps.size())));
     }
-    return top;
   }
 
   private static String quoted(String cell) {

@@ -1,5 +1,6 @@
 package jigsaw.robot.importing;
 
+import jigsaw.robot.EventTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,9 +71,7 @@ public final class Tracks {
     for (List<Event> track : byAgent.values()) {
       track.replaceAll(
           event ->
-              event.type() == EventType.BLIND
-                  ? Event.blind(event.timeMs() + shiftMs, 0, 0, event.value() + shiftMs)
-                  : event.stamped(0, event.timeMs() + shiftMs));
+EventTimes.moved(event, eachMs -> eachMs + shiftMs));
     }
   }
 

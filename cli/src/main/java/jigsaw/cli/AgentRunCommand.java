@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ import jigsaw.files.Spelling;
 import jigsaw.robot.LineFeed;
 import jigsaw.robot.LocalSocket;
 import jigsaw.robot.MavlinkFeed;
+import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +143,12 @@ final class AgentRunCommand implements Callable<Integer> {
 
   private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
     MavlinkFeed mavlink =
-        new MavlinkFeed(agent::record, system, cameras(mission), AgentRunCommand::say);
+        new MavlinkFeed(
+            agent::record,
+            InstantSource.system()::millis,
+            system,
+            cameras(mission),
+            AgentRunCommand::say);
     LineFeed lines = new LineFeed(mission, spec(mission), agent::record, agent::alive);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
@@ -158,13 +165,13 @@ final class AgentRunCommand implements Callable<Integer> {
     }
   }
 
-  private MavlinkFeed.Cameras cameras(Mission mission) {
+  private LiveVehicle.Cameras cameras(Mission mission) {
     Set<String> known = Names.kindsOf(mission);
     if (kind != null && !known.contains(kind)) {
       throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
     }
     boolean watched = !spec(mission).kinds().isEmpty() || !cameras.isEmpty();
-    return new MavlinkFeed.Cameras(Objects.requireNonNullElse(kind, "imagery"), watched, cameras);
+    return new LiveVehicle.Cameras(Objects.requireNonNullElse(kind, "imagery"), watched, cameras);
   }
 
   private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {

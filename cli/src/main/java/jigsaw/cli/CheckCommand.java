@@ -1,20 +1,15 @@
 package jigsaw.cli;
 
-import jigsaw.files.TraceCheck;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import jigsaw.core.check.Checker;
-import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.InputException;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.Problem;
-import jigsaw.files.TraceLine;
+import jigsaw.files.TraceCheck;
 import jigsaw.files.TraceReader;
 import jigsaw.files.VerdictJson;
 import picocli.CommandLine.Command;

@@ -1,8 +1,5 @@
 package jigsaw.cli;
 
-import java.util.OptionalLong;
-import jigsaw.robot.importing.StartingTolerance;
-import jigsaw.core.spec.Tolerance;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -15,9 +12,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import jigsaw.agent.AgentSettings;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.files.Compression;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
@@ -26,6 +24,7 @@ import jigsaw.files.TrackCsv;
 import jigsaw.files.TrackTimes;
 import jigsaw.robot.importing.Silences;
 import jigsaw.robot.importing.StartingMission;
+import jigsaw.robot.importing.StartingTolerance;
 import jigsaw.robot.importing.Tracks;
 import jigsaw.robot.mavlink.Tlog;
 import org.jspecify.annotations.Nullable;
@@ -113,12 +112,14 @@ final class ImportCommand implements Callable<Integer> {
       tracks.addAll(found);
     }
     OptionalLong maxGapMs = maxGapMs(tracks);
-    Tolerance tolerance = "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);
+    Tolerance tolerance =
+        "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);
     maxGapMs.ifPresent(tracks::doubtSilences);
     if (live) {
       tracks.beginAt(InstantSource.system().millis());
     }
-    new StartingMission(zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live, tolerance)
+    new StartingMission(
+            zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live, tolerance)
         .write(tracks, folder, notes, new Progress(err, "events written"));
     System.err.printf(
         Locale.ROOT,

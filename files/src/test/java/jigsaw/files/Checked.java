@@ -6,11 +6,8 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import jigsaw.core.check.Checker;
-import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -34,7 +31,8 @@ record Checked(Path folder) {
   /** The rules that the trace breaks. */
   static List<String> broken(Mission mission, String trace) {
     InputStream in = new ByteArrayInputStream(trace.getBytes(StandardCharsets.UTF_8));
-    List<Verdict> verdicts = TraceCheck.verdicts(mission, TraceReader.open(in, "trace", mission, _ -> {}), _ -> {});
+    List<Verdict> verdicts =
+        TraceCheck.verdicts(mission, TraceReader.open(in, "trace", mission, _ -> {}), _ -> {});
     return verdicts.stream()
         .filter(verdict -> verdict.answer() == Answer.VIOLATION)
         .map(verdict -> new Names(mission).rule(verdict.rule()))

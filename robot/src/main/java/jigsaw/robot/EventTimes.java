@@ -10,6 +10,15 @@ public final class EventTimes {
 
   public static Event moved(Event event, LongUnaryOperator clock) {
     long value = event.type() == EventType.BLIND ? clock.applyAsLong(event.value()) : event.value();
-    return new Event(0, clock.applyAsLong(event.timeMs()), event.type(), event.latE7(), event.lonE7(), value, event.label(), event.site(), event.extra());
+    return new Event(
+        0,
+        clock.applyAsLong(event.timeMs()),
+        event.type(),
+        event.latE7(),
+        event.lonE7(),
+        value,
+        event.label(),
+        event.site(),
+        event.extra());
   }
 }

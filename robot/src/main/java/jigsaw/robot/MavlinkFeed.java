@@ -1,33 +1,28 @@
 package jigsaw.robot;
 
-import jigsaw.core.log.EventType;
-import java.util.function.LongUnaryOperator;
-import java.util.LinkedHashMap;
-import jigsaw.robot.mavlink.PacketStream;
-import jigsaw.robot.mavlink.LiveVehicle;
-import java.net.SocketAddress;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.InstantSource;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.core.log.Event;
 import jigsaw.files.Problem;
 import jigsaw.robot.mavlink.Frame;
+import jigsaw.robot.mavlink.LiveVehicle;
+import jigsaw.robot.mavlink.PacketStream;
 import jigsaw.robot.mavlink.Tlog;
-import org.jspecify.annotations.Nullable;
 
 /** Records one vehicle's MAVLink messages, each at the time that the vehicle gives it. */
 public final class MavlinkFeed {
@@ -52,7 +47,12 @@ public final class MavlinkFeed {
   private LongUnaryOperator toClock = LongUnaryOperator.identity();
 
   /** The recorder gets events in order, with times of the clock, which must never step. */
-  public MavlinkFeed(Consumer<Event> recorder, LongSupplier clock, int system, LiveVehicle.Cameras cameras, Consumer<String> notes) {
+  public MavlinkFeed(
+      Consumer<Event> recorder,
+      LongSupplier clock,
+      int system,
+      LiveVehicle.Cameras cameras,
+      Consumer<String> notes) {
     this.recorder = recorder;
     this.clock = clock;
     this.system = system;
@@ -66,12 +66,14 @@ public final class MavlinkFeed {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
       channel.socket().setSoTimeout(TICK_MS);
       byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
-      LinkedHashMap<SocketAddress, PacketStream> streams = new LinkedHashMap<>(MAX_SENDERS, 1, true);
+      LinkedHashMap<SocketAddress, PacketStream> streams =
+          new LinkedHashMap<>(MAX_SENDERS, 1, true);
       while (true) {
         try {
           DatagramPacket datagram = new DatagramPacket(bytes, bytes.length);
           channel.socket().receive(datagram);
-          streams.computeIfAbsent(datagram.getSocketAddress(), _ -> new PacketStream())
+          streams
+              .computeIfAbsent(datagram.getSocketAddress(), _ -> new PacketStream())
               .take(bytes, datagram.getLength())
               .forEach(frame -> take(frame, clock.getAsLong()));
           if (streams.size() > MAX_SENDERS) {
@@ -116,7 +118,9 @@ public final class MavlinkFeed {
       notes.accept("Following MAVLink system " + system);
     }
     if (system == ANY_SYSTEM || system == frame.system()) {
-      vehicles.computeIfAbsent(frame.system(), _ -> new LiveVehicle(cameras, nowMs)).hear(frame, nowMs);
+      vehicles
+          .computeIfAbsent(frame.system(), _ -> new LiveVehicle(cameras, nowMs))
+          .hear(frame, nowMs);
     } else if (frame.isOfVehicle() && ignored.add(frame.system())) {
       notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
     }
@@ -134,7 +138,7 @@ public final class MavlinkFeed {
 
   private void record(Event event) {
     try {
- recorder.accept(EventTimes.moved(event, toClock));
+      recorder.accept(EventTimes.moved(event, toClock));
       recorded++;
     } catch (NotRecordedException _) {
       // The library reports the cause, and records the span as blind.

@@ -1,6 +1,5 @@
 package jigsaw.core.check;
 
-import jigsaw.core.report.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,6 +19,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -28,18 +28,21 @@ public final class Checker {
   private static final long STREAM = 0;
   private static final long NO_WINDOW = -1;
 
-  /** A stay or a doubt costs a fact or a record for each window, so a long stretch is judged in steps. */
+  /** A lasting breach is proved window by window, so a long stretch is judged in steps. */
   private static final long MIN_STEP_WINDOWS = 1 << 10;
 
   private static final long MAX_STEP_WINDOWS = 1 << 18;
-  private static final long MAX_RECORDS_BETWEEN_EVENTS = 2_000_000;
+  private static final long MAX_WORK_BETWEEN_EVENTS = 2_000_000;
 
   /** A stretch without events would take too long to judge, which usually means a wrong date. */
   public static final class TooLongException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private TooLongException(long windows) {
-      super("a stay or a doubt goes on through " + windows + " windows without any event, which is too long to judge");
+      super(
+          "a breach goes on through "
+              + windows
+              + " windows without any event, which is too long to judge");
     }
   }
 
@@ -54,13 +57,15 @@ public final class Checker {
   private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
   private long window = NO_WINDOW;
   private long sealedWindow;
-  private long recordCount;
+
+  /** Counts each record, and each window of a Violation. */
+  private long work;
 
   /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
   public Checker(Mission mission, Consumer<Verdict> out) {
     Rulebook rulebook = new Rulebook(mission);
     this.mission = mission;
- this.sealedWindow = mission.firstWindow() - 1;
+    this.sealedWindow = mission.firstWindow() - 1;
     this.roster = rulebook.roster();
     this.out = out;
     this.logs =
@@ -86,7 +91,8 @@ public final class Checker {
     if (eventWindow > mission.lastWindow()) {
       return;
     }
-    if (eventWindow > window && (window != NO_WINDOW || eventWindow - sealedWindow > MIN_STEP_WINDOWS)) {
+    if (eventWindow > window
+        && (window != NO_WINDOW || eventWindow - sealedWindow > MIN_STEP_WINDOWS)) {
       sealThrough(eventWindow - 1);
     }
     window = Math.max(window, eventWindow);
@@ -106,14 +112,14 @@ public final class Checker {
 
   private void sealThrough(long last) {
     long windows = last - sealedWindow;
-    long recordsBefore = recordCount;
+    long workBefore = work;
     for (long step = MIN_STEP_WINDOWS; last - sealedWindow > step; ) {
-      long before = recordCount;
+      long before = work;
       sealAtOnce(sealedWindow + step);
-      if (recordCount - recordsBefore > MAX_RECORDS_BETWEEN_EVENTS) {
+      if (work - workBefore > MAX_WORK_BETWEEN_EVENTS) {
         throw new TooLongException(windows);
       }
-      step = recordCount - before < step ? Math.min(2 * step, MAX_STEP_WINDOWS) : MIN_STEP_WINDOWS;
+      step = work - before < step ? Math.min(2 * step, MAX_STEP_WINDOWS) : MIN_STEP_WINDOWS;
     }
     sealAtOnce(last);
   }
@@ -127,9 +133,7 @@ public final class Checker {
     }
     sealedWindow = last;
     long nowMs = mission.endOf(last);
-    Report report = outbox.take(Integer.MAX_VALUE);
-    recordCount += report.facts().size();
-    decider.accept(STREAM, report);
+    decider.accept(STREAM, outbox.take(Integer.MAX_VALUE));
     decider.decide(nowMs).forEach(this::keep);
     for (Inquiry inquiry : decider.inquiries()) {
       inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
@@ -140,7 +144,10 @@ public final class Checker {
   }
 
   private void keep(Verdict record) {
-    recordCount++;
+    work +=
+        record.answer() == Answer.VIOLATION
+            ? (record.toMs() - record.fromMs()) / mission.windowMs()
+            : 1;
     if (!record.settled()) {
       return;
     }

@@ -29,7 +29,8 @@ public final class Silences {
   }
 
   private static LongStream stepsMs(List<Event> track) {
-    return IntStream.range(1, track.size()).mapToLong(i -> track.get(i).timeMs() - track.get(i - 1).timeMs());
+    return IntStream.range(1, track.size())
+        .mapToLong(i -> track.get(i).timeMs() - track.get(i - 1).timeMs());
   }
 
   private static void askAboutUnusual(String agent, List<Event> track, long endMs) {

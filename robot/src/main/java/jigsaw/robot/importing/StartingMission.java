@@ -1,16 +1,16 @@
 package jigsaw.robot.importing;
 
-import jigsaw.files.Durations;
-import java.util.stream.Stream;
-import jigsaw.core.spec.Tolerance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.files.Durations;
 import jigsaw.files.InputException;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.Problem;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param zones a file of places, or null for a grid over the tracks
  * @param endless whether the mission goes on after the last event
  */
-public record StartingMission(@Nullable Path zones, int atMost, boolean endless, Tolerance tolerance) {
+public record StartingMission(
+    @Nullable Path zones, int atMost, boolean endless, Tolerance tolerance) {
   public static final String MISSION = "mission.yaml";
   public static final String TRACE = "trace.jsonl";
   private static final long WINDOW_MS = 10_000;
@@ -48,7 +49,12 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless,
 
   private String writePlaces(Tracks tracks, NewFiles files) throws IOException {
     if (zones != null) {
-      String name = "zones" + Stream.of(".zip", ".gz").filter(zones.toString()::endsWith).findFirst().orElse(".json");
+      String name =
+          "zones"
+              + Stream.of(".zip", ".gz")
+                  .filter(zones.toString()::endsWith)
+                  .findFirst()
+                  .orElse(".json");
       try {
         Files.write(files.add(name), Files.readAllBytes(zones));
       } catch (IOException e) {
@@ -68,7 +74,11 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless,
   private String toleranceYaml() {
     return tolerance.isNone()
         ? "none  # Each agent stays at a fix until its next, so a place crossed between two is missed."
-        : "{clock: %s, fix: %dm, silence: %s}  # Guessed from the tracks.".formatted(Durations.format(tolerance.clockMs()), Math.round(tolerance.fixM()), Durations.format(tolerance.silenceMs()));
+        : "{clock: %s, fix: %dm, silence: %s}  # Guessed from the tracks."
+            .formatted(
+                Durations.format(tolerance.clockMs()),
+                Math.round(tolerance.fixM()),
+                Durations.format(tolerance.silenceMs()));
   }
 
   private String yaml(Tracks tracks, String places) {
@@ -90,7 +100,7 @@ public record StartingMission(@Nullable Path zones, int atMost, boolean endless,
             Times.format(tracks.firstMs() / WINDOW_MS * WINDOW_MS),
             endless ? "" : ends,
             WINDOW_MS / 1000,
- toleranceYaml(),
+            toleranceYaml(),
             zones == null ? "crowding" : "zones",
             places,
             atMost);

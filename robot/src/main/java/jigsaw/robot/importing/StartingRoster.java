@@ -1,24 +1,22 @@
 package jigsaw.robot.importing;
 
-import jigsaw.files.Durations;
-import jigsaw.files.Times;
-import jigsaw.files.Problem;
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.files.Degrees;
+import jigsaw.files.Durations;
+import jigsaw.files.Problem;
+import jigsaw.files.Times;
 
 /** A roster whose limits are what the tracks show, for its user to replace with the true ones. */
 final class StartingRoster {
   private static final int SQUAD_SIZE = 50;
   private static final int SENSOR_RANGE_M = 100;
   private static final double SPEED_HEADROOM = 1.5;
-
-
 
   private StartingRoster() {}
 
@@ -29,11 +27,11 @@ final class StartingRoster {
     for (Map.Entry<String, List<Event>> track : tracks.byAgent().entrySet()) {
       List<Event> fixes = track.getValue().stream().filter(Event::hasFix).toList();
       TopSpeed top = TopSpeed.of(fixes);
- noteJumps(track.getKey(), top.jumps(), notes);
+      noteJumps(track.getKey(), top.jumps(), notes);
       String kinds =
           track.getValue().stream()
-              .filter(event -> event.type() == EventType.COLLECT)
-              .map(Event::label)
+              .filter(event -> event.type() == EventType.COLLECT || event.type() == EventType.BLIND)
+              .flatMap(event -> Concerns.of(event).kinds().stream())
               .distinct()
               .collect(Collectors.joining(" "));
       List<String> cells =
@@ -54,9 +52,17 @@ final class StartingRoster {
   private static void noteJumps(String agent, List<TopSpeed.Leg> jumps, Consumer<Problem> notes) {
     if (!jumps.isEmpty()) {
       TopSpeed.Leg first = jumps.getFirst();
-      notes.accept(new Problem("import", 0,
-          "agent '%s' jumps %d m in %s at %s (jumps in all: %d). Its max_speed leaves that out, so check will show a breach of limits"
-              .formatted(agent, Math.round(first.metres()), Durations.format(first.to().timeMs() - first.from().timeMs()), Times.format(first.to().timeMs()), jumps.size())));
+      notes.accept(
+          new Problem(
+              "import",
+              0,
+              "agent '%s' jumps %d m in %s at %s (jumps in all: %d). Its max_speed leaves that out, so check will show a breach of limits"
+                  .formatted(
+                      agent,
+                      Math.round(first.metres()),
+                      Durations.format(first.to().timeMs() - first.from().timeMs()),
+                      Times.format(first.to().timeMs()),
+                      jumps.size())));
     }
   }
 

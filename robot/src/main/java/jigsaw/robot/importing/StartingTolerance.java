@@ -13,9 +13,9 @@ public final class StartingTolerance {
   private static final int SILENT_STEPS = 3;
 
   /** Fewer round positions than this may be chance. */
- private static final int TELLING_PLACES = 10;
+  private static final int TELLING_PLACES = 10;
 
- private static final int COARSEST_E7 = 100_000;
+  private static final int COARSEST_E7 = 100_000;
   private static final double METRES_PER_E7 = 0.0112;
 
   private StartingTolerance() {}
@@ -37,14 +37,25 @@ public final class StartingTolerance {
     if (tracks.events().allMatch(event -> event.timeMs() % SECOND_MS == 0)) {
       clockMs = SECOND_MS;
     }
-    boolean enough = tracks.events().filter(Event::hasFix).map(event -> List.of(event.latE7(), event.lonE7())).distinct().limit(TELLING_PLACES).count() == TELLING_PLACES;
- for (int unit = 1; enough && unit <= COARSEST_E7; unit *= 10) {
+    boolean enough =
+        tracks
+                .events()
+                .filter(Event::hasFix)
+                .map(event -> List.of(event.latE7(), event.lonE7()))
+                .distinct()
+                .limit(TELLING_PLACES)
+                .count()
+            == TELLING_PLACES;
+    for (int unit = 1; enough && unit <= COARSEST_E7; unit *= 10) {
       int unitE7 = unit;
-      if (tracks.events().allMatch(event -> event.latE7() % unitE7 == 0 && event.lonE7() % unitE7 == 0)) {
+      if (tracks
+          .events()
+          .allMatch(event -> event.latE7() % unitE7 == 0 && event.lonE7() % unitE7 == 0)) {
         fixM = Math.max(fixM, Math.ceil(unitE7 * METRES_PER_E7));
       }
     }
     long wholeSecondsMs = Math.ceilDiv(silenceMs, SECOND_MS) * SECOND_MS;
-    return new Tolerance(clockMs, fixM, Math.clamp(maxGapMs.orElse(wholeSecondsMs), 1, Tolerance.MAX_SILENCE_MS));
+    return new Tolerance(
+        clockMs, fixM, Math.clamp(maxGapMs.orElse(wholeSecondsMs), 1, Tolerance.MAX_SILENCE_MS));
   }
 }

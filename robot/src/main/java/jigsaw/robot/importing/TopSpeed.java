@@ -1,11 +1,11 @@
 package jigsaw.robot.importing;
 
-import java.util.List;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
-import jigsaw.core.log.Event;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
 
 /**
  * The fastest that a track shows its agent to move.
@@ -45,10 +45,14 @@ record TopSpeed(double mps, List<Leg> jumps) {
       }
     }
     double[] speeds = legs.stream().mapToDouble(Leg::mps).toArray();
-    double boundMps = Math.min(IMPOSSIBLE_MPS, JUMP_FACTOR * sustainedMps(speeds) + JUMP_MARGIN_MPS);
+    double boundMps =
+        Math.min(IMPOSSIBLE_MPS, JUMP_FACTOR * sustainedMps(speeds) + JUMP_MARGIN_MPS);
     return new TopSpeed(
         Arrays.stream(speeds).filter(mps -> mps <= boundMps).max().orElse(0),
-        IntStream.range(0, speeds.length).filter(i -> speeds[i] > boundMps).mapToObj(legs::get).toList());
+        IntStream.range(0, speeds.length)
+            .filter(i -> speeds[i] > boundMps)
+            .mapToObj(legs::get)
+            .toList());
   }
 
   private static double sustainedMps(double[] speeds) {

@@ -1,6 +1,5 @@
 package jigsaw.robot.importing;
 
-import jigsaw.robot.EventTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,9 +12,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.TraceLine;
+import jigsaw.robot.EventTimes;
 
 /** Recorded events by agent, each agent's in time order. Agents are numbered by name. */
 public final class Tracks {
@@ -69,9 +68,7 @@ public final class Tracks {
   public void beginAt(long timeMs) {
     long shiftMs = timeMs - firstMs();
     for (List<Event> track : byAgent.values()) {
-      track.replaceAll(
-          event ->
-EventTimes.moved(event, eachMs -> eachMs + shiftMs));
+      track.replaceAll(event -> EventTimes.moved(event, eachMs -> eachMs + shiftMs));
     }
   }
 

@@ -1,32 +1,32 @@
 package jigsaw.robot.mavlink;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.math.BigInteger;
-import io.dronefleet.mavlink.util.EnumValue;
-import io.dronefleet.mavlink.common.CameraImageCaptured;
-import io.dronefleet.mavlink.common.CameraCaptureStatus;
-import io.dronefleet.mavlink.common.CameraTrigger;
-import io.dronefleet.mavlink.common.CommandLong;
-import io.dronefleet.mavlink.common.CommandInt;
-import io.dronefleet.mavlink.common.MavCmd;
-import io.dronefleet.mavlink.common.VideoStreamStatus;
-import io.dronefleet.mavlink.common.VideoStreamInformation;
-import io.dronefleet.mavlink.common.VideoStreamStatusFlags;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatusTypes;
 import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeatFlags;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
+import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.CommandAck;
+import io.dronefleet.mavlink.common.CommandInt;
+import io.dronefleet.mavlink.common.CommandLong;
+import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.MavResult;
+import io.dronefleet.mavlink.common.VideoStreamInformation;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
+import io.dronefleet.mavlink.common.VideoStreamStatusFlags;
+import io.dronefleet.mavlink.util.EnumValue;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
 import jigsaw.robot.mavlink.CameraReport.Counter;
+import jigsaw.robot.mavlink.CameraReport.Interval;
 import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
-import jigsaw.robot.mavlink.CameraReport.Video;
 import jigsaw.robot.mavlink.CameraReport.Total;
-import jigsaw.robot.mavlink.CameraReport.Interval;
-import io.dronefleet.mavlink.common.CommandAck;
-import io.dronefleet.mavlink.common.MavResult;
+import jigsaw.robot.mavlink.CameraReport.Video;
 
 /** Reads the many ways in which autopilots and cameras tell of imagery. */
 final class CameraMessages {
@@ -42,42 +42,71 @@ final class CameraMessages {
     int from = frame.component();
     return switch (frame.message()) {
       case CameraImageCaptured image ->
-          List.of(new Picture(new Counter(from, "image_index", image.cameraId(), 0), image.imageIndex(), image.captureResult() != 0,
-              image.timeBootMs(), image.timeUtc().longValue() / 1000, image.lat(), image.lon()));
+          List.of(
+              new Picture(
+                  new Counter(from, "image_index", image.cameraId(), 0),
+                  image.imageIndex(),
+                  image.captureResult() != 0,
+                  image.timeBootMs(),
+                  image.timeUtc().longValue() / 1000,
+                  image.lat(),
+                  image.lon()));
       // With a feedback pin, ArduPilot counts its own triggers in img_idx and exposures apart.
       case CameraFeedback image when image.completedCaptures() > 0 ->
-          picture(new Counter(from, "completed_captures", image.camIdx(), 1), image.completedCaptures(), image.timeUsec(), image.lat(), image.lng());
+          picture(
+              new Counter(from, "completed_captures", image.camIdx(), 1),
+              image.completedCaptures(),
+              image.timeUsec(),
+              image.lat(),
+              image.lng());
       case CameraFeedback image ->
-          picture(new Counter(from, "img_idx", image.camIdx(), 1), image.imgIdx(), image.timeUsec(), image.lat(), image.lng());
-      case CameraTrigger trigger -> picture(new Counter(from, Counter.TRIGGERS, 0, 0), trigger.seq(), trigger.timeUsec(), 0, 0);
-      case CameraStatus status when status.eventId().entry() == CameraStatusTypes.CAMERA_STATUS_TYPE_TRIGGER -> List.of(new Shutter());
+          picture(
+              new Counter(from, "img_idx", image.camIdx(), 1),
+              image.imgIdx(),
+              image.timeUsec(),
+              image.lat(),
+              image.lng());
+      case CameraTrigger trigger ->
+          picture(
+              new Counter(from, Counter.TRIGGERS, 0, 0), trigger.seq(), trigger.timeUsec(), 0, 0);
+      case CameraStatus status
+          when status.eventId().entry() == CameraStatusTypes.CAMERA_STATUS_TYPE_TRIGGER ->
+          List.of(new Shutter());
       case DigicamControl control when control.shot() == 1 -> List.of(new Shutter());
       case CameraCaptureStatus status -> status(from, status);
       case VideoStreamStatus stream -> stream(from, stream.streamId(), stream.flags());
       case VideoStreamInformation stream -> stream(from, stream.streamId(), stream.flags());
       case GoproHeartbeat camera ->
-          List.of(new Video("GoPro " + from, camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING), 0));
+          List.of(
+              new Video(
+                  "GoPro " + from,
+                  true,
+                  camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING),
+                  0));
       case CommandLong order -> command(order.command(), order.param5() == 1);
       case CommandInt order -> command(order.command(), order.x() == 1);
       // The only sign of a ground station's order. One to DO_DIGICAM_CONTROL may just have zoomed.
-      case CommandAck ack when ack.result().entry() == MavResult.MAV_RESULT_ACCEPTED -> command(ack.command(), false);
+      case CommandAck ack when ack.result().entry() == MavResult.MAV_RESULT_ACCEPTED ->
+          command(ack.command(), false);
       case null, default -> List.of();
     };
   }
 
-  private static List<CameraReport> picture(Counter counter, long index, BigInteger timeUsec, int latE7, int lonE7) {
+  private static List<CameraReport> picture(
+      Counter counter, long index, BigInteger timeUsec, int latE7, int lonE7) {
     boolean unix = timeUsec.longValue() >= UNIX_USEC;
     long timeMs = timeUsec.longValue() / 1000;
-    return List.of(new Picture(counter, index, true, unix ? 0 : timeMs, unix ? timeMs : 0, latE7, lonE7));
+    return List.of(
+        new Picture(counter, index, true, unix ? 0 : timeMs, unix ? timeMs : 0, latE7, lonE7));
   }
 
   private static List<CameraReport> status(int from, CameraCaptureStatus status) {
     List<CameraReport> reports = new ArrayList<>(List.of(new Total(status.imageCount())));
     boolean recording = status.videoStatus() != 0;
-    reports.add(new Video("camera " + from, recording, status.recordingTimeMs()));
+    reports.add(new Video("camera " + from, true, recording, status.recordingTimeMs()));
     // ArduPilot always reports video as idle, so only a camera can say that an order has ended.
     if (!recording && from != Frame.AUTOPILOT) {
-      reports.add(new Video(RECORDING, false, 0));
+      reports.add(new Video(RECORDING, true, false, 0));
     }
     if (status.imageStatus() == INTERVAL_IDLE) {
       reports.add(new Interval((long) (status.imageInterval() * 1000)));
@@ -87,20 +116,21 @@ final class CameraMessages {
     return reports;
   }
 
-  private static List<CameraReport> stream(int from, int id, EnumValue<VideoStreamStatusFlags> flags) {
+  private static List<CameraReport> stream(
+      int from, int id, EnumValue<VideoStreamStatusFlags> flags) {
     boolean running = flags.flagsEnabled(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING);
-    Video stream = new Video("stream " + from + " " + id, running, 0);
-    return running ? List.of(stream) : List.of(stream, new Video("streaming", false, 0));
+    Video stream = new Video("stream " + from + " " + id, false, running, 0);
+    return running ? List.of(stream) : List.of(stream, new Video("streaming", false, false, 0));
   }
 
   private static List<CameraReport> command(EnumValue<MavCmd> command, boolean shoots) {
     return switch (command.entry()) {
       case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter());
       case MAV_CMD_DO_DIGICAM_CONTROL -> shoots ? List.of(new Shutter()) : List.of();
-      case MAV_CMD_VIDEO_START_CAPTURE -> List.of(new Video(RECORDING, true, 0));
-      case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Video(RECORDING, false, 0));
-      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Video("streaming", true, 0));
-      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(new Video("streaming", false, 0));
+      case MAV_CMD_VIDEO_START_CAPTURE -> List.of(new Video(RECORDING, true, true, 0));
+      case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Video(RECORDING, true, false, 0));
+      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Video("streaming", false, true, 0));
+      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(new Video("streaming", false, false, 0));
       case null, default -> List.of();
     };
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -34,7 +35,8 @@ final class CaptureWatch {
   private final Map<Integer, Sender> senders = new HashMap<>();
   private final PriorityQueue<Held> held =
       new PriorityQueue<>(
-          Comparator.comparingLong((Held each) -> each.event.timeMs()).thenComparingLong(Held::order));
+          Comparator.comparingLong((Held each) -> each.event.timeMs())
+              .thenComparingLong(Held::order));
   private long count;
   private long releasedMs;
 
@@ -60,11 +62,15 @@ final class CaptureWatch {
       last = new Sender(NO_SEQUENCE, releasedMs);
     }
     if (last != null && frame.sequence() != last.sequence) {
-      boolean whole = last.sequence == NO_SEQUENCE ? sentMs == startedMs : frame.follows(last.sequence) && sentMs - last.accountedMs <= MAX_HOLD_MS;
+      boolean whole =
+          last.sequence == NO_SEQUENCE
+              ? sentMs == startedMs
+              : frame.follows(last.sequence) && sentMs - last.accountedMs <= MAX_HOLD_MS;
       if (!whole) {
         hold(Imagery.doubt(last.accountedMs, sentMs));
       }
-      senders.put(frame.component(), new Sender(frame.sequence(), Math.max(sentMs, last.accountedMs)));
+      senders.put(
+          frame.component(), new Sender(frame.sequence(), Math.max(sentMs, last.accountedMs)));
     }
   }
 
@@ -74,10 +80,11 @@ final class CaptureWatch {
     if (lateMs <= 0) {
       held.add(new Held(event, count++));
     } else if (event.type() == EventType.BLIND) {
-      hold(Imagery.doubt(releasedMs, event.value()));
+      hold(part(event, releasedMs, Math.max(event.value(), releasedMs + 1)));
     } else if (event.type() == EventType.COLLECT) {
-      // In as long again the vehicle could be back there, so this doubt reaches the picture's place.
-      hold(Event.blind(releasedMs, 0, 0, releasedMs + lateMs));
+      // In as long again the vehicle could be back there, so this doubt reaches the picture's
+      // place.
+      hold(Event.blind(releasedMs, 0, 0, releasedMs + lateMs, Concerns.of(event)));
     }
   }
 
@@ -112,13 +119,14 @@ final class CaptureWatch {
   }
 
   private List<Event> accountedFor(long horizonMs) {
-    long accountedMs = senders.values().stream().mapToLong(Sender::accountedMs).reduce(horizonMs, Math::min);
+    long accountedMs =
+        senders.values().stream().mapToLong(Sender::accountedMs).reduce(horizonMs, Math::min);
     releasedMs = Math.max(releasedMs, accountedMs);
     List<Event> events = new ArrayList<>();
     List<Event> remainders = new ArrayList<>();
     while (!held.isEmpty() && held.element().event.timeMs() <= releasedMs) {
       Event event = held.remove().event;
-      if (event.type() == EventType.BLIND && event.value() > releasedMs) {
+      if (event.type() == EventType.BLIND && event.value() - 1 > releasedMs) {
         // The whole span would let the agent mark past events that are still held.
         remainders.add(part(event, releasedMs, event.value()));
         if (event.timeMs() < releasedMs) {

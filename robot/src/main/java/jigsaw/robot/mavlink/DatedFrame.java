@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param epoch of its sender's clock, or else of the autopilot's, or null if none is known
  * @param ownClock whether the epoch is its sender's
  */
-record DatedFrame(Frame frame, long timeMs, BootClock.@Nullable Reading reading, BootClock.@Nullable Epoch epoch, boolean ownClock) {
+record DatedFrame(
+    Frame frame,
+    long timeMs,
+    BootClock.@Nullable Reading reading,
+    BootClock.@Nullable Epoch epoch,
+    boolean ownClock) {
   DatedFrame at(long newTimeMs) {
     return new DatedFrame(frame, newTimeMs, reading, epoch, ownClock);
   }

@@ -1,29 +1,27 @@
 package jigsaw.robot.mavlink;
 
-import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
-import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
-import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
-import io.dronefleet.mavlink.common.SystemTime;
-import io.dronefleet.mavlink.common.VideoStreamInformation;
-import io.dronefleet.mavlink.common.VideoStreamStatus;
-import io.dronefleet.mavlink.common.CommandInt;
-import io.dronefleet.mavlink.common.CommandLong;
-import io.dronefleet.mavlink.common.CameraTrigger;
-import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.MavlinkDialect;
 import io.dronefleet.mavlink.annotations.MavlinkMessageInfo;
 import io.dronefleet.mavlink.ardupilotmega.ArdupilotmegaDialect;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
+import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
+import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraTrigger;
+import io.dronefleet.mavlink.common.CommandAck;
+import io.dronefleet.mavlink.common.CommandInt;
+import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.SystemTime;
+import io.dronefleet.mavlink.common.VideoStreamInformation;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
 import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import io.dronefleet.mavlink.serialization.payload.reflection.ReflectionPayloadDeserializer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -57,14 +55,23 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
           Gps2Raw.class,
           CameraImageCaptured.class,
           CameraFeedback.class,
-          CameraCaptureStatus.class, CameraTrigger.class, CameraStatus.class, DigicamControl.class,
- VideoStreamStatus.class, VideoStreamInformation.class, GoproHeartbeat.class, CommandLong.class, CommandInt.class, CommandAck.class, SystemTime.class);
+          CameraCaptureStatus.class,
+          CameraTrigger.class,
+          CameraStatus.class,
+          DigicamControl.class,
+          VideoStreamStatus.class,
+          VideoStreamInformation.class,
+          GoproHeartbeat.class,
+          CommandLong.class,
+          CommandInt.class,
+          CommandAck.class,
+          SystemTime.class);
 
   boolean isOfCamera() {
     return message instanceof CameraImageCaptured
         || message instanceof CameraFeedback
         || message instanceof CameraTrigger
-|| message instanceof CameraStatus
+        || message instanceof CameraStatus
         || message instanceof CameraCaptureStatus;
   }
 
@@ -116,7 +123,8 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
             packet.getSequence(),
             type != null && TYPES.contains(type)
                 ? PAYLOADS.deserialize(packet.getPayload(), type)
-                : null, Arrays.hashCode(bytes)));
+                : null,
+            Arrays.hashCode(bytes)));
   }
 
   private static MavlinkMessageInfo info(Class<?> type) {

@@ -1,16 +1,17 @@
 package jigsaw.robot.mavlink;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.robot.mavlink.CameraReport.Interval;
 import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
-import jigsaw.robot.mavlink.CameraReport.Video;
 import jigsaw.robot.mavlink.CameraReport.Total;
-import jigsaw.robot.mavlink.CameraReport.Interval;
+import jigsaw.robot.mavlink.CameraReport.Video;
 
 /** Turns what a vehicle's cameras report into collections, where and when they were made. */
 final class Imagery {
@@ -25,7 +26,9 @@ final class Imagery {
   private final String kind;
   private final PictureCounts counts;
   private final RecentTrack track = new RecentTrack();
-  private final Set<String> videos = new HashSet<>();
+
+  /** The videos that are on, and whether each is kept. */
+  private final Map<String, Boolean> videos = new HashMap<>();
 
   /** The times of pictures that state no place, and await the next position. */
   private final PriorityQueue<Long> unplacedMs = new PriorityQueue<>();
@@ -45,12 +48,20 @@ final class Imagery {
     unixOffsetMs = offsetMs;
   }
 
-  /** Takes each position. Video collects at every one. */
+  /** Takes each position. A recording collects at every one, and a stream may. */
   void pass(Event position, List<Event> out) {
     track.add(position);
     place(position.timeMs(), out);
-    if (!videos.isEmpty()) {
+    if (videos.containsValue(true)) {
       out.add(collectAt(position));
+    } else if (!videos.isEmpty()) {
+      out.add(
+          Event.blind(
+              position.timeMs(),
+              position.latE7(),
+              position.lonE7(),
+              position.timeMs() + 1,
+              Concerns.collect(kind)));
     }
   }
 
@@ -62,7 +73,10 @@ final class Imagery {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _ -> shutter(nowMs);
         case Video video -> video(video, nowMs, out);
-        case Total total -> counts.total(dated.frame().component(), total.pictures(), nowMs).ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
+        case Total total ->
+            counts
+                .total(dated.frame().component(), total.pictures(), nowMs)
+                .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
         case Interval interval -> {
           long lengthMs = Math.clamp(interval.lengthMs(), 1, RecentTrack.LENGTH_MS);
           if (lastPictureMs < nowMs - lengthMs - REPORT_SLACK_MS) {
@@ -94,7 +108,9 @@ final class Imagery {
     Event place = stated.defect() == null ? stated : Event.position(0, 0, 0);
     long takenMs = track.timeAt(place, possibleTimesMs(picture, dated));
     int boots = dated.ownClock() && dated.epoch() != null ? dated.epoch().boots : 0;
-    counts.count(picture, boots, takenMs, dated.timeMs()).ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
+    counts
+        .count(picture, boots, takenMs, dated.timeMs())
+        .ifPresent(gap -> out.add(doubt(gap.fromMs(), gap.untilMs())));
     if (!picture.taken()) {
       return;
     }
@@ -135,13 +151,14 @@ final class Imagery {
   }
 
   private void video(Video video, long nowMs, List<Event> out) {
-    boolean wasOff = videos.isEmpty();
+    boolean wasOff = !videos.containsValue(true);
     if (!video.on()) {
       videos.remove(video.source());
-    } else if (videos.add(video.source()) && wasOff) {
+    } else if (videos.put(video.source(), video.kept()) == null && video.kept() && wasOff) {
       shutter(nowMs);
       if (video.forMs() > SAME_SHUTTER_MS) {
-        out.add(doubt(Math.min(nowMs, Math.max(counts.firstHeardMs(), nowMs - video.forMs())), nowMs));
+        out.add(
+            doubt(Math.min(nowMs, Math.max(counts.firstHeardMs(), nowMs - video.forMs())), nowMs));
       }
     }
   }
@@ -153,6 +170,6 @@ final class Imagery {
   /** A span in which imagery may have been taken. */
   static Event doubt(long fromMs, long untilMs) {
     // Packets can be lost between two that arrive within one millisecond.
-    return Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs + 1));
+    return Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs + 1), Concerns.COLLECT);
   }
 }

@@ -2,15 +2,17 @@ package jigsaw.robot.mavlink;
 
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
 
 /** One system as it is heard. It gives its events in time order, once none can come before them. */
 public final class LiveVehicle {
   /** How late a camera may report a picture, and have it count where and when it was taken. */
   static final long CAPTURE_DELAY_MS = 3500;
 
-  /** A link that has stalled may still deliver all. After this long, it is taken to have lost some. */
+  /**
+   * A link that has stalled may still deliver all. After this long, it is taken to have lost some.
+   */
   static final long MAX_STALL_MS = 10_000;
 
   private static final long REORDER_MS = 200;
@@ -53,7 +55,8 @@ public final class LiveVehicle {
     }
     long vehicleNowMs = latestMs + quietMs;
     long horizonMs = vehicleNowMs - (watch.isWatching() ? CAPTURE_DELAY_MS : REORDER_MS);
-    long limitMs = watch.isWatching() ? vehicle.awaitedMs() : Math.min(latestMs, vehicle.awaitedMs());
+    long limitMs =
+        watch.isWatching() ? vehicle.awaitedMs() : Math.min(latestMs, vehicle.awaitedMs());
     return watch.release(
         quietMs > MAX_STALL_MS ? vehicleNowMs : latestMs,
         Math.min(Math.floorDiv(horizonMs, STEP_MS) * STEP_MS, limitMs));

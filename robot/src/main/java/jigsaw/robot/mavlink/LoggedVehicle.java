@@ -1,9 +1,9 @@
 package jigsaw.robot.mavlink;
 
-import java.util.List;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 

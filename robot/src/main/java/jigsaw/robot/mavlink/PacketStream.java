@@ -1,9 +1,9 @@
 package jigsaw.robot.mavlink;
 
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Optional;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /** Finds the packets in one sender's bytes, wherever its datagrams cut them. */
 public final class PacketStream {
@@ -21,7 +21,8 @@ public final class PacketStream {
       if (end > bytes.length) {
         break;
       }
-      Optional<Frame> frame = end == at ? Optional.empty() : Frame.decode(Arrays.copyOfRange(bytes, at, end), aligned);
+      Optional<Frame> frame =
+          end == at ? Optional.empty() : Frame.decode(Arrays.copyOfRange(bytes, at, end), aligned);
       frame.ifPresent(frames::add);
       aligned = frame.isPresent();
       // A packet that lost a piece has swallowed the start of the next.

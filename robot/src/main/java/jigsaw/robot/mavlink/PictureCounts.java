@@ -1,11 +1,11 @@
 package jigsaw.robot.mavlink;
 
-import java.util.Map;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.LinkedHashSet;
-import java.util.NavigableMap;
 import jigsaw.robot.mavlink.CameraReport.Counter;
 import jigsaw.robot.mavlink.CameraReport.Picture;
 
@@ -31,7 +31,9 @@ final class PictureCounts {
     this.firstHeardMs = firstHeardMs;
   }
 
-  long firstHeardMs() { return firstHeardMs; }
+  long firstHeardMs() {
+    return firstHeardMs;
+  }
 
   boolean isRepeat(Picture picture) {
     if (heard.size() > REMEMBERED_PICTURES) {
@@ -45,7 +47,9 @@ final class PictureCounts {
   Optional<Gap> count(Picture picture, int boots, long takenMs, long heardMs) {
     Counter counter = picture.counter();
     if (picture.taken() && !counter.name().equals(Counter.TRIGGERS)) {
-      tallies.computeIfPresent(counter.component(), (_, tally) -> new Tally(tally.timeMs, tally.stated, tally.heard + 1));
+      tallies.computeIfPresent(
+          counter.component(),
+          (_, tally) -> new Tally(tally.timeMs, tally.stated, tally.heard + 1));
     }
     Last last = lasts.get(counter);
     if (picture.index() < 0 || (last != null && takenMs < last.takenMs)) {
@@ -60,7 +64,8 @@ final class PictureCounts {
       expected = last.boots == boots && picture.index() == last.index ? last.index : expected;
     }
     return picture.index() > expected
-        ? Optional.of(new Gap(Math.min(last == null ? firstHeardMs : last.takenMs, takenMs), takenMs))
+        ? Optional.of(
+            new Gap(Math.min(last == null ? firstHeardMs : last.takenMs, takenMs), takenMs))
         : Optional.empty();
   }
 
@@ -70,7 +75,9 @@ final class PictureCounts {
     // Formatting the camera's storage resets its total.
     int known = last == null || stated < last.stated ? stated : last.heard;
     tallies.put(component, new Tally(timeMs, stated, Math.max(known, stated)));
-    return last != null && stated > known ? Optional.of(new Gap(Math.min(last.timeMs, timeMs), timeMs)) : Optional.empty();
+    return last != null && stated > known
+        ? Optional.of(new Gap(Math.min(last.timeMs, timeMs), timeMs))
+        : Optional.empty();
   }
 
   /** Whether every camera's later numbers would show a picture that was lost in this span. */

@@ -1,12 +1,12 @@
 package jigsaw.robot.mavlink;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.Comparator;
 import java.util.NavigableMap;
-import jigsaw.core.log.Event;
+import java.util.TreeMap;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
 
 /** A vehicle's last ten minutes of positions, which place its captures and check their times. */
 final class RecentTrack {
@@ -33,14 +33,21 @@ final class RecentTrack {
   Event at(long timeMs) {
     Map.Entry<Long, Event> before = positions.floorEntry(timeMs);
     Map.Entry<Long, Event> after = positions.ceilingEntry(timeMs);
-    if (before == null || after == null || !before.getValue().hasFix() || !after.getValue().hasFix() || after.getKey() - before.getKey() > MAX_STEP_MS) {
+    if (before == null
+        || after == null
+        || !before.getValue().hasFix()
+        || !after.getValue().hasFix()
+        || after.getKey() - before.getKey() > MAX_STEP_MS) {
       return Event.position(timeMs, 0, 0);
     }
     Event from = before.getValue();
     Event to = after.getValue();
     double share = (double) (timeMs - from.timeMs()) / Math.max(1, to.timeMs() - from.timeMs());
     double eastE7 = Math.IEEEremainder((double) to.lonE7() - from.lonE7(), 360e7);
-    return Event.position(timeMs, from.latE7() + (int) (share * (to.latE7() - from.latE7())), (int) Math.IEEEremainder(from.lonE7() + share * eastE7, 360e7));
+    return Event.position(
+        timeMs,
+        from.latE7() + (int) (share * (to.latE7() - from.latE7())),
+        (int) Math.IEEEremainder(from.lonE7() + share * eastE7, 360e7));
   }
 
   /**
@@ -52,7 +59,8 @@ final class RecentTrack {
       return timesMs.getFirst();
     }
     for (long timeMs : timesMs) {
-      Event then = reaches(timeMs) || positions.isEmpty() ? at(timeMs) : positions.lastEntry().getValue();
+      Event then =
+          reaches(timeMs) || positions.isEmpty() ? at(timeMs) : positions.lastEntry().getValue();
       if (!then.hasFix() || distanceM(then, place) <= AGREEMENT_M) {
         return timeMs;
       }

@@ -1,8 +1,8 @@
 package jigsaw.robot.mavlink;
 
-import java.util.Map;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Recognises the packets of one system that a second radio or a router delivers again. */
 final class Repeats {
@@ -19,7 +19,8 @@ final class Repeats {
     }
     Packet packet = new Packet(frame.component(), frame.sequence(), frame.hash());
     // A heartbeat has the same bytes again when its number comes round.
-    if (heardMs.containsKey(packet) && !frame.follows(lastSequences.getOrDefault(frame.component(), 0))) {
+    if (heardMs.containsKey(packet)
+        && !frame.follows(lastSequences.getOrDefault(frame.component(), 0))) {
       return true;
     }
     heardMs.putLast(packet, nowMs);

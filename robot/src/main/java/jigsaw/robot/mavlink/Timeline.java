@@ -1,14 +1,14 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.common.GlobalPositionInt;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.dronefleet.mavlink.common.GlobalPositionInt;
 
 /**
  * Dates one system's frames by its own clock, and leaves out repeats. A position states its time.
@@ -47,7 +47,9 @@ final class Timeline {
       latestClock = own;
     }
     BootClock clock = own != null ? own : latestClock;
-    waiting.add(new DatedFrame(frame, arrivalMs, reading, clock == null ? null : clock.epoch(), own != null));
+    waiting.add(
+        new DatedFrame(
+            frame, arrivalMs, reading, clock == null ? null : clock.epoch(), own != null));
   }
 
   /** The frames that can be dated by now, in the order of their arrival. */
@@ -55,7 +57,8 @@ final class Timeline {
     List<DatedFrame> dated = new ArrayList<>();
     for (DatedFrame position = nextPosition(); position != null; position = nextPosition()) {
       long sentMs = position.timeMs();
-      if (position.reading() == BootClock.Reading.FRESH && position.frame().message() instanceof GlobalPositionInt at) {
+      if (position.reading() == BootClock.Reading.FRESH
+          && position.frame().message() instanceof GlobalPositionInt at) {
         BootClock.Epoch epoch = Objects.requireNonNull(position.epoch());
         if (nowMs - settleMs < epoch.startedMs) {
           return dated;
@@ -84,6 +87,7 @@ final class Timeline {
   }
 
   private static boolean isNewPosition(DatedFrame frame) {
-    return frame.reading() == BootClock.Reading.FRESH || frame.reading() == BootClock.Reading.UNTIMED;
+    return frame.reading() == BootClock.Reading.FRESH
+        || frame.reading() == BootClock.Reading.UNTIMED;
   }
 }

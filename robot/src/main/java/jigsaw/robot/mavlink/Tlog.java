@@ -1,6 +1,5 @@
 package jigsaw.robot.mavlink;
 
-import jigsaw.files.Compression;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import jigsaw.core.log.Event;
+import jigsaw.files.Compression;
 import jigsaw.files.InputException;
 import jigsaw.files.Problem;
 import org.jspecify.annotations.Nullable;

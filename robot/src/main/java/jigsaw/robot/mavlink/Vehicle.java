@@ -1,15 +1,15 @@
 package jigsaw.robot.mavlink;
 
+import io.dronefleet.mavlink.common.GlobalPositionInt;
+import io.dronefleet.mavlink.common.Gps2Raw;
+import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.SystemTime;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-import io.dronefleet.mavlink.common.GlobalPositionInt;
-import io.dronefleet.mavlink.common.GpsRawInt;
-import io.dronefleet.mavlink.common.Gps2Raw;
-import io.dronefleet.mavlink.common.SystemTime;
 
 /** Turns one MAVLink system's dated frames into events, which need not come in order. */
 final class Vehicle {
@@ -41,10 +41,14 @@ final class Vehicle {
         imagery.pass(position, events);
         events.add(position);
       }
-      case GpsRawInt gps -> receivers.put(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()));
-      case Gps2Raw gps -> receivers.put(new Receiver(component, 2), new Quality(timeMs, gps.fixType().value()));
-      case SystemTime time when dated.ownClock() && dated.epoch() != null && time.timeUnixUsec().signum() > 0 ->
-          imagery.setUnixOffset(dated.epoch().timeOf(time.timeBootMs()) - time.timeUnixUsec().longValue() / 1000);
+      case GpsRawInt gps ->
+          receivers.put(new Receiver(component, 1), new Quality(timeMs, gps.fixType().value()));
+      case Gps2Raw gps ->
+          receivers.put(new Receiver(component, 2), new Quality(timeMs, gps.fixType().value()));
+      case SystemTime time
+          when dated.ownClock() && dated.epoch() != null && time.timeUnixUsec().signum() > 0 ->
+          imagery.setUnixOffset(
+              dated.epoch().timeOf(time.timeBootMs()) - time.timeUnixUsec().longValue() / 1000);
       case null, default -> imagery.hear(dated, isFixed(timeMs), events);
     }
     return events;
@@ -69,10 +73,13 @@ final class Vehicle {
   private Event position(long timeMs, int latE7, int lonE7) {
     boolean fixed = isFixed(timeMs) && Event.position(timeMs, latE7, lonE7).defect() == null;
     String quality = receivers.isEmpty() ? "" : "{\"gps_fix\":" + fixType(timeMs) + "}";
-    return new Event(0, timeMs, EventType.POSITION, fixed ? latE7 : 0, fixed ? lonE7 : 0, 0, "", "", quality);
+    return new Event(
+        0, timeMs, EventType.POSITION, fixed ? latE7 : 0, fixed ? lonE7 : 0, 0, "", "", quality);
   }
 
-  /** An autopilot goes on estimating after it loses its fix, so the receivers have the last word. */
+  /**
+   * An autopilot goes on estimating after it loses its fix, so the receivers have the last word.
+   */
   private boolean isFixed(long timeMs) {
     return receivers.isEmpty() || fixType(timeMs) >= FIX_2D;
   }
@@ -80,6 +87,8 @@ final class Vehicle {
   private int fixType(long timeMs) {
     return receivers.values().stream()
         .filter(quality -> timeMs - quality.timeMs() <= RECEIVER_SILENCE_MS)
-        .mapToInt(Quality::fixType).max().orElse(0);
+        .mapToInt(Quality::fixType)
+        .max()
+        .orElse(0);
   }
 }

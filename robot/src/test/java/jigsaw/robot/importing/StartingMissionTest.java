@@ -1,23 +1,24 @@
 package jigsaw.robot.importing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.io.IOException;
-import java.nio.file.Path;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.files.MissionFiles;
+import jigsaw.files.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import jigsaw.core.log.Event;
-import jigsaw.core.spec.Mission;
-import jigsaw.files.Problem;
-import jigsaw.files.MissionFiles;
-import jigsaw.core.spec.Tolerance;
 
 class StartingMissionTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -27,14 +28,29 @@ class StartingMissionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 59})
   void aStrayFixIsNamedAndSetsNoLimit(int stray, @TempDir Path folder) throws IOException {
-    Mission mission = write(track(i -> Event.position(START_MS + i * 1000L, 470_000_001 + i * 900 + (i == stray ? 2_700_000 : 0), 1)), folder);
+    Mission mission =
+        write(
+            track(
+                i ->
+                    Event.position(
+                        START_MS + i * 1000L,
+                        470_000_001 + i * 900 + (i == stray ? 2_700_000 : 0),
+                        1)),
+            folder);
     assertThat(mission.agents().getFirst().maxSpeedMps()).isEqualTo(16);
-    assertThat(notes).anyMatch(note -> note.cause().matches("agent 'a' jumps 30\\d{3} m in 1s at 2027.*"));
+    assertThat(notes)
+        .anyMatch(note -> note.cause().matches("agent 'a' jumps 30\\d{3} m in 1s at 2027.*"));
   }
 
   @Test
   void aShortDashIsNoJump(@TempDir Path folder) throws IOException {
-    Mission mission = write(track(i -> Event.position(START_MS + i * 1001L, 470_000_001 + Math.clamp(i - 30, 0, 3) * 5400, 1)), folder);
+    Mission mission =
+        write(
+            track(
+                i ->
+                    Event.position(
+                        START_MS + i * 1001L, 470_000_001 + Math.clamp(i - 30, 0, 3) * 5400, 1)),
+            folder);
     assertThat(mission.agents().getFirst().maxSpeedMps()).isGreaterThan(60);
     assertThat(mission.tolerance()).isEqualTo(new Tolerance(250, 5, 4000));
     assertThat(notes).isEmpty();
@@ -42,7 +58,10 @@ class StartingMissionTest {
 
   @Test
   void theToleranceAllowsForRareAndRoundedFixes(@TempDir Path folder) throws IOException {
-    Mission mission = write(track(i -> Event.position(START_MS + i * 20_000L, 470_000_000 + i * 1000, 1000)), folder);
+    Mission mission =
+        write(
+            track(i -> Event.position(START_MS + i * 20_000L, 470_000_000 + i * 1000, 1000)),
+            folder);
     assertThat(mission.tolerance()).isEqualTo(new Tolerance(1000, 12, 60_000));
   }
 
@@ -53,7 +72,8 @@ class StartingMissionTest {
   }
 
   private Mission write(Tracks tracks, Path folder) throws IOException {
-    new StartingMission(null, 3, false, StartingTolerance.of(tracks, OptionalLong.empty())).write(tracks, folder, notes::add, _ -> {});
+    new StartingMission(null, 3, false, StartingTolerance.of(tracks, OptionalLong.empty()))
+        .write(tracks, folder, notes::add, _ -> {});
     return MissionFiles.read(folder.resolve(StartingMission.MISSION));
   }
 }

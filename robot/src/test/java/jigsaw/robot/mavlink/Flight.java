@@ -1,22 +1,25 @@
 package jigsaw.robot.mavlink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.dronefleet.mavlink.MavlinkConnection;
+import io.dronefleet.mavlink.common.GlobalPositionInt;
+import io.dronefleet.mavlink.minimal.Heartbeat;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.function.Function;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.ByteArrayOutputStream;
 import jigsaw.core.log.Event;
-import io.dronefleet.mavlink.MavlinkConnection;
-import io.dronefleet.mavlink.minimal.Heartbeat;
-import io.dronefleet.mavlink.common.GlobalPositionInt;
 
-/** A vehicle that flies north at 15 m/s with ten positions a second, and the link that carries it. */
+/**
+ * A vehicle that flies north at 15 m/s with ten positions a second, and the link that carries it.
+ */
 final class Flight {
   static final long START_MS = 1_800_000_000_000L;
   static final long BOOT_MS = 50_000;
@@ -66,8 +69,12 @@ final class Flight {
     List<Packet> packets = new ArrayList<>();
     for (Message message : messages) {
       out.reset();
-      senders.computeIfAbsent(message.component, _ -> MavlinkConnection.create(InputStream.nullInputStream(), out)).send2(1, message.component, message.content);
-      link.apply(message.sentMs).forEach(ms -> packets.add(new Packet(START_MS + ms, out.toByteArray())));
+      senders
+          .computeIfAbsent(
+              message.component, _ -> MavlinkConnection.create(InputStream.nullInputStream(), out))
+          .send2(1, message.component, message.content);
+      link.apply(message.sentMs)
+          .forEach(ms -> packets.add(new Packet(START_MS + ms, out.toByteArray())));
     }
     packets.sort(Comparator.comparingLong(Packet::arrivalMs));
     return packets;
@@ -75,13 +82,15 @@ final class Flight {
 
   static List<Event> logged(List<Packet> packets) {
     LoggedVehicle vehicle = new LoggedVehicle("imagery");
-    packets.forEach(packet -> vehicle.hear(Frame.decode(packet.bytes, true).orElseThrow(), packet.arrivalMs));
+    packets.forEach(
+        packet -> vehicle.hear(Frame.decode(packet.bytes, true).orElseThrow(), packet.arrivalMs));
     return vehicle.track();
   }
 
   static List<Event> live(List<Packet> packets) {
     long nowMs = packets.getFirst().arrivalMs;
-    LiveVehicle vehicle = new LiveVehicle(new LiveVehicle.Cameras("imagery", true, Set.of()), nowMs);
+    LiveVehicle vehicle =
+        new LiveVehicle(new LiveVehicle.Cameras("imagery", true, Set.of()), nowMs);
     List<Event> events = new ArrayList<>();
     for (Packet packet : packets) {
       while (nowMs < packet.arrivalMs) {

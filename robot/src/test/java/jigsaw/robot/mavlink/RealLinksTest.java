@@ -1,42 +1,43 @@
 package jigsaw.robot.mavlink;
 
+import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
+import static jigsaw.robot.mavlink.Flight.BOOT_MS;
+import static jigsaw.robot.mavlink.Flight.CAMERA;
+import static jigsaw.robot.mavlink.Flight.LON_E7;
+import static jigsaw.robot.mavlink.Flight.START_MS;
+import static jigsaw.robot.mavlink.Flight.latE7;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.Arrays;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import java.math.BigInteger;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
-import jigsaw.core.geo.Geo;
-import io.dronefleet.mavlink.common.CameraImageCaptured;
-import io.dronefleet.mavlink.common.CameraCaptureStatus;
-import io.dronefleet.mavlink.common.CameraTrigger;
-import io.dronefleet.mavlink.common.CommandLong;
-import io.dronefleet.mavlink.common.MavCmd;
-import io.dronefleet.mavlink.common.VideoStreamStatus;
-import io.dronefleet.mavlink.common.VideoStreamStatusFlags;
+
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatusTypes;
 import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeatFlags;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.MethodSource;
+import io.dronefleet.mavlink.common.CameraCaptureStatus;
+import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraTrigger;
 import io.dronefleet.mavlink.common.CommandAck;
-import static jigsaw.robot.mavlink.Flight.AUTOPILOT;
-import static jigsaw.robot.mavlink.Flight.CAMERA;
-import static jigsaw.robot.mavlink.Flight.BOOT_MS;
-import static jigsaw.robot.mavlink.Flight.START_MS;
-import static jigsaw.robot.mavlink.Flight.LON_E7;
-import static jigsaw.robot.mavlink.Flight.latE7;
+import io.dronefleet.mavlink.common.CommandLong;
+import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
+import io.dronefleet.mavlink.common.VideoStreamStatusFlags;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Autopilots, cameras and links as they really behave, both in a log and as they are heard. */
 @ParameterizedClass
@@ -52,7 +53,9 @@ class RealLinksTest {
   @Test
   void aSecondRadiosRepeatsChangeNothing() throws IOException {
     flight.positions(0, 60_000).send(5000, AUTOPILOT, captured(0, 5000));
-    assertThat(hear(ms -> List.of(ms, ms + 4000))).isEqualTo(hear(List::of)).noneMatch(RealLinksTest::isBlind);
+    assertThat(hear(ms -> List.of(ms, ms + 4000)))
+        .isEqualTo(hear(List::of))
+        .noneMatch(RealLinksTest::isBlind);
   }
 
   @ParameterizedTest
@@ -67,7 +70,9 @@ class RealLinksTest {
   @Test
   void theFirstPacketsMayBeLateOnes() throws IOException {
     flight.positions(0, 10_000);
-    assertThat(hear(ms -> List.of(Math.max(ms, 2500)))).hasSize(100).allMatch(RealLinksTest::isOnTrack);
+    assertThat(hear(ms -> List.of(Math.max(ms, 2500))))
+        .hasSize(100)
+        .allMatch(RealLinksTest::isOnTrack);
   }
 
   @Test
@@ -83,7 +88,11 @@ class RealLinksTest {
 
   @Test
   void aNewPictureUnderAnOldNumberCountsAndARepeatDoesNot() throws IOException {
-    flight.positions(0, 60_000).send(2000, AUTOPILOT, captured(0, 2000)).send(3000, AUTOPILOT, captured(0, 2000)).send(50_000, AUTOPILOT, captured(0, 50_000));
+    flight
+        .positions(0, 60_000)
+        .send(2000, AUTOPILOT, captured(0, 2000))
+        .send(3000, AUTOPILOT, captured(0, 2000))
+        .send(50_000, AUTOPILOT, captured(0, 50_000));
     assertThat(collects()).containsExactly(2000L, 50_000L);
   }
 
@@ -92,10 +101,19 @@ class RealLinksTest {
     flight.positions(0, 20_000);
     for (int count : List.of(1, 2, 4)) {
       long ms = count * 3000L;
-      flight.send(ms, AUTOPILOT, CameraFeedback.builder().timeUsec(usec(BOOT_MS + ms)).completedCaptures(count).lat(latE7(ms)).lng(LON_E7).build());
+      flight.send(
+          ms,
+          AUTOPILOT,
+          CameraFeedback.builder()
+              .timeUsec(usec(BOOT_MS + ms))
+              .completedCaptures(count)
+              .lat(latE7(ms))
+              .lng(LON_E7)
+              .build());
     }
     assertThat(collects()).containsExactly(3000L, 6000L, 12_000L);
-    assertThat(hear(List::of)).anyMatch(event -> isBlind(event) && event.value() == START_MS + 12_000);
+    assertThat(hear(List::of))
+        .anyMatch(event -> isBlind(event) && event.value() == START_MS + 12_000);
   }
 
   @Test
@@ -106,16 +124,23 @@ class RealLinksTest {
     }
     flight.send(20_000, AUTOPILOT, image(1, 20_000).timeBootMs(9000).build());
     assertThat(collects()).containsExactly(2000L, 20_000L);
-    assertThat(hear(List::of)).anyMatch(event -> isBlind(event) && event.value() == START_MS + 20_000);
+    assertThat(hear(List::of))
+        .anyMatch(event -> isBlind(event) && event.value() == START_MS + 20_000);
 
-    List<Flight.Packet> firstIsOne = new Flight().positions(0, 5000).send(2000, AUTOPILOT, captured(1, 2000)).over(List::of);
-    assertThat(live ? Flight.live(firstIsOne) : Flight.logged(firstIsOne)).anyMatch(RealLinksTest::isBlind);
+    List<Flight.Packet> firstIsOne =
+        new Flight().positions(0, 5000).send(2000, AUTOPILOT, captured(1, 2000)).over(List::of);
+    assertThat(live ? Flight.live(firstIsOne) : Flight.logged(firstIsOne))
+        .anyMatch(RealLinksTest::isBlind);
   }
 
   @ParameterizedTest
   @CsvSource({"1,60000,0", "100,60000,0", "100,777,1800000010000", "100,777,0"})
-  void aLateReportCountsWhereAndWhenThePictureWasTaken(int sender, long bootMs, long unixMs) throws IOException {
-    flight.positions(0, 20_000).heartbeats(CAMERA, 20_000).send(13_000, sender, image(0, 10_000).timeBootMs(bootMs).timeUtc(usec(unixMs)).build());
+  void aLateReportCountsWhereAndWhenThePictureWasTaken(int sender, long bootMs, long unixMs)
+      throws IOException {
+    flight
+        .positions(0, 20_000)
+        .heartbeats(CAMERA, 20_000)
+        .send(13_000, sender, image(0, 10_000).timeBootMs(bootMs).timeUtc(usec(unixMs)).build());
     assertThat(collects()).containsExactly(10_000L);
   }
 
@@ -124,14 +149,21 @@ class RealLinksTest {
     flight.positions(0, 40_000).send(20_000, AUTOPILOT, captured(0, 10_000));
     List<Event> events = hear(List::of);
     assertThat(collects()).isEqualTo(live ? List.of() : List.of(10_000L));
-    long blindMs = events.stream().filter(RealLinksTest::isBlind).mapToLong(event -> event.value() - event.timeMs()).sum();
+    long blindMs =
+        events.stream()
+            .filter(RealLinksTest::isBlind)
+            .mapToLong(event -> event.value() - event.timeMs())
+            .sum();
     assertThat(blindMs).isBetween(live ? 6000L : 0, live ? 7000L : 0);
   }
 
   static Stream<Object> signsOfAPicture() {
     return Stream.of(
         CameraTrigger.builder().timeUsec(usec(BOOT_MS + 5050)).build(),
-        CameraStatus.builder().timeUsec(usec(0)).eventId(CameraStatusTypes.CAMERA_STATUS_TYPE_TRIGGER).build(),
+        CameraStatus.builder()
+            .timeUsec(usec(0))
+            .eventId(CameraStatusTypes.CAMERA_STATUS_TYPE_TRIGGER)
+            .build(),
         CameraCaptureStatus.builder().imageStatus(1).build(),
         DigicamControl.builder().shot(1).build(),
         CommandLong.builder().command(MavCmd.MAV_CMD_IMAGE_START_CAPTURE).build(),
@@ -147,22 +179,49 @@ class RealLinksTest {
 
   static Stream<List<Object>> startsAndEndsOfVideo() {
     return Stream.of(
-        List.of(CameraCaptureStatus.builder().videoStatus(1).build(), CameraCaptureStatus.builder().build()),
-        List.of(VideoStreamStatus.builder().flags(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING).build(), VideoStreamStatus.builder().build()),
-        List.of(GoproHeartbeat.builder().flags(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING).build(), GoproHeartbeat.builder().build()),
-        List.of(CommandAck.builder().command(MavCmd.MAV_CMD_VIDEO_START_CAPTURE).build(), CommandLong.builder().command(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE).build()));
+        List.of(
+            CameraCaptureStatus.builder().videoStatus(1).build(),
+            CameraCaptureStatus.builder().build()),
+        List.of(
+            GoproHeartbeat.builder().flags(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING).build(),
+            GoproHeartbeat.builder().build()),
+        List.of(
+            CommandAck.builder().command(MavCmd.MAV_CMD_VIDEO_START_CAPTURE).build(),
+            CommandLong.builder().command(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE).build()));
   }
 
   @ParameterizedTest
   @MethodSource("startsAndEndsOfVideo")
   void videoCollectsAllAlongTheWay(List<Object> signs) throws IOException {
-    flight.positions(0, 20_000).send(5050, AUTOPILOT, signs.getFirst()).send(9050, AUTOPILOT, signs.getLast());
+    flight
+        .positions(0, 20_000)
+        .send(5050, AUTOPILOT, signs.getFirst())
+        .send(9050, AUTOPILOT, signs.getLast());
     assertThat(collects()).hasSize(41).startsWith(5050L).endsWith(9000L);
   }
 
   @Test
+  void aStreamIsDoubtAboutImageryAlone() throws IOException {
+    flight
+        .positions(0, 10_000)
+        .send(
+            5050,
+            AUTOPILOT,
+            VideoStreamStatus.builder()
+                .flags(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING)
+                .build());
+    assertThat(hear(List::of))
+        .filteredOn(RealLinksTest::isBlind)
+        .hasSize(49)
+        .allMatch(event -> isOnTrack(event) && event.label().equals("collect:imagery"));
+  }
+
+  @Test
   void picturesAtAnIntervalThatNobodyReportsAreDoubt() throws IOException {
-    flight.positions(0, 20_000).send(5000, AUTOPILOT, CameraCaptureStatus.builder().imageStatus(2).imageInterval(1).build());
+    flight
+        .positions(0, 20_000)
+        .send(
+            5000, AUTOPILOT, CameraCaptureStatus.builder().imageStatus(2).imageInterval(1).build());
     assertThat(hear(List::of)).anyMatch(event -> isBlind(event) && ms(event) == 5000);
   }
 
@@ -190,7 +249,10 @@ class RealLinksTest {
   private List<Long> collects() throws IOException {
     List<Event> events = hear(List::of).stream().filter(event -> !isBlind(event)).toList();
     assertThat(events).allMatch(RealLinksTest::isOnTrack);
-    return events.stream().filter(event -> event.type() == EventType.COLLECT).map(RealLinksTest::ms).toList();
+    return events.stream()
+        .filter(event -> event.type() == EventType.COLLECT)
+        .map(RealLinksTest::ms)
+        .toList();
   }
 
   private static boolean isOnTrack(Event event) {
@@ -210,7 +272,13 @@ class RealLinksTest {
   }
 
   private static CameraImageCaptured.Builder image(int index, long ms) {
-    return CameraImageCaptured.builder().timeBootMs(BOOT_MS + ms).timeUtc(usec(0)).imageIndex(index).captureResult(1).lat(latE7(ms)).lon(LON_E7);
+    return CameraImageCaptured.builder()
+        .timeBootMs(BOOT_MS + ms)
+        .timeUtc(usec(0))
+        .imageIndex(index)
+        .captureResult(1)
+        .lat(latE7(ms))
+        .lon(LON_E7);
   }
 
   private static BigInteger usec(long ms) {

@@ -44,7 +44,7 @@ class VehicleTest {
     assertThat(hear(150, image(0, 1))).as("a repeat").isEmpty();
     assertThat(hear(200, image(1, 0))).as("a failed capture").isEmpty();
     assertThat(hear(900, image(3, 1)))
-        .containsExactly(Event.blind(200, 0, 0, 900), Event.collect(900, 10, 20, "imagery", ""));
+        .containsExactly(Imagery.doubt(200, 900), Event.collect(900, 10, 20, "imagery", ""));
   }
 
   @Test
@@ -70,7 +70,7 @@ class VehicleTest {
     assertThat(hear(200, feedback(1, 1)))
         .containsExactly(Event.collect(200, 10, 20, "imagery", ""));
     assertThat(hear(300, feedback(0, 3)))
-        .containsExactly(Event.blind(100, 0, 0, 300), Event.collect(300, 10, 20, "imagery", ""));
+        .containsExactly(Imagery.doubt(100, 300), Event.collect(300, 10, 20, "imagery", ""));
   }
 
   @Test
@@ -79,7 +79,7 @@ class VehicleTest {
     hear(200, image(1, 1));
     assertThat(hear(300, CameraCaptureStatus.builder().imageCount(2).build())).isEmpty();
     assertThat(hear(400, CameraCaptureStatus.builder().imageCount(3).build()))
-        .containsExactly(Event.blind(300, 0, 0, 400));
+        .containsExactly(Imagery.doubt(300, 400));
   }
 
   @Test
@@ -92,7 +92,7 @@ class VehicleTest {
       }
     }
     assertThat(logged.track())
-        .containsExactly(Event.collect(5000, 10, 20, "imagery", ""), Event.blind(7000, 0, 0, 8000));
+        .containsExactly(Event.collect(5000, 10, 20, "imagery", ""), Imagery.doubt(7000, 8000));
   }
 
   @Test
@@ -108,13 +108,19 @@ class VehicleTest {
     assumeTrue(Files.exists(file));
     List<Event> events =
         Objects.requireNonNull(Tlog.tracks(file, "imagery", _ -> {}, _ -> {}).get("mav-1"));
-    assertThat(events).hasSize(792).anyMatch(event -> !event.hasFix());
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.POSITION)
+        .hasSize(792)
+        .anyMatch(event -> !event.hasFix());
+    assertThat(events)
+        .as("its camera streams")
+        .anyMatch(event -> event.label().equals("collect:imagery"));
     assertThat(events.getLast().lonE7()).isEqualTo(-1_246_305_723);
   }
 
   private List<Event> hear(long timeMs, Object message) throws IOException {
     Frame frame = Frame.decode(packet(message), true).orElseThrow();
- return vehicle.eventsOf(new DatedFrame(frame, timeMs, null, null, false));
+    return vehicle.eventsOf(new DatedFrame(frame, timeMs, null, null, false));
   }
 
   private static byte[] packet(Object message) throws IOException {

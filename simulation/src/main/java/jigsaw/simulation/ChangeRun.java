@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed's run of a mission that changes during a storm: rules, places and the roster are amended
  * twice, agents join, and one is lost, given up, and found again. In some runs an agent retires or
- * is enrolled again, a key changes, or a node is added or drained. With retention the storm lasts
+ * is enrolled again, a key changes, or a node is added or drained, or squads are rebalanced. With retention the storm lasts
  * longer, so that it meets expired evidence.
  */
 final class ChangeRun {
@@ -97,7 +97,7 @@ final class ChangeRun {
     return new ChangeRun(seed, true).run();
   }
 
-  private static Setup lengthened(Setup drawn, Random random, long lengthMs) {
+  static Setup lengthened(Setup drawn, Random random, long lengthMs) {
     Mission mission = drawn.mission().endingAt(World.START_MS + lengthMs);
     Trace actions = RandomLog.trace(mission, random, true, random.nextInt(1, 4));
     return drawn.with(mission, actions, drawn.placement());
@@ -181,10 +181,7 @@ final class ChangeRun {
     lost.machine().radio().up();
     robots.add(lost);
     List<Verdict> finals = settle(verdict -> !verdict.settled() || awaitsLostRobot(verdict));
-    cluster
-        .configuration()
-        .audit()
-        .forEach(entry -> stage.referee().note("audit: " + entry.order().action(), entry));
+    cluster.noteAudit();
     ChangeHearing hearing = new ChangeHearing(stage, latest, wiped, expiry != null);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);

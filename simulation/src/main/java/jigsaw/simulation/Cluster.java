@@ -80,9 +80,16 @@ final class Cluster {
         .orElseThrow();
   }
 
-  long replacements() {
+  void noteAudit() {
+    configuration()
+        .audit()
+        .forEach(entry -> stage.referee().note("audit: " + entry.order().action(), entry));
+  }
+
+  /** How often a move has gone on without a disk that it could have needed. */
+  long disksGivenUp() {
     return configuration().audit().stream()
-        .filter(entry -> entry.order().action().equals("node-replace"))
+        .filter(entry -> entry.order().action().equals("move-give-up"))
         .count();
   }
 

@@ -14,7 +14,7 @@ final class DiskLosses {
   private final Map<Integer, Drive.Image> backups = new HashMap<>();
   private int victim = NOBODY;
   private int losses;
-  private long replacementsWhenWhole;
+  private long givenUpWhenWhole;
   private boolean overlapped;
 
   /** A flipped bit may lie unnoticed for long, and redundancy is not back before it is found. */
@@ -23,19 +23,19 @@ final class DiskLosses {
   DiskLosses(Stage stage, Cluster cluster) {
     this.stage = stage;
     this.cluster = cluster;
-    stage.referee().waive(Invariant.ACKNOWLEDGED_SURVIVES, this::overlappedReplacement);
+    stage.referee().waive(Invariant.ACKNOWLEDGED_SURVIVES, this::overlappedGivingUp);
   }
 
   void backUp(int node) {
     backups.put(node, cluster.machine(node).disk().image());
   }
 
-  /** To replace a machine gives up its disk, so with another's loss this is two at once. */
-  boolean overlappedReplacement() {
+  /** A disk that a move gives up, and another's loss, are two at once. */
+  boolean overlappedGivingUp() {
     overlapped |=
         victim != NOBODY
             && stage.setup().severity() == Setup.Severity.ANYTHING
-            && cluster.replacements() > replacementsWhenWhole;
+            && cluster.disksGivenUp() > givenUpWhenWhole;
     return overlapped;
   }
 
@@ -74,9 +74,9 @@ final class DiskLosses {
   }
 
   private void restored(int loss) {
-    if (loss == losses && !overlappedReplacement()) {
+    if (loss == losses && !overlappedGivingUp()) {
       victim = NOBODY;
-      replacementsWhenWhole = cluster.replacements();
+      givenUpWhenWhole = cluster.disksGivenUp();
     }
   }
 

@@ -49,7 +49,7 @@ public enum Invariant {
   /** Evidence expires only when it is old enough, and never if a verdict names or awaits it. */
   ONLY_THE_UNNEEDED_EXPIRES,
 
-  /** What may expire does, on every replica, and its space is freed. */
+  /** What may expire does, on every replica, and a node keeps no squad that has moved away. */
   EVIDENCE_EXPIRES,
 
   /** Only an injected fault stops a process, and no message or record is malformed. */

@@ -46,12 +46,9 @@ final class JournalTap {
    * disk.
    */
   private void noteRecoverable() {
-    Machine scratch = new World(0).addMachine();
-    scratch.disk().restore(stage.world().machine(node).disk().image());
-    scratch.restart();
     for (int stripe = 0; stripe < stage.setup().placement().stripes(); stripe++) {
       EvidenceStore store =
-          DiskStore.open(scratch.host(), scratch.host().newLoop("audit"), "stripe-" + stripe);
+storeOf(stage.world().machine(node), stripe);
       for (int agent = 0; agent < stage.logs().size(); agent++) {
         for (Copies.Item item :
             Copies.Item.all(
@@ -62,6 +59,14 @@ final class JournalTap {
         }
       }
     }
+  }
+
+  /** Recovers a stripe's store from a copy of the machine's disk. */
+  static EvidenceStore storeOf(Machine machine, int stripe) {
+    Machine scratch = new World(0).addMachine();
+    scratch.disk().restore(machine.disk().image());
+    scratch.restart();
+    return DiskStore.open(scratch.host(), scratch.host().newLoop("audit"), "stripe-" + stripe);
   }
 
   private final class TappedDisk extends Forwarding.ToDisk {

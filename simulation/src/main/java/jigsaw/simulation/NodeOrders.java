@@ -1,11 +1,14 @@
 package jigsaw.simulation;
 
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Roster;
+import jigsaw.store.EvidenceStore;
 import java.util.List;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
 
-/** Adds a node and drains one while the storm lasts. */
+/** Adds a node, and drains one or rebalances, while the storm lasts. */
 final class NodeOrders {
   private final Stage stage;
   private final Cluster cluster;
@@ -19,16 +22,17 @@ final class NodeOrders {
 
   void begin() {
     orders.after(
-        stage.random().nextInt(8000), stage.random().nextInt(3) > 0 ? this::add : this::drain);
+        stage.random().nextInt(8000), stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
   }
 
   /** Waits until a drained node holds nothing, and returns it, as it may then be switched off. */
   List<Integer> awaitDrained(long patienceMs) {
     stage.await(Invariant.REDUNDANCY_RETURNS, patienceMs, this::awaited);
+    stage.await(Invariant.EVIDENCE_EXPIRES, patienceMs, this::leftBehind);
     return NodeChanges.drained(cluster.configuration());
   }
 
-  private void add() {
+  void addAndMove() {
     Placement.Node spare = new Placement.Node("n" + cluster.size(), "site", "other host", 1, 2, 3);
     orders.give(
         "add",
@@ -37,9 +41,44 @@ final class NodeOrders {
           if (committed) {
             stage.referee().note("node added", spare.name());
             cluster.startSpare();
-            orders.after(stage.random().nextInt(3000), this::drain);
+            orders.after(stage.random().nextInt(3000), this::move);
           }
         });
+  }
+
+  private void move() {
+    switch (stage.random().nextInt(4)) {
+      case 0 -> rebalance();
+      case 1 -> {
+        rebalance();
+        orders.after(stage.random().nextInt(3000), this::drain);
+      }
+      default -> drain();
+    }
+  }
+
+  private void rebalance() {
+    orders.give("rebalance", NodeChanges.rebalance(), _ -> {});
+  }
+
+  /** Names evidence that is still on a node from which its squad has moved. */
+  private String leftBehind() {
+    Configuration known = cluster.configuration();
+    Roster roster = new Roster(known.mission());
+    for (int squad : known.placement().memberships().keySet()) {
+      for (int node = 0; node < cluster.size(); node++) {
+        if (known.placement().membership(squad).releases(node)) {
+          EvidenceStore store = JournalTap.storeOf(cluster.machine(node), known.placement().stripeOf(squad));
+          for (int agent : roster.members(squad)) {
+            RangeSet left = store.heldEvents(agent).minus(store.expiry().events(agent));
+            if (!left.isEmpty()) {
+              return "node %d still has %s of agent %d".formatted(node, left, agent);
+            }
+          }
+        }
+      }
+    }
+    return "";
   }
 
   private void drain() {

@@ -17,11 +17,15 @@ import jigsaw.server.Node;
  * of everything would keep most runs too broken to reach the rarer states.
  */
 final class Storm {
+  /** Each staged schedule has a share of its own, so that a new one makes no other rarer. */
+  private static final int RUNS_FOR_EACH_STAGED = 16;
+
   private final Stage stage;
   private final Cluster cluster;
   private final List<Robot> robots;
   private final Faults faults;
   private final DiskLosses disks;
+  private final MoveFaults moveFaults;
   private final RandomGenerator random;
   private final List<Runnable> kinds = new ArrayList<>();
   private final int meanGapMs;
@@ -40,6 +44,7 @@ final class Storm {
     this.faults = faults;
     random = stage.random();
     disks = new DiskLosses(stage, cluster);
+    moveFaults = new MoveFaults(stage, cluster, faults, disks);
     meanGapMs = Setup.oneOf(random, 60, 200, 500);
     longestMs = Setup.oneOf(random, 300, 1500, 5000);
     unlucky = random.nextInt(cluster.size());
@@ -49,11 +54,12 @@ final class Storm {
     }
     if (stage.setup().severity() == Setup.Severity.ANYTHING) {
       choose(clusterFaults(), 2);
-      if (random.nextInt(8) == 0) {
-        later(
-            random.nextInt(1000),
-            List.<Runnable>of(this::outvote, this::wearAway, this::forgetANewVoter)
-                .get(random.nextInt(3)));
+      List<Runnable> staged = List.of(this::outvote, this::wearAway, this::forgetANewVoter);
+      int drawn = random.nextInt(RUNS_FOR_EACH_STAGED);
+      if (drawn >= RUNS_FOR_EACH_STAGED / 2) {
+        later(0, moveFaults::begin);
+      } else if (drawn < staged.size()) {
+        later(random.nextInt(1000), staged.get(drawn));
         leastMs = 6500;
         kinds.clear();
         choose(robotFaults(), 3);
@@ -66,7 +72,7 @@ final class Storm {
   }
 
   boolean costTwoMachines() {
-    return disks.overlappedReplacement();
+    return disks.overlappedGivingUp();
   }
 
   /** A staged sequence of faults needs this long to play out. */
@@ -76,6 +82,7 @@ final class Storm {
 
   void end() {
     over = true;
+    moveFaults.end();
   }
 
   private void strike() {

@@ -27,6 +27,8 @@ public final class Sweep {
           "--changes",
           0L,
           "--retention",
+          0L,
+          "--moves",
           0L);
 
   private final AtomicLong next;
@@ -70,7 +72,7 @@ public final class Sweep {
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
     Sweep sweep =
         new Sweep(
-            option.applyAsLong("--retention") > 0
+            option.applyAsLong("--moves") > 0 ? MoveRun::run : option.applyAsLong("--retention") > 0
                 ? ChangeRun::runExpiring
                 : option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
             option.applyAsLong("--from"),

@@ -1,5 +1,6 @@
 package jigsaw.server;
 
+import jigsaw.mission.control.Configuration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class MoveDriver {
   private final MoveTracker tracker;
   private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> report = CompletableFuture.completedFuture(null);
-  private @Nullable Placement placement;
+  private @Nullable Configuration applied;
   private boolean ticking;
 
   MoveDriver(Loop loop, Peers peers, Control control, SquadTier squads, long giveUpAfterMs) {
@@ -44,18 +45,19 @@ final class MoveDriver {
     peers.listen(TOPIC, loop, (node, _, message) -> receive(node, new ByteReader(message)));
   }
 
-  /** On the loop, once the squad tier has been given this placement. */
-  void follow(Placement latest) {
-    placement = latest;
+  /** On the loop, once the squad tier has been given this configuration. */
+  void follow(Configuration latest) {
+    applied = latest;
     if (!ticking) {
       tick();
     }
   }
 
   private void tick() {
-    Placement known = Objects.requireNonNull(placement);
+    Configuration latest = Objects.requireNonNull(applied);
+    Placement known = latest.placement();
     boolean leading = control.member().map(Group::leading).orElse(false);
-    List<MoveTracker.Step> due = tracker.tick(known, leading);
+    List<MoveTracker.Step> due = tracker.tick(latest, leading);
     ticking = known.hasMoves();
     if (ticking) {
       if (report.isDone()) {

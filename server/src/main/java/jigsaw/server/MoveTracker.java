@@ -1,5 +1,7 @@
 package jigsaw.server;
 
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Configuration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -72,7 +74,9 @@ final class MoveTracker {
   }
 
   /** Returns the steps of the most pressing kind that is due, which is none on a follower. */
-  List<Step> tick(Placement placement, boolean leading) {
+  List<Step> tick(Configuration known, boolean leading) {
+ Placement placement = known.placement();
+ List<Integer> drained = NodeChanges.drained(known);
     tick++;
     if (!leading) {
       leadingSinceTick = tick;
@@ -86,7 +90,7 @@ final class MoveTracker {
         .forEach(
             (squad, membership) -> {
               if (membership.isMoving()) {
-                next(squad, membership, placement)
+                next(squad, membership, placement, drained)
                     .ifPresent(
                         kind ->
                             due.computeIfAbsent(kind, _ -> new ArrayList<>())
@@ -96,7 +100,7 @@ final class MoveTracker {
     return leading ? due.values().stream().findFirst().orElse(List.of()) : List.of();
   }
 
-  private Optional<Kind> next(int squad, Membership move, Placement placement) {
+  private Optional<Kind> next(int squad, Membership move, Placement placement, List<Integer> drained) {
     long sinceTick =
         epochs.merge(
                 squad,
@@ -112,10 +116,13 @@ final class MoveTracker {
     if (isCaughtUp(squad, move)) {
       return Optional.of(joint ? Kind.FINISH : Kind.FENCE);
     }
+    long silentTicks =
+        tick - Math.max(Math.max(sinceTick, leadingSinceTick), heardAtTick(move.leaver()));
+    // The end of a drain tells the operator that the disk may be wiped, so it must be sure.
     boolean gone =
-        placement.nodes().get(move.leaver()).isRevoked()
-            || tick - Math.max(Math.max(sinceTick, leadingSinceTick), heardAtTick(move.leaver()))
-                > giveUpAfterTicks;
+        drained.contains(move.leaver())
+            ? placement.nodes().get(move.leaver()).isRevoked()
+            : silentTicks > giveUpAfterTicks;
     return !joint && gone && !move.isLeaverGivenUp() && waitsForLeaver(squad, move)
         ? Optional.of(Kind.GIVE_UP)
         : Optional.empty();

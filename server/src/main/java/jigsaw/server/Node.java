@@ -121,7 +121,7 @@ public final class Node {
 
   private void follow(Configuration latest) {
     followMission(latest);
-    moves.follow(latest.placement());
+    moves.follow(latest);
   }
 
   private void followMission(Configuration latest) {

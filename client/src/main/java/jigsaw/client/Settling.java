@@ -77,7 +77,10 @@ public final class Settling {
   private Optional<String> lack(int node, List<String> leaving) {
     String name = client.placement().nodes().get(node).name();
     if (leaving.contains(name)) {
-      return Optional.of(name + ": it still has work, which moves once a live node can take it and the others have" + " caught up. If it is gone for good, 'jigsaw cluster revoke' gives up its disk");
+      return Optional.of(
+          name
+              + ": it still has work, which moves once a live node can take it and the others have"
+              + " caught up. If it is gone for good, 'jigsaw cluster revoke' gives up its disk");
     }
     try {
       long version = client.documentOf(node, "ready").path("placement_version").asLong();

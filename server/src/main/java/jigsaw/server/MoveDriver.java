@@ -1,6 +1,5 @@
 package jigsaw.server;
 
-import jigsaw.mission.control.Configuration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;

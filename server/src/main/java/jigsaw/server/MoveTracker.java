@@ -1,7 +1,5 @@
 package jigsaw.server;
 
-import jigsaw.mission.control.NodeChanges;
-import jigsaw.mission.control.Configuration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -11,6 +9,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.squad.MoveProgress;
 import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
@@ -75,8 +75,8 @@ final class MoveTracker {
 
   /** Returns the steps of the most pressing kind that is due, which is none on a follower. */
   List<Step> tick(Configuration known, boolean leading) {
- Placement placement = known.placement();
- List<Integer> drained = NodeChanges.drained(known);
+    Placement placement = known.placement();
+    List<Integer> drained = NodeChanges.drained(known);
     tick++;
     if (!leading) {
       leadingSinceTick = tick;
@@ -100,7 +100,8 @@ final class MoveTracker {
     return leading ? due.values().stream().findFirst().orElse(List.of()) : List.of();
   }
 
-  private Optional<Kind> next(int squad, Membership move, Placement placement, List<Integer> drained) {
+  private Optional<Kind> next(
+      int squad, Membership move, Placement placement, List<Integer> drained) {
     long sinceTick =
         epochs.merge(
                 squad,

@@ -85,14 +85,17 @@ class MoveTrackerTest {
   private void run(long ms, Map<Integer, MoveProgress.Status> byNode) {
     for (long left = ms; left > 0; left -= MoveTracker.TICK_MS) {
       byNode.forEach(
-          (node, status) -> tracker.heard(node, List.of(new MoveProgress(0, squad().epoch(), status))));
+          (node, status) ->
+              tracker.heard(node, List.of(new MoveProgress(0, squad().epoch(), status))));
       known = known.withPlacement(MoveTracker.apply(tracker.tick(known, true), known.placement()));
     }
   }
 
   private static Configuration begun() {
     List<Placement.Node> nodes =
-        IntStream.range(0, 4).mapToObj(n -> new Placement.Node("n" + n, "s", "h", 1, 2, 3)).toList();
+        IntStream.range(0, 4)
+            .mapToObj(n -> new Placement.Node("n" + n, "s", "h", 1, 2, 3))
+            .toList();
     Placement first = new Placement(1, nodes, 1, List.of(OLD), List.of(OLD), OLD, List.of());
     return new Configuration(
         new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, List.of(), List.of(), List.of()),

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed's run of a mission that changes during a storm: rules, places and the roster are amended
  * twice, agents join, and one is lost, given up, and found again. In some runs an agent retires or
- * is enrolled again, a key changes, or a node is added or drained, or squads are rebalanced. With retention the storm lasts
- * longer, so that it meets expired evidence.
+ * is enrolled again, a key changes, or a node is added or drained, or squads are rebalanced. With
+ * retention the storm lasts longer, so that it meets expired evidence.
  */
 final class ChangeRun {
   private static final long LENGTH_MS = 30_000;

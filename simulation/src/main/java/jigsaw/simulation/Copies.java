@@ -60,6 +60,10 @@ final class Copies {
     }
   }
 
+  boolean wasSyncedOn(Item item, int node) {
+    return syncedMicros.getOrDefault(item, never())[node] != Arrivals.NEVER;
+  }
+
   long firstMicros(Item item) {
     return Arrays.stream(syncedMicros.getOrDefault(item, never())).min().orElseThrow();
   }

@@ -53,18 +53,56 @@ final class MoveFaults {
   }
 
   private void onStep(Membership.State entered, Membership move) {
+    if (entered == Membership.State.LEARNING && random.nextInt(4) == 0) {
+      strand(move);
+      return;
+    }
     List<Integer> nodes = move.holders().stream().filter(node -> node < cluster.size()).toList();
     for (int left = random.nextInt(3); left > 0; left--) {
       int node = nodes.get(random.nextInt(nodes.size()));
-      String role = node == move.leaver() ? "leaver" : node == move.learner() ? "learner" : "survivor";
-      Runnable fault =
-          () -> {
-            if (!over) {
-              stage.referee().note("%s: %s of %s".formatted(entered, strike(node), role), node);
-            }
-          };
-      stage.world().after(random.nextBoolean() ? 0 : random.nextInt(300), fault);
+      String role =
+          node == move.leaver() ? "leaver" : node == move.learner() ? "learner" : "survivor";
+      later(
+          random.nextBoolean() ? 0 : random.nextInt(300),
+          () -> stage.referee().note("%s: %s of %s".formatted(entered, strike(node), role), node));
     }
+  }
+
+  /**
+   * The learner and a survivor report that they have caught up, and then fall behind while the
+   * fence is delayed. Just after it the leaver falls silent, and the other survivor may forget.
+   */
+  private void strand(Membership move) {
+    int first = random.nextInt(2);
+    int holder = move.survivors().get(first);
+    long fencedMs = random.nextLong(500, 900);
+    faults.dropTopic(holder, true, "moves", fencedMs - 200);
+    later(
+        random.nextInt(20, 250),
+        () ->
+            List.of(move.learner(), move.survivors().get(1 - first))
+                .forEach(node -> faults.dropTopic(node, false, "squad-", fencedMs)));
+    later(
+        fencedMs,
+        () -> {
+          stage.referee().note("evidence stranded on the leaver", move);
+          faults.dropTopic(move.leaver(), true, "squad-", random.nextLong(500, 4000));
+          if (random.nextBoolean() && disks.allows(holder)) {
+            disks.empty(holder);
+          }
+        });
+  }
+
+  private void later(long delayMs, Runnable fault) {
+    stage
+        .world()
+        .after(
+            delayMs,
+            () -> {
+              if (!over) {
+                fault.run();
+              }
+            });
   }
 
   private String strike(int node) {

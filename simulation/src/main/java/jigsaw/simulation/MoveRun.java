@@ -37,9 +37,11 @@ final class MoveRun {
     stage.await(Invariant.REDUNDANCY_RETURNS, PATIENCE_MS, cluster::awaited);
     nodeOrders.addAndMove();
     moveFaults.begin();
+    new MemberCopies(stage, cluster).watch();
     while (world.wallMs() < stage.mission().endsMs()) {
       int agent = random.nextInt(robots.size());
-      new EvidenceQuery(stage, cluster, random.nextInt(cluster.size()), agent, () -> {}).readFrom(1);
+      new EvidenceQuery(stage, cluster, random.nextInt(cluster.size()), agent, () -> {})
+          .readFrom(1);
       world.runFor(random.nextInt(1, 300));
     }
     moveFaults.end();

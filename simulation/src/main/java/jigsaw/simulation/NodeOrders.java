@@ -1,11 +1,11 @@
 package jigsaw.simulation;
 
+import java.util.List;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
-import jigsaw.store.EvidenceStore;
-import java.util.List;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.store.EvidenceStore;
 import jigsaw.wire.Placement;
 
 /** Adds a node, and drains one or rebalances, while the storm lasts. */
@@ -22,7 +22,8 @@ final class NodeOrders {
 
   void begin() {
     orders.after(
-        stage.random().nextInt(8000), stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
+        stage.random().nextInt(8000),
+        stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
   }
 
   /** Waits until a drained node holds nothing, and returns it, as it may then be switched off. */
@@ -68,7 +69,8 @@ final class NodeOrders {
     for (int squad : known.placement().memberships().keySet()) {
       for (int node = 0; node < cluster.size(); node++) {
         if (known.placement().membership(squad).releases(node)) {
-          EvidenceStore store = JournalTap.storeOf(cluster.machine(node), known.placement().stripeOf(squad));
+          EvidenceStore store =
+              JournalTap.storeOf(cluster.machine(node), known.placement().stripeOf(squad));
           for (int agent : roster.members(squad)) {
             RangeSet left = store.heldEvents(agent).minus(store.expiry().events(agent));
             if (!left.isEmpty()) {

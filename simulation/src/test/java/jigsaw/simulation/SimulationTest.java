@@ -2,6 +2,7 @@ package jigsaw.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import jigsaw.wire.Membership;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,19 @@ class SimulationTest {
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.reached())
         .contains("event expires", "events are kept", "evidence read as expired", "empty disk");
+  }
+
+  @Test
+  void movesLoseNothingWhateverFailsAtAnyStep() throws InterruptedException {
+    Sweep sweep = new Sweep(MoveRun::run, 1, 30, 3);
+    sweep.run(2);
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("node drained", "audit: rebalanced", "audit: move-retreat");
+    for (Membership.State state : Membership.State.values()) {
+      assertThat(sweep.reached())
+          .contains(state + ": cut of survivor", state + ": lost disk of survivor");
+    }
   }
 
   @Test

@@ -60,6 +60,14 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Java has already put this in place of each byte that the locale could not decode.
+    if (Stream.of(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+      System.err.println(
+          "jigsaw: an argument is not text in this locale's encoding, "
+              + System.getProperty("native.encoding")
+              + "; set LC_ALL to an installed UTF-8 locale, such as C.UTF-8");
+      System.exit(BAD_INPUT);
+    }
     System.exit(commandLine().execute(args));
   }
 

@@ -154,8 +154,8 @@ final class RosterReader {
     Function<String, Double> size = text -> Values.atMost(numbers.quantity(text), 40_000_000);
     return new AgentSpec(
         name,
-        required(row, "squad", this::group, ""),
-        required(row, "region", this::group, ""),
+        required(row, "squad", text -> group(row, "squad", text), ""),
+        required(row, "region", text -> group(row, "region", text), ""),
         start(row),
         required(row, "max_speed", size, 0.0),
         kinds,
@@ -168,8 +168,14 @@ final class RosterReader {
   }
 
   /** A squad or a region, as it was first spelt. */
-  private String group(String text) {
-    return groupSpellings.computeIfAbsent(Unicode.composed(Values.name(text)), _ -> text);
+  private String group(CsvTable.Row row, String column, String text) {
+    String first =
+        groupSpellings.computeIfAbsent(column + Spelling.bare(Values.name(text)), _ -> text);
+    if (Unicode.same(first, text)) {
+      return first;
+    }
+    findings.note(file, row.line(), "'%s' is another %s than '%s'".formatted(text, column, first));
+    return text;
   }
 
   private @Nullable Fix start(CsvTable.Row row) {

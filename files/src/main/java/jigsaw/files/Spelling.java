@@ -35,13 +35,24 @@ public final class Spelling {
    * because callers refuse input on it: band_1 and band_2, or ir and uv, are different names.
    */
   static @Nullable String misspelt(String name, Collection<String> known) {
-    String nearest = nearest(name, known, Math.min(2, name.length() / 5));
+    String nearest =
+        known.stream()
+            .filter(each -> bare(each).equals(bare(name)))
+            .findFirst()
+            .orElseGet(() -> nearest(name, known, Math.min(2, name.length() / 5)));
     if (nearest == null || known.contains(Names.spelling(known, name))) {
       return null;
     }
     String series = "(\\d+|[-_.][A-Za-z])$";
     boolean siblings = name.replaceAll(series, "").equals(nearest.replaceAll(series, ""));
     return siblings ? null : nearest;
+  }
+
+  /** The plain name without the punctuation or the markup that was left around it. */
+  static String bare(String name) {
+    return plain(name)
+        .replaceAll("</?\\w+>|&nbsp", "")
+        .replaceAll("^[*.'\"\\[(]+|[*.'\"\\])]+$", "");
   }
 
   /** The name without letter case, separators, invisible characters and variant forms. */

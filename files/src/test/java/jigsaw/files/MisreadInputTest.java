@@ -257,6 +257,24 @@ class MisreadInputTest {
         .hasMessageContainingAll("self-intersection", "map editor");
   }
 
+  @Test
+  void aNameThatOnlyLooksLikeAnotherIsNamed() throws IOException {
+    String rule = COLLECTION.replace("imagery", "ir");
+    new Checked(folder)
+        .mission(
+            rule,
+            Checked.HEADER + "a,north,r,,,1,ir,1\nb,NORTH.,r,,,1,ir,1",
+            SITE,
+            note -> notes.add(note.cause()));
+    assertThat(notes).containsExactly("'NORTH.' is another squad than 'north'");
+    assertThatThrownBy(
+            () ->
+                new Checked(folder)
+                    .mission(
+                        rule, Checked.HEADER + "a,s,r,,,1,ir,1\nb,s,r,,,1,ir.,1", SITE, _ -> {}))
+        .hasMessageContaining("no rule knows the kind 'ir.'");
+  }
+
   private Mission mission(String rule, String places) throws IOException {
     return new Checked(folder).mission(rule, ROSTER, places, note -> notes.add(note.cause()));
   }

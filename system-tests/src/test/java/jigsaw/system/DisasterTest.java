@@ -21,16 +21,16 @@ import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What three node processes say after more is lost than the promises allow for. One Violation is
- * safe before the loss, and one is only on what is lost. scripts/fault-runs.sh runs it.
+ * safe before the loss, and one is only on what is lost.
  */
-@EnabledIfSystemProperty(named = "allFaults", matches = "true")
+@Tag("slow")
 class DisasterTest {
   private static final int SAFE = 0;
   private static final int LOST = 1;

@@ -19,8 +19,8 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.VerdictQuery;
 import jigsaw.files.Json;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -41,7 +41,7 @@ class FaultsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "allFaults", matches = "true")
+  @Tag("slow")
   void aShardThatLostItsHistoryDecidesTheSameAgainAfterTheGateIsOverridden() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(true))) {
       cluster.up();
@@ -82,7 +82,7 @@ class FaultsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "allFaults", matches = "true")
+  @Tag("slow")
   void aRobotKilledWhileWritingLosesNothingAcknowledgedAndOwnsUpToTheRest() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(false))) {
       cluster.up();

@@ -21,7 +21,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Dialer;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -31,9 +31,9 @@ import org.locationtech.jts.geom.GeometryFactory;
 
 /**
  * A broken agent sends all that three node processes will take, while a squad-mate's Violations are
- * timed. scripts/fault-runs.sh runs it.
+ * timed.
  */
-@EnabledIfSystemProperty(named = "allFaults", matches = "true")
+@Tag("slow")
 class FloodTest {
   enum Flood {
     POSITIONS,

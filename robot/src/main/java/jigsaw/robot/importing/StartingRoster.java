@@ -23,10 +23,16 @@ final class StartingRoster {
   static String csv(Tracks tracks, Consumer<Problem> notes) {
     StringBuilder text =
         new StringBuilder("agent,squad,region,lat,lon,max_speed,kinds,sensor_range\n");
+    double[] sustainedMps =
+        tracks.byAgent().values().stream()
+            .map(track -> track.stream().filter(Event::hasFix).toList())
+            .mapToDouble(TopSpeed::sustainedMps)
+            .sorted()
+            .toArray();
     int row = 0;
     for (Map.Entry<String, List<Event>> track : tracks.byAgent().entrySet()) {
       List<Event> fixes = track.getValue().stream().filter(Event::hasFix).toList();
-      TopSpeed top = TopSpeed.of(fixes);
+      TopSpeed top = TopSpeed.of(fixes, sustainedMps[(sustainedMps.length - 1) / 2]);
       noteJumps(track.getKey(), top.jumps(), notes);
       String kinds =
           track.getValue().stream()

@@ -36,7 +36,12 @@ record TopSpeed(double mps, List<Leg> jumps) {
     }
   }
 
-  static TopSpeed of(List<Event> fixes) {
+  /** The highest speed that the track keeps up. */
+  static double sustainedMps(List<Event> fixes) {
+    return sustainedMps(legs(fixes).stream().mapToDouble(Leg::mps).toArray());
+  }
+
+  private static List<Leg> legs(List<Event> fixes) {
     List<Leg> legs = new ArrayList<>();
     for (int start = 0, i = 1; i < fixes.size(); i++) {
       if (fixes.get(i).timeMs() - fixes.get(start).timeMs() >= MIN_LEG_MS) {
@@ -44,9 +49,17 @@ record TopSpeed(double mps, List<Leg> jumps) {
         start = i;
       }
     }
+    return legs;
+  }
+
+  /** {@code fleetMps}, what a typical agent keeps up, speaks for a track that is too short. */
+  static TopSpeed of(List<Event> fixes, double fleetMps) {
+    List<Leg> legs = legs(fixes);
     double[] speeds = legs.stream().mapToDouble(Leg::mps).toArray();
     double boundMps =
-        Math.min(IMPOSSIBLE_MPS, JUMP_FACTOR * sustainedMps(speeds) + JUMP_MARGIN_MPS);
+        Math.min(
+            IMPOSSIBLE_MPS,
+            JUMP_FACTOR * Math.max(fleetMps, sustainedMps(speeds)) + JUMP_MARGIN_MPS);
     return new TopSpeed(
         Arrays.stream(speeds).filter(mps -> mps <= boundMps).max().orElse(0),
         IntStream.range(0, speeds.length)

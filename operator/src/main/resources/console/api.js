@@ -1,66 +1,109 @@
-// Requests to the node that served this page.
+// Requests to the node that served this page, and their failures in plain words.
 
 const TOKEN = "jigsaw-token";
+
+/** A node that is still working sends a heartbeat about every second. */
+const SILENCE_MS = 5000;
+const CUT_SHORT = "the answer was cut short";
+
+export const session = {
+  token: localStorage.getItem(TOKEN) ?? "",
+  /** Whether the cluster refused the token. */
+  refused: false,
+};
 
 /** @param {string} token */
 export function useToken(token) {
   localStorage.setItem(TOKEN, token);
+  session.token = token;
+  // A header cannot carry anything else, so no node would be asked.
+  session.refused = !/^[!-~]*$/.test(token);
 }
 
+export class Failure extends Error {
+  /** @param {string} message @param {number} status 0 if the node gave none */
+  constructor(message, status = 0) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @typedef {Record<string, string | number | boolean>} Parameters */
+
 /**
+ * Gives the JSON lines of an answer.
  * @param {string} route
- * @param {Record<string, string | number>} query
+ * @param {Parameters} query
  * @param {RequestInit} options
+ * @returns {AsyncGenerator<any>}
  */
-async function request(route, query, options) {
-  const search = new URLSearchParams(
-    Object.entries(query).map(([name, value]) => [name, String(value)]),
-  );
-  const response = await fetch(`/v1/${route}?${search}`, {
-    ...options,
-    headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN)}` },
-  });
-  if (response.status === 401) document.getElementById("login")?.removeAttribute("hidden");
-  if (!response.ok) throw new Error((await response.json()).error.message);
-  return response;
+async function* lines(route, query, options = {}) {
+  const { token } = session;
+  const search = new URLSearchParams(Object.entries(query).map(([k, v]) => [k, String(v)]));
+  const silence = new AbortController();
+  let timer = setTimeout(() => silence.abort(), SILENCE_MS);
+  try {
+    const response = await fetch(`/v1/${route}?${search}`, {
+      ...options,
+      cache: "no-store",
+      headers: { Authorization: `Bearer ${token}` },
+      signal: silence.signal,
+    });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let rest = "";
+    for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(), SILENCE_MS);
+      const texts = part.value.split("\n");
+      texts[0] = rest + texts[0];
+      rest = texts.pop() ?? "";
+      for (const line of texts.filter(Boolean).map((text) => JSON.parse(text))) {
+        if (line.error?.status === 401 && token === session.token) session.refused = true;
+        if (line.error) throw new Failure(line.error.message, line.error.status);
+        yield line;
+      }
+    }
+  } catch (thrown) {
+    if (thrown instanceof Failure) throw thrown;
+    if (silence.signal.aborted)
+      throw new Failure(`this node gave no answer in ${SILENCE_MS / 1000} s`);
+    if (thrown instanceof SyntaxError) throw new Failure("the answer was not this node's");
+    throw new Failure("this node cannot be reached");
+  } finally {
+    clearTimeout(timer);
+    silence.abort();
+  }
 }
 
 /**
+ * One JSON document.
  * @param {string} route
- * @param {Record<string, string | number>} [query]
+ * @param {Parameters} [query]
  * @param {object} [body] makes it a POST
+ * @returns {Promise<any>}
  */
 export async function ask(route, query = {}, body = undefined) {
   const options = body ? { method: "POST", body: JSON.stringify(body) } : {};
-  const answer = await (
-    await request(route, query, { ...options, signal: AbortSignal.timeout(30_000) })
-  ).json();
-  if (answer.error) throw new Error(answer.error.message);
+  const [answer] = await Array.fromAsync(lines(route, query, options));
+  if (!answer) throw new Failure(CUT_SHORT);
   return answer;
 }
 
 /**
  * Gives each line of a stream, heartbeats too. Throws unless the stream ends whole.
  * @param {string} route
- * @param {Record<string, string | number>} query
- * @param {(line: any) => void} hear
+ * @param {Parameters} query
  */
-export async function stream(route, query, hear) {
-  const silence = new AbortController();
-  let timer = setTimeout(() => silence.abort(), 5000);
-  const { body } = await request(route, query, { signal: silence.signal });
-  const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
-    clearTimeout(timer);
-    timer = setTimeout(() => silence.abort(), 5000);
-    const lines = (rest + part.value).split("\n");
-    rest = lines.pop() ?? "";
-    for (const line of lines.map((text) => JSON.parse(text))) {
-      if (line.error) throw new Error(line.error.message);
-      if (line.end) return;
-      hear(line);
-    }
+export async function* stream(route, query) {
+  let whole = false;
+  for await (const line of lines(route, query)) {
+    if (line.end) whole = true;
+    else yield line;
   }
-  throw new Error("the answer was cut short");
+  if (!whole) throw new Failure(CUT_SHORT);
+}
+
+/** All the records of a stream. @param {string} route @param {Parameters} query */
+export async function records(route, query) {
+  return (await Array.fromAsync(stream(route, query))).filter((line) => !line.heartbeat);
 }

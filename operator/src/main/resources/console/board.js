@@ -1,18 +1,22 @@
 // The present state of every place, kept up with the feed.
 
-import { ask, stream } from "./api.js";
+import { Failure, ask, records, stream } from "./api.js";
+import { outdateBy } from "./poll.js";
+import { redrawSoon } from "./redraw.js";
+import { msSince, nowMs } from "./time.js";
 
-/** @import { Mission, Place, Verdict } from "./types.js" */
+/** @import { Mission, Missing, Place, Verdict } from "./types.js" */
 
 /** A verdict is due this long after its window's end; the feed has named it Unknown by then. */
 const DUE_MS = 2500;
 const STALE_MS = 3000;
+const RETRY_MS = 1000;
 
-/** @param {Verdict} verdict */
-export function stateOf(verdict) {
-  if (verdict.contradicted) return "contradicted";
-  return verdict.answer === "unknown" && verdict.at_risk ? "risk" : verdict.answer;
-}
+/** After a longer silence, reading the present is less work than catching up. */
+const RESUME_MS = 60_000;
+
+export const LIMITS = "limits";
+export const SHARD_AWAY = "a shard that decides verdicts cannot be reached";
 
 /** @param {string} rule @param {string} place */
 export function keyOf(rule, place) {
@@ -20,105 +24,133 @@ export function keyOf(rule, place) {
 }
 
 export class Board {
-  /** @type {Map<string, Place>} */
+  /** By key. An agent is a place of `limits` once it has broken them. @type {Map<string, Place>} */
   places = new Map();
-  heardMs = 0;
-  /** The node's clock minus this browser's. */
-  offsetMs = 0;
+  /** When the feed was last heard with every shard in it, by the steady clock. */
+  heardAt = 0;
+  shardAway = false;
+  failure = "";
+  stopped = false;
 
   /** @param {Mission} mission */
   constructor(mission) {
     this.mission = mission;
-    for (const { properties } of mission.features) {
-      this.places.set(keyOf(properties.rule, properties.place), {
-        ...properties,
-        settledMs: 0,
-        clearMs: 0,
-        violatedMs: 0,
-        contradicted: false,
-      });
+    for (const { rule, place, to_ms } of mission.former_places) this.add(rule, place, 0, to_ms);
+    for (const { rule, place, from_ms, limit } of mission.features.map((one) => one.properties)) {
+      const redefined = this.places.has(keyOf(rule, place));
+      this.add(rule, place, redefined ? 0 : from_ms, Infinity).limit = limit;
     }
   }
 
-  get nowMs() {
-    return Date.now() + this.offsetMs;
+  /** @param {string} rule @param {string} name @param {number} fromMs @param {number} toMs */
+  add(rule, name, fromMs, toMs) {
+    /** @type {Place} */
+    const place = { rule, place: name, fromMs, toMs, violatedMs: 0 };
+    this.places.set(keyOf(rule, name), place);
+    return place;
   }
 
-  get stale() {
-    return Date.now() - this.heardMs > STALE_MS;
+  get live() {
+    return this.heardAt > 0 && msSince(this.heardAt) < STALE_MS && !this.shardAway;
   }
 
-  /** The end of the last window that was due when the feed was last heard. */
-  get dueMs() {
+  /** Why it is not live, unless it is only starting. */
+  get problem() {
+    if (this.live) return "";
+    if (this.failure || this.shardAway) return this.failure || SHARD_AWAY;
+    return this.heardAt ? "this node has stopped sending verdicts" : "";
+  }
+
+  /** The end of the last window that was due at a time. @param {number} atMs */
+  dueBy(atMs) {
     const { window_ms: window, ends_ms: ends } = this.mission;
-    return Math.min(ends, Math.floor((this.heardMs + this.offsetMs - DUE_MS) / window) * window);
+    return Math.min(ends, Math.floor((atMs - DUE_MS) / window) * window);
+  }
+
+  /** It stands still while the feed is silent, so that the last known state stays. */
+  get dueMs() {
+    return this.dueBy(nowMs() - (this.heardAt ? msSince(this.heardAt) : 0));
+  }
+
+  /**
+   * Whether all that an agent owed at a time was markers that were not due yet.
+   * @param {Missing} missing
+   * @param {number} atMs
+   */
+  isOnTime({ cause, since }, atMs) {
+    return cause === "silent" && Date.parse(since) >= this.dueBy(atMs);
   }
 
   /**
    * Clear only if the due window is; a place with no record for it is Unknown.
    * @param {Place} place
-   * @returns {string}
+   * @param {number} dueMs
+   * @returns {string} empty if no window of the place is due
    */
-  stateOf(place) {
-    if (place.violatedMs >= this.dueMs && place.violatedMs > 0) return "violation";
-    if (place.contradicted) return "contradicted";
-    if (place.clearMs >= this.dueMs && place.clearMs > 0) return "clear";
-    return place.unknown?.at_risk ? "risk" : "unknown";
+  stateOf({ rule, fromMs, toMs, violatedMs, latest }, dueMs) {
+    if (violatedMs > 0 && violatedMs >= dueMs) return "violation";
+    if (rule === LIMITS || dueMs <= Math.max(fromMs, this.mission.starts_ms) || dueMs > toMs)
+      return "";
+    if (latest?.answer === "unknown") return latest.at_risk ? "risk" : "unknown";
+    if (latest?.answer !== "clear" || Date.parse(latest.to) < dueMs) return "unknown";
+    return latest.contradicted ? "contradicted" : "clear";
   }
 
   /** @param {Verdict} verdict */
   accept(verdict) {
-    const place = this.places.get(keyOf(verdict.rule, verdict.place));
+    const { rule, place: name, answer } = verdict;
     const toMs = Date.parse(verdict.to);
-    if (!place || verdict.answer === "unavailable") return;
-    if (verdict.answer === "violation") place.violatedMs = Math.max(place.violatedMs, toMs);
-    else if (verdict.contradicted) place.contradicted = true;
-    else if (verdict.answer === "clear") place.clearMs = Math.max(place.clearMs, toMs);
-    else if (toMs > place.settledMs) place.unknown = verdict;
-    if (verdict.evidence !== "incomplete") {
-      place.settledMs = Math.max(place.settledMs, toMs);
-      if (place.unknown && place.unknown !== verdict && Date.parse(place.unknown.to) <= toMs)
-        delete place.unknown;
-    }
+    const place = this.places.get(keyOf(rule, name)) ?? this.add(rule, name, 0, 0);
+    if (answer === "violation") place.violatedMs = Math.max(place.violatedMs, toMs);
+    if (!place.latest || toMs >= Date.parse(place.latest.to)) place.latest = verdict;
   }
 
-  /** Follows the feed for good, resuming from its cursor after any failure. */
+  /** Follows the feed until it is stopped, resuming from its cursor after any failure. */
   async follow() {
     let cursor = "";
-    for (;;) {
+    while (!this.stopped) {
       try {
         cursor ||= await this.load();
-        await stream("feed", { cursor }, (line) => {
+        for await (const line of stream("feed", { cursor })) {
+          if (this.stopped) return;
           cursor = line.heartbeat?.cursor ?? line.cursor ?? cursor;
-          if (!line.heartbeat) this.accept(line);
-          if (!line.heartbeat?.unavailable_shards?.length && !this.shardAway)
-            this.heardMs = Date.now();
-        });
-      } catch {
-        // The header shows how long the feed has been silent.
-        await new Promise((resume) => setTimeout(resume, 1000));
+          this.hear(line);
+        }
+      } catch (thrown) {
+        this.failure = /** @type {Error} */ (thrown).message;
+        const refused = thrown instanceof Failure && thrown.status === 400;
+        if (refused || msSince(this.heardAt) > RESUME_MS) cursor = "";
+        await new Promise((resume) => setTimeout(resume, RETRY_MS));
       }
     }
   }
 
-  /** Other shards' records keep coming while one is away, so the status has to say so. */
-  shardAway = false;
+  /** @param {Verdict & {heartbeat?: {unavailable_shards?: number[]}}} line */
+  hear(line) {
+    if (line.heartbeat) {
+      // Other shards' records keep coming while one is away. A heartbeat tells of each change.
+      this.shardAway = Boolean(line.heartbeat.unavailable_shards?.length);
+    } else {
+      this.accept(line);
+      outdateBy(line);
+    }
+    if (!this.shardAway) this.heardAt = performance.now();
+    this.failure = "";
+    redrawSoon();
+  }
 
   /** Reads the latest windows, and returns the cursor from which the feed takes over. */
   async load() {
     const { cursor } = await ask("cursor", { at: "now" });
-    const { window_ms: window, ends_ms: ends } = this.mission;
-    const dueMs = Math.min(ends, Math.floor((this.nowMs - DUE_MS) / window) * window);
-    await stream(
-      "verdicts",
-      { from: dueMs - 1, to: dueMs },
-      (line) => line.heartbeat || this.accept(line),
-    );
-    await stream(
-      "verdicts",
-      { from: dueMs, missing: "false" },
-      (line) => line.heartbeat || line.answer === "unknown" || this.accept(line),
-    );
+    const dueMs = this.dueBy(nowMs());
+    /** @type {Verdict[]} */
+    const due = await records("verdicts", { from: dueMs - 1, to: dueMs });
+    /** @type {Verdict[]} */
+    const later = await records("verdicts", { from: dueMs, missing: false });
+    if ([...due, ...later].some(({ answer }) => answer === "unavailable"))
+      throw new Failure(SHARD_AWAY);
+    for (const verdict of [...due, ...later.filter(({ answer }) => answer !== "unknown")])
+      this.accept(verdict);
     return cursor;
   }
 }

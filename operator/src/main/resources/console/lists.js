@@ -1,195 +1,213 @@
-// The header and the lists: what is broken, what might be, and whom to chase.
+// The lists beside the map: what is open, what is Unknown, whom to chase, and the nodes.
 
-import { age, badge, clock, counted, element, fill, part, row } from "./page.js";
+import { changed, field, listing, pageIn } from "./address.js";
+import { AGENT_STATES, agentRow, chaseGroups } from "./agents.js";
+import { ask } from "./api.js";
+import { KINDS, incidentRow } from "./incidents.js";
+import { downNodes, nodeRows } from "./nodes.js";
+import { pager, unavailable } from "./parts.js";
+import { placeRow, unknownPlaces } from "./places.js";
+import { poll } from "./poll.js";
+import { h } from "./preact.js";
+import { SteadyRows } from "./rows.js";
+import { nodeLink } from "./signin.js";
+import { figure } from "./words.js";
 
-/** @import { Board } from "./board.js" */
-/** @import { Detail } from "./detail.js" */
-/** @import { Blocker, Incident, Situation, Status } from "./types.js" */
+/** @import { ComponentChildren as Content } from "./preact.js" */
+/** @import { Row } from "./parts.js" */
+/** @import { Answer } from "./poll.js" */
+/** @import { Present } from "./present.js" */
+/** @import { Cluster } from "./types.js" */
 
-const MOST_ROWS = 100;
+const ROWS = 50;
 
-/** @type {Record<string, string>} */
-const CAUSES = {
-  silent: "jammed or silent",
-  replaying: "replaying",
-  strayed: "beyond its limits",
-  wrong_digest: "wrong digest",
-  two_accounts: "two accounts",
-  blind: "blind",
-  no_fix: "no fix",
-  declared_lost: "declared lost",
-  expired: "expired",
-  future_dated: "clock ahead",
-  flooding: "flooding",
-  bad_signature: "bad signature",
-  other_mission: "another mission",
+/**
+ * @typedef {object} Sheet one page of a list
+ * @property {Row[]} rows
+ * @property {number} [total] absent until the list is known
+ * @property {string} empty what an empty list says, if it is live
+ * @property {Content} [problem] why it is not live
+ * @property {Record<string, string>} [filters] the choices of the field `only`
+ * @property {Content} [note]
+ */
+
+/** @typedef {{now: Present, first: number, only: string, cluster?: Cluster}} Wanted */
+
+/**
+ * @template T
+ * @param {T[] | undefined} items
+ * @param {number} first
+ * @param {(item: T) => Row} toRow
+ */
+function slice(items, first, toRow) {
+  return { rows: items?.slice(first, first + ROWS).map(toRow) ?? [], total: items?.length };
+}
+
+/** @param {Answer<unknown>} source */
+function problemOf(source) {
+  return source.problem && unavailable(source);
+}
+
+/** A list that the node pages. @param {string} route @param {Record<string, string | number>} query */
+function served(route, query) {
+  return poll([route, query], {
+    load: () => ask(route, { ...query, limit: ROWS }),
+    pauseMs: () => 5000,
+  });
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function incidents({ now, first, only }) {
+  const filters = { "": "Open", new: "Open, not acknowledged", ...KINDS, all: "All, also closed" };
+  if (only === "all") {
+    const all = served("incidents", { offset: first });
+    const rows = all.value?.incidents.map(incidentRow) ?? [];
+    return { rows, total: all.value?.total, empty: "None.", problem: problemOf(all), filters };
+  }
+  const chosen = now.open.value?.filter(({ kind, acknowledged }) =>
+    only === "new" ? !acknowledged : !only || kind === only,
+  );
+  const empty = only ? "None of these is open." : "None is open.";
+  return { ...slice(chosen, first, incidentRow), empty, problem: problemOf(now.open), filters };
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function unknowns({ now, first }) {
+  const { board } = now;
+  const places = board.heardAt ? unknownPlaces(now) : undefined;
+  return {
+    ...slice(places, first, (place) => placeRow(now, place)),
+    empty: "No place is Unknown.",
+    problem: problemOf({ problem: board.problem, answeredAt: board.heardAt }),
+    note: "At risk: what is missing could break the rule.",
+  };
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function chase({ now, first }) {
+  const { value } = now.status;
+  return {
+    ...slice(value && chaseGroups(value), first, (row) => row),
+    empty: "Nobody blocks a verdict.",
+    problem: problemOf(now.status),
+    note: "Those that block the most come first.",
+  };
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function warnings({ now, first }) {
+  const nearest = now.situation.value?.warnings.toSorted(
+    (a, b) => b.used / b.breaks_at - a.used / a.breaks_at,
+  );
+  return {
+    ...slice(nearest, first, ({ rule, place, used, breaks_at }) => ({
+      key: `${rule} ${place}`,
+      title: [`${rule} at ${place}`],
+      text: `at ${figure(used)}, and breaks at ${figure(breaks_at)}`,
+      subject: { rule, place },
+    })),
+    empty: "No place is near its limit.",
+    problem: problemOf(now.situation),
+    note: "These are warnings, not verdicts.",
+  };
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function rollCall({ first, only }) {
+  const state = only === "all" ? Object.keys(AGENT_STATES).join() : only || "never_heard,late";
+  const roll = served("agents", { state, offset: first });
+  const states = Object.entries(AGENT_STATES).map(([name, word]) => [
+    name,
+    roll.value ? `${word} (${figure(roll.value.states[name] ?? 0)})` : word,
+  ]);
+  return {
+    rows: roll.value?.agents.map(agentRow) ?? [],
+    total: roll.value?.total,
+    empty: only ? "None." : "Every agent has been heard, and none is late.",
+    problem: problemOf(roll),
+    filters: { "": "Never heard or late", ...Object.fromEntries(states), all: "All agents" },
+  };
+}
+
+/** @param {Wanted} wanted @returns {Sheet} */
+function nodes({ now, first, cluster }) {
+  const { value } = now.health;
+  return {
+    ...slice(value && nodeRows(value, cluster?.node), first, (row) => row),
+    empty: "",
+    problem: problemOf(now.health),
+    note: cluster?.nodes.filter(({ node }) => node !== cluster.node).map((one) => nodeLink(one)),
+  };
+}
+
+/**
+ * @typedef {object} List
+ * @property {string} title
+ * @property {(wanted: Wanted) => Sheet} sheet
+ * @property {(now: Present) => number | undefined} count undefined unless it is known now
+ */
+
+/** @type {Record<string, List>} */
+const LISTS = {
+  incidents: { title: "Incidents", sheet: incidents, count: (now) => now.open.fresh?.length },
+  unknown: {
+    title: "Unknown",
+    sheet: unknowns,
+    count: (now) => (now.board.live ? unknownPlaces(now).length : undefined),
+  },
+  chase: { title: "To chase", sheet: chase, count: (now) => now.status.fresh?.blockers.length },
+  near: {
+    title: "Near limit",
+    sheet: warnings,
+    count: (now) => now.situation.fresh?.warnings.length,
+  },
+  roll: { title: "Roll call", sheet: rollCall, count: (now) => now.situation.fresh?.late.length },
+  nodes: {
+    title: "Nodes down",
+    sheet: nodes,
+    count: (now) => now.health.fresh && downNodes(now.health.fresh).length,
+  },
 };
 
-/** @param {string} cause */
-export function causeWords(cause) {
-  return CAUSES[cause] ?? cause.replaceAll("_", " ");
-}
-
-/** @param {Board} board @param {Status | undefined} status */
-export function showRules(board, status) {
-  const byRule = Map.groupBy(board.places.values(), (place) => place.rule);
-  fill(
-    "rules",
-    (status?.rules ?? []).map((sofar) => {
-      const states = Map.groupBy(byRule.get(sofar.rule) ?? [], (place) => board.stateOf(place));
-      const count = (/** @type {string} */ state) => states.get(state)?.length ?? 0;
-      const worst =
-        ["violation", "contradicted", "risk", "unknown"].find(count) ??
-        (byRule.has(sofar.rule) ? "clear" : sofar.answer);
-      const state = sofar.contradicted && worst === "clear" ? "contradicted" : worst;
-      const now = byRule.has(sofar.rule)
-        ? `now ${count("violation")} broken, ${count("risk") + count("unknown")} unknown; `
-        : "";
-      return element(
-        "div",
-        {},
-        badge(state),
-        sofar.rule,
-        element("small", {}, `${now}${counted(sofar.violation, "Violation")} so far`),
-      );
-    }),
-  );
-  part("feed").textContent = !board.heardMs
-    ? "Connecting"
-    : board.stale
-      ? `No feed for ${age(Date.now() - board.heardMs)}`
-      : board.nowMs >= board.mission.ends_ms
-        ? "The mission has ended"
-        : `Live, ${clock(board.nowMs)} UTC`;
-}
-
-/** @param {{incidents: Incident[], total: number}} page @param {Detail} detail */
-export function showIncidents({ incidents, total }, detail) {
-  part("incident-count").textContent =
-    total > incidents.length ? `newest ${incidents.length} of ${total}` : String(total);
-  const urgency = (/** @type {Incident} */ incident) =>
-    Number(!incident.resolved) + Number(!incident.acknowledged) / 2;
-  fill(
-    "incidents",
-    incidents
-      .toSorted((a, b) => urgency(b) - urgency(a))
-      .map((incident) =>
-        row(
-          [incidentBadge(incident), `${incident.rule} at ${incident.place}`],
-          `from ${clock(incident.from)}${incident.acknowledged ? `, acknowledged by ${incident.acknowledged.who}` : ""}`,
-          () => detail.showIncident(incident.id),
-        ),
-      ),
-    "None.",
-  );
-}
-
-/** @param {Incident} incident */
-export function incidentBadge(incident) {
-  if (incident.resolved) return badge("over", "Over");
-  return badge(
-    incident.kind === "contradiction" ? "contradicted" : incident.squad ? "risk" : "violation",
-  );
-}
-
-/** @param {Board} board @param {Detail} detail */
-export function showUnknowns(board, detail) {
-  const unknowns = [...board.places.values()].flatMap((place) => place.unknown ?? []);
-  const atRisk = unknowns.filter((verdict) => verdict.at_risk);
-  part("unknown-count").textContent =
-    `${counted(unknowns.length, "place")}, ${atRisk.length} at risk`;
-  fill(
-    "unknowns",
-    [...atRisk, ...unknowns.filter((verdict) => !verdict.at_risk)]
-      .slice(0, MOST_ROWS)
-      .map((verdict) => {
-        const agents = [...new Set(verdict.missing.map((missing) => missing.agent))];
-        const awaited = `${verdict.evidence === "lost" ? "lost by" : "waits for"} ${agents.slice(0, 3).join(", ")}${agents.length > 3 ? ` and ${agents.length - 3} more` : ""}`;
-        return row(
-          [badge(verdict.at_risk ? "risk" : "unknown"), `${verdict.rule} at ${verdict.place}`],
-          awaited,
-          () => detail.showPlace(verdict.rule, verdict.place),
+/** @param {Present} now @param {Cluster | undefined} cluster */
+export function lists(now, cluster) {
+  const name = Object.hasOwn(LISTS, field("list")) ? field("list") : "incidents";
+  const [page, only] = [pageIn("page"), field("only")];
+  const sheet = LISTS[name].sheet({ now, first: page * ROWS, only, cluster });
+  const { rows, total, problem, filters } = sheet;
+  const known = total === undefined ? "Loading…" : total ? "This page is empty now." : sheet.empty;
+  return [
+    h(
+      "nav",
+      { class: "tabs", "aria-label": "Lists" },
+      Object.entries(LISTS).map(([list, { title, count }]) => {
+        const number = count(now);
+        return h(
+          "a",
+          { href: listing(list), "aria-current": list === name },
+          h("b", { class: number ? "" : "none" }, number === undefined ? "?" : figure(number)),
+          title,
         );
       }),
-    "None.",
-  );
-}
-
-/** @param {Status} status @param {Detail} detail */
-export function showBlockers(status, detail) {
-  const problems = new Map(status.problems.map((problem) => [problem.agent, problem.cause]));
-  const behind = status.nodes.filter((node) => node.state !== "serving").length > 1;
-  const causeOf = (/** @type {Blocker} */ { agent, missing }) => {
-    const cause = missing[0]?.cause ?? "silent";
-    return cause !== "silent"
-      ? causeWords(cause)
-      : behind
-        ? "monitor behind"
-        : causeWords(problems.get(agent) ?? cause);
-  };
-  const blocked = (/** @type {Blocker[]} */ group) =>
-    group.reduce((sum, blocker) => sum + blocker.places, 0);
-  const groups = [
-    ...Map.groupBy(status.blockers, (blocker) => `${blocker.squad}: ${causeOf(blocker)}`),
-  ];
-  part("blocker-count").textContent = counted(status.blockers.length, "agent");
-  fill(
-    "blockers",
-    groups
-      .sort(([, a], [, b]) => blocked(b) - blocked(a))
-      .slice(0, MOST_ROWS)
-      .map(([name, group]) =>
-        row(
-          [name],
-          `${counted(group.length, "agent")}; ${group[0].agent} blocks ${counted(group[0].places, "place")}`,
-          () => detail.showBlockers(name, group),
-        ),
-      ),
-    "Nobody.",
-  );
-}
-
-/** @param {Situation} situation @param {Detail} detail */
-export function showWarnings({ warnings }, detail) {
-  fill(
-    "warnings",
-    warnings
-      .toSorted((a, b) => b.used / b.breaks_at - a.used / a.breaks_at)
-      .slice(0, MOST_ROWS)
-      .map(({ rule, place, used, breaks_at }) =>
-        row(
-          [`${rule} at ${place}`],
-          `at ${used.toLocaleString("en")}, and breaks at ${breaks_at.toLocaleString("en")}`,
-          () => detail.showPlace(rule, place),
-        ),
-      ),
-    "None.",
-  );
-}
-
-/** @param {Status} status */
-export function showNodes(status) {
-  const short = status.short_of_copies.length;
-  fill("nodes", [
-    ...status.nodes.map((node) =>
-      row(
-        [
-          badge(node.state === "serving" ? "clear" : "risk", node.state),
-          node.node,
-          element(
-            "span",
-            { className: "hint" },
-            node.agents_connected === undefined
-              ? ""
-              : `, ${counted(node.agents_connected, "agent")}`,
-          ),
-        ],
-        node.reason ?? node.awaited?.join("; ") ?? "",
-      ),
     ),
-    ...status.shards
-      .filter((shard) => !shard.available)
-      .map(({ shard }) => row([badge("unavailable"), `shard ${shard}`], "")),
-    ...(short ? [row([`${counted(short, "squad")} short of copies`], "")] : []),
-  ]);
+    h("div", { class: "tools" }, filters ? filter(name, filters, only) : sheet.note),
+    h(
+      "div",
+      { id: "list", class: problem ? "stale" : "" },
+      problem || null,
+      h(SteadyRows, { key: `${name} ${only} ${page}`, rows, empty: problem ? "" : known }),
+    ),
+    total !== undefined && pager(page, ROWS, total, (to) => changed({ page: to ? to + 1 : "" })),
+  ];
+}
+
+/** @param {string} list @param {Record<string, string>} choices @param {string} chosen */
+function filter(list, choices, chosen) {
+  const onChange = (/** @type {Event} */ { target }) =>
+    (location.hash = listing(list, /** @type {HTMLSelectElement} */ (target).value));
+  return h(
+    "select",
+    { key: list, "aria-label": "Show", value: chosen, onChange },
+    Object.entries(choices).map(([value, text]) => h("option", { value }, text)),
+  );
 }

@@ -1,98 +1,129 @@
 // Signs in, then keeps the page up with the cluster.
 
-import { ask, useToken } from "./api.js";
+import { subjectKey } from "./address.js";
+import { ask, session } from "./api.js";
 import { Board } from "./board.js";
-import { Detail } from "./detail.js";
-import {
-  showBlockers,
-  showIncidents,
-  showNodes,
-  showRules,
-  showUnknowns,
-  showWarnings,
-} from "./lists.js";
-import { FleetMap } from "./map.js";
-import { part, row } from "./page.js";
+import { header, rulesNow } from "./header.js";
+import { lists } from "./lists.js";
+import { FleetMap, legend } from "./map.js";
+import { notice } from "./notice.js";
+import { panel } from "./panel.js";
+import { dropUnshown, forgetAll, poll } from "./poll.js";
+import { h, render } from "./preact.js";
+import { Present, openIncidents } from "./present.js";
+import { drawWith, redraw, redrawSoon } from "./redraw.js";
+import { signIn, takeToken } from "./signin.js";
+import { correctTime } from "./time.js";
 
-/** @import { Mission, Situation, Status } from "./types.js" */
+/** @import { Cluster, Mission } from "./types.js" */
 
-/**
- * Repeats a request, one at a time. A list whose request fails says so in place of old rows.
- * @param {number} pauseMs
- * @param {string[]} lists
- * @param {() => Promise<void>} refresh
- */
-async function repeat(pauseMs, lists, refresh) {
-  for (;;) {
-    await refresh().catch((failure) =>
-      lists.forEach((id) => part(id).replaceChildren(row(["Unavailable"], failure.message))),
-    );
-    await new Promise((resume) => setTimeout(resume, pauseMs));
-  }
+const TICK_MS = 500;
+
+/** A longer gap between two drawings means that the machine slept, and its steady clock with it. */
+const SLEPT_MS = 10_000;
+
+const map = new FleetMap();
+/** @type {Board | undefined} */
+let board;
+/** @type {Cluster | undefined} */
+let cluster;
+let drawnMs = Date.now();
+let wasHidden = false;
+
+/** Reads the cluster's time, and with it the mission whenever that has changed. */
+function connection() {
+  return poll(["connection"], {
+    async load() {
+      const askedAt = performance.now();
+      /** @type {Cluster} */
+      const answer = await ask("time");
+      correctTime(answer.now_ms, askedAt);
+      cluster = answer;
+      if (answer.version === board?.mission.version) return board.mission;
+      return /** @type {Mission} */ (await ask("map"));
+    },
+    pauseMs: () => 3000,
+  });
 }
 
-/** @param {string} token */
-function signIn(token) {
-  useToken(token);
-  location.reload();
+function stopFollowing() {
+  if (board) board.stopped = true;
+  board = undefined;
 }
 
 /** @param {Mission} mission */
-function run(mission) {
-  document.title = part("mission").textContent = mission.mission;
-  const board = new Board(mission);
-  const map = new FleetMap(board, (rule, place) => detail.showPlace(rule, place));
-  /** @type {Detail} */
-  const detail = new Detail(board, map);
-  /** @type {Status | undefined} */
-  let status;
-  board.follow();
-  repeat(3000, ["warnings"], async () => {
-    /** @type {Situation} */
-    const situation = await ask("situation");
-    if (situation.version > mission.version) location.reload();
-    board.offsetMs = situation.now_ms - Date.now();
-    detail.agents = new Map(situation.agents.map((agent) => [agent.agent, agent]));
-    map.placeAgents(situation.agents);
-    showWarnings(situation, detail);
-  });
-  repeat(4000, ["blockers", "nodes"], async () => {
-    status = /** @type {Status} */ (await ask("cluster"));
-    board.shardAway = status.shards.some((shard) => !shard.available);
-    showBlockers(status, detail);
-    showNodes(status);
-  });
-  repeat(1000, ["incidents"], async () =>
-    showIncidents(
-      await ask("incidents", { kind: "breach,limits,contradiction", limit: 200 }),
-      detail,
-    ),
-  );
-  repeat(500, [], async () => {
-    document.body.classList.toggle("stale", board.stale);
-    showRules(board, status);
-    showUnknowns(board, detail);
-    map.colourPlaces();
-  });
-  repeat(1000, [], async () =>
-    map.growReach(status?.blockers.flatMap(({ agent }) => detail.agents.get(agent) ?? []) ?? []),
-  );
-  onhashchange = () => {
-    const incident = new URLSearchParams(location.hash.slice(1)).get("incident");
-    if (incident) detail.showIncident(incident);
-  };
-  dispatchEvent(new HashChangeEvent("hashchange"));
+function follow(mission) {
+  if (board?.mission.version !== mission.version) {
+    stopFollowing();
+    board = new Board(mission);
+    board.follow();
+  }
+  return board;
 }
 
-const fragment = new URLSearchParams(location.hash.slice(1));
-if (fragment.has("token")) {
-  useToken(fragment.get("token") ?? "");
-  fragment.delete("token");
-  history.replaceState(null, "", `#${fragment}`);
+/** The tab's title tells what is open, for an operator who is in another tab. */
+function showTitle() {
+  const { fresh, problem } = openIncidents();
+  const state = problem ? "Unavailable: " : fresh?.length ? `${fresh.length} open: ` : "";
+  document.title = state + (map.mission?.mission ?? "Jigsaw");
 }
-part("logout").onclick = () => signIn("");
-part("login").onsubmit = (submitted) => {
-  submitted.preventDefault();
-  signIn(/** @type {HTMLInputElement} */ (part("token")).value.trim());
-};
-ask("map").then(run, (failure) => (part("feed").textContent = failure.message));
+
+function page() {
+  if (!session.token || session.refused) {
+    stopFollowing();
+    document.title = "Sign in to Jigsaw";
+    return signIn();
+  }
+  const link = connection();
+  const now = link.value && new Present(follow(link.value));
+  const { content, focus } = now ? panel(now) : {};
+  if (now) queueMicrotask(() => map.show(now, focus));
+  showTitle();
+  return h(
+    "div",
+    { id: "console", class: now?.live ? "" : "stale" },
+    header(now, link),
+    rulesNow(now),
+    h("aside", { id: "lists", "aria-label": "Lists" }, now && lists(now, cluster)),
+    h("main", { id: "detail", key: subjectKey() }, content),
+    h(
+      "div",
+      { id: "ground" },
+      h("div", { id: "map", ref: map.mount }),
+      notice(now, link, cluster),
+      legend(),
+    ),
+  );
+}
+
+function draw() {
+  const slept = Math.abs(Date.now() - drawnMs) > SLEPT_MS;
+  drawnMs = Date.now();
+  if (document.hidden) {
+    // A browser has six connections to a node for all its tabs, and a feed keeps one.
+    stopFollowing();
+    if (session.token && !session.refused) showTitle();
+  } else {
+    if (slept || wasHidden) {
+      stopFollowing();
+      forgetAll();
+    }
+    const focused = document.activeElement;
+    render(page(), document.body);
+    // An element that is moved loses the focus.
+    if (focused instanceof HTMLElement && document.activeElement === document.body)
+      focused.focus({ preventScroll: true });
+  }
+  wasHidden = document.hidden;
+  dropUnshown();
+}
+
+drawWith(draw);
+takeToken();
+addEventListener("hashchange", () => {
+  takeToken();
+  redraw();
+});
+document.addEventListener("visibilitychange", redraw);
+setInterval(redrawSoon, TICK_MS);
+redraw();

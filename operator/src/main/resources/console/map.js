@@ -1,12 +1,23 @@
-// The map: places by verdict, agents, blockers' reach, and the pieces of a Violation.
+// The map: places by verdict, agents, blockers' reach, and what the panel is about.
 
+import { showing } from "./address.js";
 import { keyOf } from "./board.js";
-import { WORDS, element, part } from "./page.js";
+import { badge } from "./parts.js";
+import { h } from "./preact.js";
+import { nowMs } from "./time.js";
+import { STATES } from "./words.js";
 
-/** @import { Board } from "./board.js" */
-/** @import { Agent } from "./types.js" */
+/** @import { Present } from "./present.js" */
+/** @import { Agent, Focus, Mission } from "./types.js" */
 
 const MOST_MARKS = 300;
+
+/** More rings than this hide the map. Those of the agents that block the most are drawn. */
+const MOST_RINGS = 12;
+
+/** Every change repaints the whole canvas. */
+const PAINT_EVERY_MS = 500;
+const INK = "#1c2330";
 const AGENT = {
   radius: 1.2,
   stroke: false,
@@ -23,136 +34,193 @@ const REACH = {
   interactive: false,
 };
 
+export function legend() {
+  return h(
+    "div",
+    { id: "legend" },
+    ["violation", "contradicted", "risk", "unknown", "clear"].map((state) => badge(state)),
+    h("span", null, "Dots: agents. Rings: the worst blockers' reach."),
+  );
+}
+
+/** Leaflet takes a string as markup. @param {string} words */
+function text(words) {
+  return Object.assign(document.createElement("span"), { textContent: words });
+}
+
 export class FleetMap {
-  map = L.map(part("map"), {
+  container = document.createElement("div");
+  map = L.map(this.container, {
     preferCanvas: true,
     attributionControl: false,
     zoomSnap: 0.25,
     maxZoom: 20,
   });
+  ground = L.featureGroup();
   marks = L.layerGroup().addTo(this.map);
-  /** @type {Map<string, {layer: L.GeoJSON, colour: string}>} */
+  /** @type {Map<string, {layer: L.GeoJSON, state: string}>} */
   places = new Map();
   /** @type {Map<string, L.CircleMarker>} */
   dots = new Map();
   /** @type {Map<string, L.Circle>} */
   rings = new Map();
+  /** @type {Mission | undefined} */
+  mission;
+  /** What is drawn, so that only changes cost anything. */
+  drawn = { at: 0, live: false, agents: {}, focus: "", name: /** @type {string?} */ (null) };
 
-  /** @param {Board} board @param {(rule: string, place: string) => void} choose */
-  constructor(board, choose) {
-    this.board = board;
-    const all = L.featureGroup();
-    for (const feature of board.mission.features) {
-      const { rule, place } = feature.properties;
-      const key = keyOf(rule, place);
-      const layer = L.geoJSON(feature, {
-        pointToLayer: (_, at) => L.circleMarker(at, { radius: 3 }),
-      });
-      layer.on("click", () => choose(rule, place));
-      layer.bindTooltip(
-        () => element("span", {}, `${rule} at ${place}: ${WORDS[this.stateAt(key)]}`),
-        { sticky: true },
-      );
-      this.places.set(key, { layer: layer.addTo(all), colour: "" });
-    }
-    this.map.fitBounds(all.getBounds(), { padding: [20, 20] });
-    all.addTo(this.map);
-    // A large zone must not hide the cells and sites inside it.
-    const extent = (/** @type {L.GeoJSON} */ layer) =>
-      layer.getBounds().getNorth() - layer.getBounds().getSouth();
-    [...this.places.values()]
-      .sort((a, b) => extent(b.layer) - extent(a.layer))
-      .forEach(({ layer }) => layer.bringToFront());
+  constructor() {
     L.control.scale({ imperial: false, position: "topright" }).addTo(this.map);
+    new ResizeObserver(() => this.map.invalidateSize()).observe(this.container);
   }
 
-  /** @param {string} key */
-  stateAt(key) {
-    const place = this.board.places.get(key);
-    return place ? this.board.stateOf(place) : "unknown";
-  }
+  /** The map keeps its view when the page around it is drawn afresh. */
+  mount = (/** @type {HTMLElement | null} */ parent) => parent?.append(this.container);
 
-  colourPlaces() {
-    const style = getComputedStyle(document.body);
-    const colours = new Map(
-      Object.keys(WORDS).map((state) => [state, style.getPropertyValue(`--${state}`)]),
-    );
-    for (const [key, drawn] of this.places) {
-      const state = this.stateAt(key);
-      const colour = colours.get(state) ?? "";
-      if (colour !== drawn.colour) {
-        drawn.colour = colour;
-        drawn.layer.setStyle({
-          color: colour,
-          weight: state === "clear" ? 0.7 : 2,
-          fillOpacity: state === "clear" ? 0.08 : 0.3,
-        });
-      }
+  /** @param {Present} now @param {Focus & {name: string}} [focus] */
+  show(now, focus) {
+    const fresh = this.mission?.version !== now.mission.version;
+    if (fresh) this.lay(now.mission);
+    if (focus) this.mark(focus);
+    const sameLook = !fresh && now.live === this.drawn.live;
+    if (sameLook && performance.now() - this.drawn.at < PAINT_EVERY_MS) return;
+    Object.assign(this.drawn, { at: performance.now(), live: now.live });
+    this.colour(now);
+    const agents = now.situation.value?.agents;
+    if (agents && agents !== this.drawn.agents) {
+      this.drawn.agents = agents;
+      this.placeAgents(agents);
+      this.growReach(now);
     }
   }
 
-  /** @param {Agent[]} agents */
+  /** @param {Mission} mission */
+  lay(mission) {
+    this.ground.clearLayers();
+    this.places.clear();
+    for (const feature of mission.features) {
+      const { rule, place } = feature.properties;
+      const layer = L.geoJSON(feature, {
+        pointToLayer: (_, at) => L.circleMarker(at, { radius: 4 }),
+      });
+      const drawn = { layer: layer.addTo(this.ground), state: "" };
+      layer.on("click", () => (location.hash = showing({ rule, place })));
+      layer.bindTooltip(() => text(`${rule} at ${place}: ${STATES[drawn.state] ?? "no verdict"}`), {
+        sticky: true,
+      });
+      this.places.set(keyOf(rule, place), drawn);
+    }
+    if (!this.mission) this.fit(this.ground.getBounds(), 0.05);
+    this.mission = mission;
+    this.ground.addTo(this.map);
+    // A large zone must not hide the cells and sites inside it.
+    [...this.places.values()]
+      .map(({ layer }) => ({
+        layer,
+        extent: layer.getBounds().getNorth() - layer.getBounds().getSouth(),
+      }))
+      .sort((a, b) => b.extent - a.extent)
+      .forEach(({ layer }) => layer.bringToFront());
+  }
+
+  /** @param {L.LatLngBounds} bounds @param {number} margin as a share of the bounds */
+  fit(bounds, margin) {
+    this.map.invalidateSize();
+    if (bounds.isValid())
+      this.map.fitBounds(bounds.pad(margin), { padding: [10, 30], maxZoom: 17, animate: false });
+    else if (!this.mission) this.map.fitWorld();
+  }
+
+  /** @param {Present} now */
+  colour(now) {
+    const style = getComputedStyle(document.documentElement);
+    for (const [key, drawn] of this.places) {
+      const recorded = now.states.get(key) ?? "none";
+      const state = now.live || !["clear", "none"].includes(recorded) ? recorded : "unavailable";
+      if (state === drawn.state) continue;
+      drawn.state = state;
+      const quiet = ["clear", "none", "unavailable"].includes(state);
+      drawn.layer.setStyle({
+        color: style.getPropertyValue(`--${state === "none" ? "unavailable" : state}`),
+        weight: quiet ? 0.7 : 2,
+        fillOpacity: quiet ? 0.08 : 0.25,
+      });
+    }
+  }
+
+  /** @param {Map<string, Agent>} agents */
   placeAgents(agents) {
-    for (const { agent, lat, lon } of agents) {
+    keepOnly(this.dots, agents);
+    for (const { agent, lat, lon } of agents.values()) {
       if (lat === undefined || lon === undefined) continue;
       const dot = this.dots.get(agent) ?? L.circleMarker([lat, lon], AGENT).addTo(this.map);
       this.dots.set(agent, dot.getLatLng().equals([lat, lon]) ? dot : dot.setLatLng([lat, lon]));
     }
   }
 
-  /** @param {Agent[]} blockers */
-  growReach(blockers) {
-    const gone = new Set(this.rings.keys());
-    for (const blocker of blockers) {
-      if (blocker.lat === undefined || blocker.lon === undefined) continue;
+  /** @param {Present} now */
+  growReach(now) {
+    const names = new Set(
+      now.status.value?.blockers.slice(0, MOST_RINGS).map(({ agent }) => agent),
+    );
+    keepOnly(this.rings, names);
+    for (const name of names) {
+      const { lat, lon, fix_ms = 0, max_speed = 0 } = now.agent(name) ?? {};
+      if (lat === undefined || lon === undefined) continue;
+      const silentMs = Math.max(0, Math.min(nowMs(), now.mission.ends_ms) - fix_ms);
+      const radius = (max_speed * silentMs) / 1000 + now.mission.position_error_m;
       const ring =
-        this.rings.get(blocker.agent) ??
-        L.circle([blocker.lat, blocker.lon], { ...REACH, radius: 1 }).addTo(this.map);
-      this.rings.set(
-        blocker.agent,
-        ring.setLatLng([blocker.lat, blocker.lon]).setRadius(this.reachOf(blocker)),
-      );
-      gone.delete(blocker.agent);
+        this.rings.get(name) ?? L.circle([lat, lon], { ...REACH, radius }).addTo(this.map);
+      this.rings.set(name, ring.setLatLng([lat, lon]).setRadius(radius));
     }
-    for (const agent of gone) {
-      this.rings.get(agent)?.remove();
-      this.rings.delete(agent);
-    }
-  }
-
-  /** In metres. @param {Agent} agent */
-  reachOf(agent) {
-    const silentMs = Math.min(this.board.nowMs, this.board.mission.ends_ms) - (agent.fix_ms ?? 0);
-    return (agent.max_speed * Math.max(0, silentMs)) / 1000 + this.board.mission.position_error_m;
   }
 
   /**
-   * Moves to a place, with a numbered mark for each of its pieces or blockers.
-   * @param {string} key
-   * @param {{lat?: number, lon?: number, label: string}[]} points
+   * Marks what the panel lists. The view moves only when the operator opens something else.
+   * @param {Focus & {name: string}} focus
    */
-  show(key, points) {
+  mark({ name, place: key = "", points, track = [], plain }) {
+    const shown = points.slice(0, MOST_MARKS).map(({ agent, lat, lon }) => ({ agent, lat, lon }));
+    const focus = JSON.stringify([name, shown, track.length]);
+    if (focus === this.drawn.focus) return;
     this.marks.clearLayers();
     const place = this.places.get(key)?.layer.getBounds();
     const bounds = L.latLngBounds(place ? [place.getSouthWest(), place.getNorthEast()] : []);
-    const centre = place?.getCenter();
-    for (const [i, { lat, lon, label }] of points.slice(0, MOST_MARKS).entries()) {
+    const line = { color: INK, weight: 1, interactive: false };
+    const path = track.flatMap(({ lat, lon }) =>
+      lat === undefined || lon === undefined ? [] : [L.latLng(lat, lon)],
+    );
+    if (path.length)
+      bounds.extend(
+        L.polyline(path, { ...line, weight: 2 })
+          .addTo(this.marks)
+          .getBounds(),
+      );
+    for (const [i, { agent, lat, lon }] of shown.entries()) {
       if (lat === undefined || lon === undefined) continue;
-      if (centre)
-        L.polyline([[lat, lon], centre], { color: "#1c2330", weight: 1, interactive: false }).addTo(
-          this.marks,
-        );
-      const icon = L.divIcon({
-        className: "mark",
-        html: element("span", {}, String(i + 1)),
-        iconSize: [18, 18],
-      });
-      L.marker([lat, lon], { icon })
-        .bindTooltip(element("span", {}, label))
+      if (place) L.polyline([[lat, lon], place.getCenter()], line).addTo(this.marks);
+      const size = plain ? 10 : 18;
+      const html = text(plain ? "" : String(i + 1));
+      L.marker([lat, lon], {
+        icon: L.divIcon({ className: "mark", html, iconSize: [size, size] }),
+        keyboard: false,
+      })
+        .bindTooltip(text(agent))
+        .on("click", () => (location.hash = showing({ agent })))
         .addTo(this.marks);
       bounds.extend([lat, lon]);
     }
-    if (bounds.isValid())
-      this.map.fitBounds(bounds, { padding: [140, 140], maxZoom: 18, animate: false });
+    if (name !== this.drawn.name)
+      this.fit(name ? bounds : this.ground.getBounds(), name ? 0.4 : 0.05);
+    Object.assign(this.drawn, { focus, name });
+  }
+}
+
+/** @param {Map<string, L.Layer>} layers @param {{has(name: string): boolean}} wanted */
+function keepOnly(layers, wanted) {
+  for (const [name, layer] of layers) {
+    if (wanted.has(name)) continue;
+    layer.remove();
+    layers.delete(name);
   }
 }

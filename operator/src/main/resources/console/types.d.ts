@@ -1,4 +1,6 @@
-// What the console reads from the API.
+// What the console reads from the API, and what its views share.
+
+import { ComponentChildren } from "./preact.js";
 
 export interface Missing {
   agent: string;
@@ -27,16 +29,31 @@ export interface Mission {
   starts_ms: number;
   ends_ms: number;
   position_error_m: number;
-  features: GeoJSON.Feature<GeoJSON.Geometry, { rule: string; place: string }>[];
+  features: GeoJSON.Feature<
+    GeoJSON.Geometry,
+    { rule: string; place: string; limit: number; from_ms: number }
+  >[];
+  former_places: { rule: string; place: string; to_ms: number }[];
+  rules: { rule: string; type: string; within_ms: number; kinds: string[] }[];
+  agents: { agent: string; squad: string; region: string }[];
+}
+export interface Cluster {
+  now_ms: number;
+  version: number;
+  node: string;
+  nodes: { node: string; console: string }[];
 }
 export interface Place {
   rule: string;
   place: string;
-  settledMs: number;
-  clearMs: number;
+  limit?: number;
+  /** When it is in force. */
+  fromMs: number;
+  toMs: number;
+  /** The end of its latest Violation, or 0. */
   violatedMs: number;
-  contradicted: boolean;
-  unknown?: Verdict;
+  /** The record of its latest window. */
+  latest?: Verdict;
 }
 export interface Agent {
   agent: string;
@@ -47,9 +64,22 @@ export interface Agent {
   lon?: number;
   fix_ms?: number;
 }
+export interface Roll extends Agent {
+  region: string;
+  state: string;
+  connected: boolean;
+  last_contact_ms: number | null;
+  clock_offset_ms: number | null;
+}
+export interface AgentNow extends Roll {
+  kinds: string[];
+  problems: { cause: string }[];
+  missing: Missing[];
+  blocks: { rule: string; place: string; from: string; evidence: string }[];
+  blocks_total: number;
+}
 export interface Situation {
   now_ms: number;
-  version: number;
   agents: Agent[];
   warnings: { rule: string; place: string; used: number; breaks_at: number }[];
 }
@@ -66,18 +96,22 @@ export interface Status {
     clear: number;
     violation: number;
     unknown: number;
+    lost: number;
     contradicted: number;
   }[];
   blockers: Blocker[];
   shards: { shard: number; available: boolean }[];
   problems: { agent: string; cause: string }[];
-  short_of_copies: unknown[];
+  short_of_copies: { squad: string; copies: number }[];
   nodes: {
     node: string;
     state: string;
     reason?: string;
     awaited?: string[];
     agents_connected?: number;
+    drained: boolean;
+    disk_full?: boolean;
+    days_left?: number;
   }[];
 }
 export interface Incident {
@@ -91,27 +125,60 @@ export interface Incident {
   found: string;
   resolved: string | null;
   summary: string;
-  acknowledged?: { who: string; at: string; note: string };
+  regions: string[];
+  open: boolean;
+  episode: number;
+  notes: Note[];
+  acknowledged?: Note;
+  missing?: Missing[];
+  explain?: { rule: string; place: string; at: string };
+}
+export interface Note {
+  who: string;
+  at: string;
+  note: string;
+}
+export interface Event {
+  agent: string;
+  seq: number;
+  t: number;
+  type: string;
+  lat?: number;
+  lon?: number;
+  kind?: string;
+  site?: string;
+  amount?: number;
+  until?: number;
 }
 export interface Piece {
   squad: string;
-  event: {
-    agent: string;
-    seq: number;
-    t: number;
-    type: string;
-    lat?: number;
-    lon?: number;
-    kind?: string;
-    amount?: number;
-  };
+  event: Event;
+  offending?: boolean;
 }
 export interface Explanation {
   verdict: Verdict;
-  blockers: (Agent & Missing & { why: string })[];
+  blockers: (Agent & Missing & { why: string; on_time?: boolean })[];
+  measure?: { text: string };
+  contradicted_by?: Verdict[];
+  expired?: unknown[];
+  evidence_expired?: boolean;
   events?: Piece[];
   agents?: (Agent & { excused: boolean; why: string })[];
   sealed?: number;
   excused?: number;
   next_offset: number | null;
+}
+
+/** What the map marks while a page is open. */
+export interface Focus {
+  /** The key of a place. */
+  place?: string;
+  /** Numbered in this order, unless `plain`. */
+  points: { agent: string; lat?: number; lon?: number }[];
+  plain?: boolean;
+  track?: { lat?: number; lon?: number }[];
+}
+export interface Page {
+  content: ComponentChildren;
+  focus?: Focus;
 }

@@ -11,7 +11,12 @@ public final class Console {
   public static final String POLICY =
       "default-src 'self'; img-src 'self' data:; base-uri 'none'; frame-ancestors 'none'";
 
-  private static final String LEAFLET = "/META-INF/resources/webjars/leaflet/1.9.4/dist/";
+  private static final String WEBJARS = "/META-INF/resources/webjars/";
+  private static final Map<String, String> LIBRARIES =
+      Map.of(
+          "leaflet.js", WEBJARS + "leaflet/1.9.4/dist/leaflet.js",
+          "leaflet.css", WEBJARS + "leaflet/1.9.4/dist/leaflet.css",
+          "preact.js", WEBJARS + "preact/10.27.2/dist/preact.module.js");
   private static final Map<String, String> TYPES =
       Map.of("html", "text/html", "js", "text/javascript", "css", "text/css");
 
@@ -26,7 +31,7 @@ public final class Console {
     }
     try (InputStream in =
         Console.class.getResourceAsStream(
-            (name.startsWith("leaflet.") ? LEAFLET : "/console/") + name)) {
+            LIBRARIES.getOrDefault(name, "/console/" + name))) {
       String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
       return in == null ? Optional.empty() : Optional.of(new Asset(type, in.readAllBytes()));
     }

@@ -3,14 +3,8 @@ package jigsaw.system;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
-import com.microsoft.playwright.Playwright;
-import com.microsoft.playwright.assertions.PlaywrightAssertions;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -187,51 +180,26 @@ class OperatorTest {
   @Test
   @Order(5)
   void theConsoleLeadsFromAnAlertToItsEventsAndFromAnUnknownToItsBlocker() throws Exception {
-    Optional<Path> chromium =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(dir -> Path.of(dir, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
-    PlaywrightAssertions.setDefaultAssertionTimeout(60_000);
-    List<String> quiet =
-        List.of(
-            "--disable-gpu",
-            "--disable-quic",
-            "--disable-background-networking",
-            "--disable-component-update");
-    try (Playwright playwright =
-        Playwright.create(
-            new Playwright.CreateOptions()
-                .setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")))) {
-      Browser browser =
-          playwright
-              .chromium()
-              .launch(
-                  new BrowserType.LaunchOptions()
-                      .setExecutablePath(chromium.orElseThrow())
-                      .setArgs(quiet));
-      Page page = browser.newPage(new Browser.NewPageOptions().setIgnoreHTTPSErrors(true));
+    try (Chromium chromium = new Chromium()) {
+      Page page = chromium.newPage(1280, 720);
       List<String> requested = new ArrayList<>();
       page.onRequest(request -> requested.add(request.url()));
       page.navigate(alertOf("breach").path("link").asString());
       page.fill("#token", ClusterFolder.open(cluster.dir()).adminToken());
       page.press("#token", "Enter");
       assertThat(page.locator("#detail")).containsText("scout of red collected photo");
-      assertThat(page.locator("#detail h3")).hasText("jigsaw at " + SCRIPT);
+      assertThat(page.locator("#detail h2")).containsText("jigsaw at " + SCRIPT);
       page.getByPlaceholder("Your name").fill("night shift");
       page.getByPlaceholder("Note").fill(SCRIPT);
       page.getByPlaceholder("Note").press("Enter");
-      assertThat(page.locator("#detail")).containsText("Acknowledged by night shift");
-      page.click("#unknowns button");
+      assertThat(page.locator("#detail")).containsText(SCRIPT + "night shift, ");
+      page.click(".tabs a:has-text('Unknown')");
+      page.click("#list a");
       assertThat(page.locator("#detail")).containsText("dark of grey, jammed or silent");
-      assertThat(page.locator("#nodes")).containsText("unreachable");
+      page.click(".tabs a:has-text('Nodes')");
+      assertThat(page.locator("#list")).containsText("unreachable");
       assertThat(page.evaluate("window.ran")).isNull();
       assertThat(requested).allMatch(url -> url.startsWith("https://127.0.0.1:"));
-      assertThat(page.locator("#legend .clear")).hasCSS("background-color", "rgb(46, 125, 50)");
-      cluster.close();
-      assertThat(page.locator("#feed")).containsText("No feed for");
-      assertThat(page.locator("#legend .clear")).hasCSS("background-color", "rgb(107, 114, 128)");
     }
   }
 

@@ -1,5 +1,7 @@
 package jigsaw.operator.explain;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import jigsaw.core.decide.Warning;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.report.Coverage;
@@ -20,7 +22,7 @@ public final class FleetPicture {
   private FleetPicture() {}
 
   /**
-   * What does not change between mission versions: the places as GeoJSON features, and the rules.
+   * What does not change between mission versions: the places as GeoJSON features, the rules and the roster.
    */
   public static ObjectNode map(Mission mission) {
     ObjectNode map =
@@ -33,18 +35,39 @@ public final class FleetPicture {
         .put("ends_ms", mission.endOf(mission.lastWindow()));
     map.put("position_error_m", mission.positionErrorM());
     ArrayNode features = map.putArray("features");
+    ArrayNode former = map.putArray("former_places");
+    // A change leaves the old rule in the list, and a later entry replaces an earlier one.
+    Map<String, ObjectNode> rules = new LinkedHashMap<>();
     for (RuleSpec rule : mission.rules()) {
-      for (PlaceSpec place : rule.places().stream().filter(one -> one.span().open()).toList()) {
-        ObjectNode feature =
-            features.addObject().put("type", "Feature").set("geometry", GeoJson.of(place.shape()));
-        feature
-            .putObject("properties")
-            .put("rule", rule.name())
-            .put("place", place.name())
-            .put("rule_type", rule.type());
+      for (PlaceSpec place : rule.places()) {
+        ObjectNode named = Json.MAPPER.createObjectNode();
+        named.put("rule", rule.name()).put("place", place.name());
+        if (place.span().open()) {
+          named.put("rule_type", rule.type()).put("limit", place.limit());
+          named.put("from_ms", place.span().fromMs());
+          ObjectNode feature = features.addObject().put("type", "Feature");
+          feature.set("geometry", GeoJson.of(place.shape())).set("properties", named);
+        } else {
+          former.add(named.put("to_ms", place.span().toMs()));
+        }
       }
+      ObjectNode terms = Json.MAPPER.createObjectNode().put("rule", rule.name());
+      terms.put("type", rule.type()).put("within_ms", rule.withinMs());
+      rule.kinds().forEach(terms.putArray("kinds")::add);
+      rules.put(rule.name(), terms);
     }
-    return map;
+    map.putArray("rules").addAll(rules.values());
+    return map.set("agents", roster(mission));
+  }
+
+  /** An agent that was enrolled again is listed once. */
+  private static ArrayNode roster(Mission mission) {
+    Map<String, ObjectNode> agents = new LinkedHashMap<>();
+    for (AgentSpec agent : mission.agents()) {
+      ObjectNode row = Json.MAPPER.createObjectNode().put("agent", agent.name());
+      agents.put(agent.name(), row.put("squad", agent.squad()).put("region", agent.region()));
+    }
+    return Json.MAPPER.createArrayNode().addAll(agents.values());
   }
 
   public static ObjectNode situation(

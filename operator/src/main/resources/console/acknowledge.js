@@ -1,0 +1,91 @@
+// The form that acknowledges an incident. A draft outlives the page, and a note is recorded once.
+
+import { ask } from "./api.js";
+import { askAgain } from "./poll.js";
+import { h } from "./preact.js";
+import { redraw } from "./redraw.js";
+import { sentence } from "./words.js";
+
+/** @import { Failure } from "./api.js" */
+/** @import { Incident } from "./types.js" */
+
+const WHO = "jigsaw-who";
+const LONGEST = 500;
+
+/** @type {Map<string, {sending?: boolean, failure?: string, recorded?: boolean}>} by incident */
+const attempts = new Map();
+
+/**
+ * The cluster counts one order's id once. So the id lasts as long as the words do, and sending them
+ * again after a lost answer adds no second note.
+ * @param {string} incident
+ * @returns {{note: string, id: string}}
+ */
+function draftOf(incident) {
+  return JSON.parse(sessionStorage.getItem(`draft ${incident}`) ?? '{"note":"","id":""}');
+}
+
+/** @param {string} incident @param {string} note */
+function keepDraft(incident, note) {
+  sessionStorage.setItem(`draft ${incident}`, JSON.stringify({ note, id: crypto.randomUUID() }));
+}
+
+/** @param {string} incident */
+async function send(incident) {
+  const { note, id } = draftOf(incident);
+  if (attempts.get(incident)?.sending || !note) return;
+  attempts.set(incident, { sending: true });
+  redraw();
+  try {
+    await ask(
+      "admin/acknowledge",
+      {},
+      { incident, id, who: localStorage.getItem(WHO), reason: note },
+    );
+    sessionStorage.removeItem(`draft ${incident}`);
+    attempts.set(incident, { recorded: true });
+    askAgain();
+  } catch (thrown) {
+    const { status, message } = /** @type {Failure} */ (thrown);
+    let failure = `It may not have been recorded: ${message}. Sending it again is safe`;
+    if (status === 403)
+      failure = "This token is read-only. Sign in with admin.token; your note is kept";
+    else if (status >= 400 && status < 500) failure = `It was not recorded: ${message}`;
+    attempts.set(incident, { failure });
+  }
+  redraw();
+}
+
+/** @param {Incident} incident */
+export function acknowledgement({ id: incident, acknowledged }) {
+  const { sending, failure, recorded } = attempts.get(incident) ?? {};
+  const { note } = draftOf(incident);
+  /** @param {string} label @param {string} value @param {(typed: string) => void} keep */
+  const box = (label, value, keep) =>
+    h("input", {
+      "aria-label": label,
+      placeholder: label,
+      value,
+      required: !recorded,
+      readOnly: sending,
+      maxLength: LONGEST,
+      onInput: ({ target }) => {
+        keep(/** @type {HTMLInputElement} */ (target).value);
+        if (recorded) attempts.delete(incident);
+      },
+    });
+  const onSubmit = (/** @type {Event} */ submitted) => {
+    submitted.preventDefault();
+    send(incident);
+  };
+  const action = failure ? "Send again" : acknowledged ? "Add note" : "Acknowledge";
+  return h(
+    "form",
+    { id: "acknowledge", onSubmit },
+    box("Note", note, (typed) => keepDraft(incident, typed)),
+    box("Your name", localStorage.getItem(WHO) ?? "", (typed) => localStorage.setItem(WHO, typed)),
+    h("button", { "aria-disabled": sending }, sending ? "Sending…" : action),
+    failure && h("p", { class: "problem", role: "alert" }, sentence(failure)),
+    recorded && h("p", { class: "hint", role: "status" }, "Recorded."),
+  );
+}

@@ -1,0 +1,67 @@
+// What the page shows is all in its address, so Back, reloading and sharing a link work.
+
+/** The fields that name what the panel shows. The others belong to the list. */
+const PANEL = [
+  "incident",
+  "rule",
+  "place",
+  "agent",
+  "squad",
+  "find",
+  "at",
+  "span",
+  "part",
+  "sheet",
+];
+
+/** @typedef {Record<string, string | number>} Fields an empty value removes its field */
+
+/** @param {string} name */
+export function field(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name) ?? "";
+}
+
+/** The present address with some fields changed. @param {Fields} changes */
+export function changed(changes) {
+  const fields = new URLSearchParams(location.hash.slice(1));
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === "") fields.delete(name);
+    else fields.set(name, String(value));
+  }
+  return `#${String(fields).replaceAll("%3A", ":")}`;
+}
+
+/** The address of something in the panel, beside the same list. @param {Fields} subject */
+export function showing(subject) {
+  return changed({ ...Object.fromEntries(PANEL.map((name) => [name, ""])), ...subject });
+}
+
+/** The address of a list, beside the same panel. @param {string} list */
+export function listing(list, only = "") {
+  return changed({ list, only, page: "" });
+}
+
+/** @param {Fields} subject */
+export function isShown(subject) {
+  return Object.entries(subject).every(([name, value]) => field(name) === String(value));
+}
+
+/** Tells one page of the panel from another, whatever time each shows. */
+export function subjectKey() {
+  return JSON.stringify(PANEL.slice(0, PANEL.indexOf("at")).map(field));
+}
+
+/** @param {number} ms */
+export function timeField(ms) {
+  return new Date(ms).toISOString().replace(".000", "");
+}
+
+/** The time that the operator chose, if any. */
+export function chosenMs() {
+  return Date.parse(field("at")) || undefined;
+}
+
+/** Counted from 0. @param {string} name */
+export function pageIn(name) {
+  return Math.max(0, (parseInt(field(name)) || 1) - 1);
+}

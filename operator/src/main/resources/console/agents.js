@@ -1,0 +1,67 @@
+// Agents as rows.
+
+import { badge } from "./parts.js";
+import { age, clock, nowMs } from "./time.js";
+import { causeWords, counted } from "./words.js";
+
+/** @import { Row } from "./parts.js" */
+/** @import { Blocker, Roll, Status } from "./types.js" */
+
+/** Worst first. @type {Record<string, string>} */
+export const AGENT_STATES = {
+  never_heard: "Never heard",
+  late: "Late",
+  lost: "Lost",
+  on_time: "On time",
+  off: "Off",
+  retired: "Retired",
+};
+
+/** @param {Roll} agent */
+export function agentBadge({ state }) {
+  const look = ["never_heard", "late"].includes(state)
+    ? "risk"
+    : state === "on_time"
+      ? "clear"
+      : "over";
+  return badge(look, AGENT_STATES[state] ?? state);
+}
+
+/** @param {Roll} agent @returns {Row} */
+export function agentRow(agent) {
+  const { agent: name, squad, state, last_contact_ms: contactMs, sealed_ms } = agent;
+  const heard = contactMs ? `heard ${age(nowMs() - contactMs)} ago, ` : "";
+  return {
+    key: name,
+    title: [agentBadge(agent), `${name} of ${squad}`],
+    text: state === "never_heard" ? agent.region : `${heard}sealed through ${clock(sealed_ms)}`,
+    subject: { agent: name },
+  };
+}
+
+/** The blockers by squad and cause, those that block the most first. @param {Status} status */
+export function chaseGroups({ blockers, problems, short_of_copies: short }) {
+  const refused = new Map(problems.map(({ agent, cause }) => [agent, cause]));
+  const unheard = new Set(short.filter(({ copies }) => copies < 2).map(({ squad }) => squad));
+  const causeOf = (/** @type {Blocker} */ { agent, squad, missing }) => {
+    const cause = missing[0]?.cause ?? "silent";
+    if (cause !== "silent") return causeWords(cause);
+    return unheard.has(squad) ? "its nodes are down" : causeWords(refused.get(agent) ?? cause);
+  };
+  const blocked = (/** @type {Blocker[]} */ group) =>
+    group.reduce((sum, { places }) => sum + places, 0);
+  return [...Map.groupBy(blockers, (blocker) => `${blocker.squad}: ${causeOf(blocker)}`)]
+    .sort(([, a], [, b]) => blocked(b) - blocked(a))
+    .map(([key, group]) => {
+      const [{ agent, squad, places }] = group;
+      const others = group.length > 1 ? `${counted(group.length, "agent")}; ` : "";
+      /** @type {Row} */
+      const row = {
+        key,
+        title: [key],
+        text: `${others}${agent} blocks ${counted(places, "place")}`,
+        subject: others ? { squad } : { agent },
+      };
+      return row;
+    });
+}

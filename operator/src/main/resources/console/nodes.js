@@ -1,0 +1,51 @@
+// The nodes' health as rows.
+
+import { badge } from "./parts.js";
+import { counted, someOf } from "./words.js";
+
+/** @import { Row } from "./parts.js" */
+/** @import { Status } from "./types.js" */
+
+/** A node that was drained is meant to be gone. @param {Status} status */
+export function downNodes({ nodes }) {
+  return nodes.filter((node) => !node.drained && (node.state !== "serving" || node.disk_full));
+}
+
+/** @param {Status} status @param {string} [own] the node that served the page @returns {Row[]} */
+export function nodeRows(status, own) {
+  const down = downNodes(status);
+  const short = status.short_of_copies.map(({ squad }) => squad);
+  return [
+    ...status.shards
+      .filter(({ available }) => !available)
+      .map(({ shard }) => ({
+        key: `shard ${shard}`,
+        title: [badge("unavailable"), `shard ${shard}`],
+        text: "its places get no verdicts until it is back",
+      })),
+    ...status.nodes.map((node) => {
+      const state = node.drained ? "drained" : node.disk_full ? "disk full" : node.state;
+      const days = node.days_left === undefined ? "" : `, disk for ${node.days_left} days`;
+      return {
+        key: `node ${node.node}`,
+        title: [
+          badge(down.includes(node) ? "risk" : node.drained ? "over" : "clear", state),
+          node.node + (node.node === own ? ", which serves this page" : ""),
+        ],
+        text:
+          node.reason ||
+          node.awaited?.join("; ") ||
+          counted(node.agents_connected ?? 0, "agent") + days,
+      };
+    }),
+    ...(short.length
+      ? [
+          {
+            key: "copies",
+            title: [`${counted(short.length, "squad")} short of copies`],
+            text: someOf(short),
+          },
+        ]
+      : []),
+  ];
+}

@@ -1,0 +1,97 @@
+// Places as rows, and the page of a rule.
+
+import { LIMITS, keyOf } from "./board.js";
+import { ruleNow } from "./header.js";
+import { answered, badge, facts, hint, section } from "./parts.js";
+import { h } from "./preact.js";
+import { pagedRows } from "./rows.js";
+import { age, clock } from "./time.js";
+import { STATES, causeWords, counted, figure, someOf } from "./words.js";
+
+/** @import { Row } from "./parts.js" */
+/** @import { Present } from "./present.js" */
+/** @import { Place } from "./types.js" */
+
+/** Those at risk first. @param {Present} now */
+export function unknownPlaces(now) {
+  return [...now.placesThatAre("risk"), ...now.placesThatAre("unknown")];
+}
+
+/** @param {Present} now @param {Place} place @returns {Row} */
+export function placeRow(now, { rule, place, latest, toMs }) {
+  const key = keyOf(rule, place);
+  const state = now.states.get(key);
+  const names = someOf(latest?.missing.map(({ agent }) => agent) ?? []);
+  let text = latest ? `through ${clock(latest.to)}` : "";
+  if (state === "risk" || state === "unknown") {
+    if (latest?.answer !== "unknown" || !names) text = "its verdict has not come yet";
+    else if (latest.evidence !== "lost") text = `waits for ${names}`;
+    else text = `${someOf(latest.missing.map(({ cause }) => causeWords(cause)))}: ${names}`;
+  } else if (state === "contradicted") {
+    text = "a Clear here was proved wrong";
+  } else if (!state && toMs < Infinity) {
+    text = `removed from ${clock(toMs)}`;
+  }
+  return rule === LIMITS
+    ? { key, title: [state && badge(state), place], text, subject: { agent: place } }
+    : {
+        key,
+        title: [state && badge(state), `${rule} at ${place}`],
+        text,
+        subject: { rule, place },
+      };
+}
+
+/** What a rule forbids, or with a limit what it forbids at one place. */
+export function ruleWords(
+  /** @type {Present} */ now,
+  /** @type {string} */ name,
+  /** @type {number | undefined} */ limit = undefined,
+) {
+  const rule = now.mission.rules.find(({ rule }) => rule === name);
+  const bound = limit === undefined ? "its limit" : figure(limit);
+  switch (rule?.type) {
+    case "collection":
+      return `A site is broken once all of ${rule.kinds.join(", ")} are collected there within ${age(rule.within_ms)}.`;
+    case "budget":
+      return `A zone is broken when emissions there reach ${bound} within ${age(rule.within_ms)}.`;
+    case "occupancy":
+      return `A cell is broken when it holds more agents than ${bound}.`;
+    default:
+      return name === LIMITS ? "Each agent must keep to its own limits in the roster." : "";
+  }
+}
+
+/** @param {Present} now @param {string} rule */
+export function rulePage(now, rule) {
+  if (!ruleWords(now, rule)) return [h("h2", null, rule), hint("The mission has no such rule.")];
+  const { state, text } = ruleNow(now, rule);
+  const places = Object.keys(STATES).flatMap((one) => now.rules.get(rule)?.get(one) ?? []);
+  return [
+    h("h2", null, rule),
+    hint(ruleWords(now, rule)),
+    h("p", null, badge(state), text),
+    section(
+      "Since the mission began",
+      answered(now.status, ({ rules }) => {
+        const sofar = rules.find((one) => one.rule === rule);
+        return facts([
+          ["Violation", counted(sofar?.violation ?? 0, "verdict")],
+          ["Contradicted", sofar?.contradicted && counted(sofar.contradicted, "verdict")],
+          ["Unknown", counted(sofar?.unknown ?? 0, "verdict")],
+          ["Evidence lost", sofar?.lost && counted(sofar.lost, "verdict")],
+          ["Clear", counted(sofar?.clear ?? 0, "verdict")],
+        ]);
+      }),
+    ),
+    section(
+      rule === LIMITS ? "Agents beyond their limits now" : "Its places, worst first",
+      pagedRows(
+        "places",
+        places,
+        (place) => placeRow(now, place),
+        now.live ? "None." : "Not known.",
+      ),
+    ),
+  ];
+}

@@ -1,0 +1,2 @@
+// The node serves this library from its own jar.
+export * from "preact";

@@ -1,0 +1,143 @@
+// What the console knows of the mission now. Every view is drawn from it.
+
+import { ask } from "./api.js";
+import { LIMITS, SHARD_AWAY, keyOf } from "./board.js";
+import { poll } from "./poll.js";
+
+/** @import { Board } from "./board.js" */
+/** @import { Answer } from "./poll.js" */
+/** @import { Agent, Incident, Place, Situation, Status } from "./types.js" */
+
+const LARGEST_PAGE = 20_000;
+
+/** The last status that had every shard. One without reads as if nothing had happened. */
+const whole = { value: /** @type {Status | undefined} */ (undefined), answeredAt: 0 };
+
+/** All of them, those that nobody has acknowledged first. */
+export function openIncidents() {
+  return poll(["open incidents"], {
+    async load() {
+      /** @type {Map<string, Incident>} */
+      const open = new Map();
+      for (let offset = 0; offset !== null; ) {
+        const page = await ask("incidents", { open: true, offset, limit: LARGEST_PAGE });
+        for (const incident of page.incidents) open.set(incident.id, incident);
+        offset = page.next_offset;
+      }
+      return [...open.values()].sort((a, b) => +!!a.acknowledged - +!!b.acknowledged);
+    },
+    pauseMs: (open) => (document.hidden ? 5000 : 1000) + 2 * open.length,
+  });
+}
+
+function health() {
+  return poll(["health"], {
+    async load() {
+      /** @type {Status} */
+      const status = await ask("cluster");
+      if (status.shards.every((shard) => shard.available))
+        Object.assign(whole, { value: status, answeredAt: performance.now() });
+      return status;
+    },
+    pauseMs: () => 4000,
+  });
+}
+
+/**
+ * A question can hang for some seconds before it fails. The feed tells sooner.
+ * @template T
+ * @param {Answer<T>} answer
+ * @param {Board} board
+ * @returns {Answer<T>}
+ */
+function whileLive({ value, answeredAt, problem: own }, board) {
+  const problem = board.problem || own;
+  return { value, answeredAt, problem, fresh: problem ? undefined : value };
+}
+
+/** @param {Board} board */
+function situation(board) {
+  return poll(["situation"], {
+    async load() {
+      /** @type {Situation} */
+      const { now_ms, agents, warnings } = await ask("situation");
+      const dueMs = board.dueBy(now_ms);
+      return {
+        agents: new Map(agents.map((agent) => [agent.agent, agent])),
+        late: agents.filter((agent) => agent.sealed_ms < dueMs),
+        warnings,
+      };
+    },
+    pauseMs: ({ agents }) => 2000 + agents.size / 2,
+  });
+}
+
+export class Present {
+  /** The state of each place that has a window due, by its key. @type {Map<string, string>} */
+  states = new Map();
+  /** Those places, by rule and then state. @type {Map<string, Map<string, Place[]>>} */
+  rules = new Map();
+
+  /** @param {Board} board */
+  constructor(board) {
+    this.board = board;
+    this.mission = board.mission;
+    this.open = whileLive(openIncidents(), board);
+    this.situation = whileLive(situation(board), board);
+    this.health = health();
+    const problem =
+      this.health.problem ||
+      (this.health.value && this.health.value !== whole.value ? SHARD_AWAY : "");
+    this.status = whileLive({ ...whole, problem }, board);
+    const contradicted = new Set(
+      this.open.value
+        ?.filter(({ kind }) => kind === "contradiction")
+        .map(({ rule = "", place = "" }) => keyOf(rule, place)),
+    );
+    const { dueMs } = board;
+    for (const [key, place] of board.heardAt ? board.places : []) {
+      const recorded = board.stateOf(place, dueMs);
+      const state = recorded !== "violation" && contradicted.has(key) ? "contradicted" : recorded;
+      if (!state) continue;
+      this.states.set(key, state);
+      const byState = this.rules.get(place.rule) ?? new Map();
+      const places = byState.get(state) ?? [];
+      places.push(place);
+      this.rules.set(place.rule, byState.set(state, places));
+    }
+  }
+
+  /** Whether a green place can be believed: an open contradiction would change its colour. */
+  get live() {
+    return this.board.live && this.open.fresh !== undefined;
+  }
+
+  /** @param {string} state */
+  placesThatAre(state) {
+    return [...this.rules.values()].flatMap((byState) => byState.get(state) ?? []);
+  }
+
+  /** How many of a rule's places, or for `limits` agents, are in each state. @param {string} rule */
+  countsOf(rule) {
+    const byState = [...(this.rules.get(rule) ?? [])];
+    const counts = new Map(byState.map(([state, places]) => [state, places.length]));
+    const fleet = this.situation.value;
+    if (rule === LIMITS && fleet && this.board.heardAt && this.begun) {
+      const isBroken = (/** @type {Agent} */ { agent }) => this.states.has(keyOf(LIMITS, agent));
+      const late = fleet.late.filter((agent) => !isBroken(agent)).length;
+      counts.set("unknown", late);
+      counts.set("clear", Math.max(0, fleet.agents.size - late - (counts.get("violation") ?? 0)));
+    }
+    return new Map([...counts].filter(([, count]) => count));
+  }
+
+  /** Whether any window is due yet. */
+  get begun() {
+    return this.board.dueMs > this.mission.starts_ms;
+  }
+
+  /** An agent's last sealed fix, as far as it is known. @param {string} name */
+  agent(name) {
+    return this.situation.value?.agents.get(name);
+  }
+}

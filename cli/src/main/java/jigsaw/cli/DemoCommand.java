@@ -1,5 +1,6 @@
 package jigsaw.cli;
 
+import java.io.Console;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import jigsaw.swarm.demo.Demo;
@@ -8,7 +9,10 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "demo",
-    description = "Starts a local cluster and a jammed, attacked fleet, and shows the verdicts.")
+    description = {
+      "Starts a local cluster and a jammed, attacked fleet, and shows the verdicts.",
+      "At a terminal, the cluster and its console then stay up until Ctrl-C."
+    })
 final class DemoCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", description = "The fleet's seed (default: 1).")
   private long seed = 1;
@@ -22,9 +26,11 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Output out = new Output();
+    Console console = System.console();
     Demo.run(
         seed,
         basePort,
+        console != null && console.isTerminal(),
         text -> {
           out.text(text);
           out.flush();

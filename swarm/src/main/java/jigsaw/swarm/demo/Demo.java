@@ -33,8 +33,9 @@ public final class Demo {
    * Runs to the mission's end and cleans up, as it also does on Ctrl-C.
    *
    * @param basePort 0 picks free ports
+   * @param stay whether the cluster and its console stay up after the end, until Ctrl-C
    */
-  public static void run(long seed, int basePort, Consumer<String> out, Consumer<String> progress)
+  public static void run(long seed, int basePort, boolean stay, Consumer<String> out, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload =
         Preset.DEMO
@@ -50,17 +51,21 @@ public final class Demo {
               .formatted(workload.agents(), DURATION_MS / 1000));
       progress.accept(
           "In another terminal, try: ./jigsaw status --cluster " + cluster.folder().path() + "\n");
-      progress.accept(
-          "The console, whose certificate is the demo's own: %s#token=%s\n"
-              .formatted(
-                  cluster.folder().placement().nodes().getFirst().consoleAddress(),
-                  cluster.folder().adminToken()));
+      String console =
+          cluster.folder().placement().nodes().getFirst().consoleAddress()
+              + "#token="
+              + cluster.folder().adminToken();
+      progress.accept("The console, whose certificate is the demo's own: " + console + "\n");
       FutureTask<PlayReport> play =
           new FutureTask<>(
               () -> Swarm.play(cluster.folder(), workload, new SwarmOptions(1, null, _ -> {})));
       Thread.ofPlatform().daemon().name("swarm").start(play);
       ClusterClient client = new ClusterClient(cluster.folder());
       narrate(client, new Narrator(mission, client, out), play);
+      if (stay) {
+        progress.accept("\nThe console stays up until Ctrl-C: " + console);
+        Thread.sleep(Long.MAX_VALUE);
+      }
     }
   }
 

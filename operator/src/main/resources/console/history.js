@@ -44,11 +44,16 @@ export function history(now, subject, atMs) {
   const runs = poll(["history", subject, scale, newest || from], {
     load: async () => ({
       from,
+      dueMs: now.board.dueMs,
       /** @type {Verdict[]} */
       runs: await records("verdicts", { ...subject, from, to, missing: false }),
     }),
     pauseMs: (last) =>
-      (last.from !== from ? 0 : subject.rollup ? 5000 : 15_000) * (scale > 1 ? 3 : 1),
+      (last.from !== from || (last.dueMs < to && last.dueMs !== now.board.dueMs)
+        ? 1000
+        : subject.rollup
+          ? 5000
+          : 15_000) * (scale > 1 ? 3 : 1),
     changedBy: ({ rule, place }) => scale === 1 && rule === subject.rule && place === subject.place,
   });
   return section(
@@ -58,7 +63,7 @@ export function history(now, subject, atMs) {
         "div",
         { class: "timeline" },
         Array.from({ length: CELLS }, (_, i) =>
-          cell(last.runs, last.from + i * cellMs, cellMs, atMs),
+          cell(last.runs, last.from + i * cellMs, cellMs, atMs, last.dueMs),
         ),
       ),
       h(
@@ -99,16 +104,20 @@ function chooseScale({ target }) {
 /**
  * Shows the worst of its windows, and leads to the first such.
  * @param {Verdict[]} runs @param {number} fromMs @param {number} cellMs @param {number} atMs
+ * @param {number} dueMs a later window is not Unknown for want of anything
  */
-function cell(runs, fromMs, cellMs, atMs) {
+function cell(runs, fromMs, cellMs, atMs, dueMs) {
   const toMs = fromMs + cellMs;
   const inside = runs.filter((run) => Date.parse(run.from) < toMs && Date.parse(run.to) > fromMs);
   // Without its blockers an Unknown does not say whether it is at risk.
-  const shade = (/** @type {Verdict} */ run) => stateOf({ ...run, at_risk: false });
-  const state = worstOf(inside.map(shade));
+  const shade = (/** @type {Verdict} */ run) =>
+    run.answer === "unknown" && Math.max(fromMs, Date.parse(run.from)) >= dueMs
+      ? "open"
+      : stateOf({ ...run, at_risk: false });
+  const state = worstOf(inside.map(shade)) ?? "open";
   const worst = inside.find((run) => shade(run) === state);
-  if (!state || !worst) return h("span", { key: fromMs });
-  const title = `${period(fromMs, toMs)} ${STATES[state]}`;
+  if (!worst) return h("span", { key: fromMs });
+  const title = `${period(fromMs, toMs)} ${STATES[state] ?? "Not due yet"}`;
   return h(
     "a",
     {

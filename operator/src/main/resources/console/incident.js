@@ -56,7 +56,7 @@ function summary(now, incident) {
   const { kind, rule = "", place = "", squad, resolved, open } = incident;
   const state = now.live ? now.states.get(keyOf(rule, place)) : "unavailable";
   return [
-    h("p", null, sentence(plainTimes(incident.summary))),
+    kind !== "breach" && h("p", null, sentence(plainTimes(incident.summary))),
     facts([
       [
         "State",

@@ -142,8 +142,8 @@ export class FleetMap {
       const quiet = ["clear", "none", "unavailable"].includes(state);
       drawn.layer.setStyle({
         color: style.getPropertyValue(`--${state === "none" ? "unavailable" : state}`),
-        weight: quiet ? 0.7 : 2,
-        fillOpacity: quiet ? 0.08 : 0.25,
+        weight: quiet ? 0.8 : state === "unknown" ? 1.3 : 2.2,
+        fillOpacity: state === "violation" || state === "contradicted" ? 0.25 : 0.06,
       });
     }
   }
@@ -211,7 +211,7 @@ export class FleetMap {
       bounds.extend([lat, lon]);
     }
     if (name !== this.drawn.name)
-      this.fit(name ? bounds : this.ground.getBounds(), name ? 0.4 : 0.05);
+      this.fit(name ? bounds : this.ground.getBounds(), name ? 0.2 : 0.05);
     Object.assign(this.drawn, { focus, name });
   }
 }

@@ -68,7 +68,7 @@ function toDo(now) {
     .filter(([count]) => count)
     .map(([count, title, text, href]) => ({
       key: title,
-      title: [h("b", { class: "count" }, figure(count)), title],
+      title: [`${title}: `, h("b", null, figure(count))],
       text,
       href,
     }));
@@ -89,7 +89,7 @@ export function overview(now) {
       h("p", null, text),
     ),
     now.begun && now.board.heardAt
-      ? hint(`The latest window that is due: ${period(dueMs - now.mission.window_ms, dueMs)} UTC.`)
+      ? hint(`Latest window due: ${period(dueMs - now.mission.window_ms, dueMs)} UTC.`)
       : null,
     rows.length > 0 &&
       section(now.live ? "Needs attention" : "Last known", h(SteadyRows, { rows, empty: "" })),

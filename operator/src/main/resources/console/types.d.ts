@@ -87,6 +87,7 @@ export interface Blocker {
   agent: string;
   squad: string;
   places: number;
+  or_more?: boolean;
   missing: Missing[];
 }
 export interface Status {

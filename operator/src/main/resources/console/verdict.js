@@ -80,7 +80,7 @@ export function verdictAt(now, rule, place, atMs, moves = false) {
 /** @param {Explained} why */
 function evidenceWords({ verdict: { answer, evidence, contradicted, broke }, lost }) {
   if (broke) return `It broke its limit: ${broke.replaceAll("_", " ")}.`;
-  if (answer === "violation") return "Durable events prove it.";
+  if (answer === "violation") return "";
   if (contradicted) return "It was published as Clear, and later events proved that wrong.";
   if (answer === "clear") return "No relevant evidence is missing.";
   if (evidence !== "lost") return "It is decided once the missing evidence arrives.";

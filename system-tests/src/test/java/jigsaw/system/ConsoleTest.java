@@ -65,6 +65,7 @@ class ConsoleTest {
 
   @Test
   @Order(1)
+  @Tag("slow")
   void aWrongTokenIsSaidToBeWrongAndTheAddressIsKept() {
     Page page = chromium.newPage(1280, 720);
     page.navigate(shift.console(0) + "#agent=d1");
@@ -78,6 +79,7 @@ class ConsoleTest {
 
   @Test
   @Order(2)
+  @Tag("slow")
   void theRollCallLeadsToTheAgentThatWasNeverHeardAndWhatItBlocks() {
     Page page = open("list=roll");
     assertThat(page.locator("#headline h2")).hasText("Evidence is missing");
@@ -185,6 +187,7 @@ class ConsoleTest {
 
   @Test
   @Order(9)
+  @Tag("slow")
   void aPlaceAnAgentAndASquadAreFoundByNameWithTheirPastOnATablet() {
     Page page = chromium.newPage(768, 1024);
     signIn(page, "");
@@ -211,6 +214,7 @@ class ConsoleTest {
 
   @Test
   @Order(10)
+  @Tag("slow")
   void aNoteWhoseAnswerWasLostCountsOnceAndEveryNoteStands() {
     String id = incidents("breach", "post-4").getFirst().path("id").asString();
     Page page = open("incident=" + id);
@@ -235,6 +239,7 @@ class ConsoleTest {
 
   @Test
   @Order(11)
+  @Tag("slow")
   void aFailedRequestIsNamedAndCanBeTriedAgain() {
     Page page = chromium.newPage(1280, 720);
     page.route("**/v1/explain*", Route::abort);

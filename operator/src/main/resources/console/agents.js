@@ -53,13 +53,13 @@ export function chaseGroups({ blockers, problems, short_of_copies: short }) {
   return [...Map.groupBy(blockers, (blocker) => `${blocker.squad}: ${causeOf(blocker)}`)]
     .sort(([, a], [, b]) => blocked(b) - blocked(a))
     .map(([key, group]) => {
-      const [{ agent, squad, places, or_more }] = group;
+      const [{ agent, squad, places, places_at_least }] = group;
       const others = group.length > 1 ? `${counted(group.length, "agent")}; ` : "";
       /** @type {Row} */
       const row = {
         key,
         title: [key],
-        text: `${others}${agent} blocks ${counted(places, "place")}${or_more ? " or more" : ""}`,
+        text: `${others}${agent} blocks ${counted(places, "place")}${places_at_least ? " or more" : ""}`,
         subject: others ? { squad } : { agent },
       };
       return row;

@@ -77,6 +77,7 @@ export interface AgentNow extends Roll {
   missing: Missing[];
   blocks: { rule: string; place: string; from: string; evidence: string }[];
   blocks_total: number;
+  places_at_least?: boolean;
 }
 export interface Situation {
   now_ms: number;
@@ -87,7 +88,7 @@ export interface Blocker {
   agent: string;
   squad: string;
   places: number;
-  or_more?: boolean;
+  places_at_least?: boolean;
   missing: Missing[];
 }
 export interface Status {

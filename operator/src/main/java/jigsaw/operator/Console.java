@@ -30,8 +30,7 @@ public final class Console {
       return Optional.empty();
     }
     try (InputStream in =
-        Console.class.getResourceAsStream(
-            LIBRARIES.getOrDefault(name, "/console/" + name))) {
+        Console.class.getResourceAsStream(LIBRARIES.getOrDefault(name, "/console/" + name))) {
       String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
       return in == null ? Optional.empty() : Optional.of(new Asset(type, in.readAllBytes()));
     }

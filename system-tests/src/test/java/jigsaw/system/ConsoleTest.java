@@ -45,8 +45,11 @@ class ConsoleTest {
     List.of("a1", "b1", "c1").forEach(name -> shift.collect(name, 1, thenMs));
     List.of("b2", "c2", "d2").forEach(name -> shift.collect(name, 2, thenMs));
     ScriptedAgent blind = shift.agent("a3");
-    shift.store(blind, blind.record(Event.blind(thenMs, Posts.outsideLatE7(3), Posts.LON_E7, thenMs + 1000)));
-    shift.store(blind, blind.record(Event.position(thenMs + 2000, Posts.outsideLatE7(3), Posts.LON_E7)));
+    shift.store(
+        blind,
+        blind.record(Event.blind(thenMs, Posts.outsideLatE7(3), Posts.LON_E7, thenMs + 1000)));
+    shift.store(
+        blind, blind.record(Event.position(thenMs + 2000, Posts.outsideLatE7(3), Posts.LON_E7)));
     shift.agents().stream().filter(agent -> !agent.name.equals("d1")).forEach(shift::seal);
   }
 

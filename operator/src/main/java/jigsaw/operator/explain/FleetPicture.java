@@ -22,7 +22,8 @@ public final class FleetPicture {
   private FleetPicture() {}
 
   /**
-   * What does not change between mission versions: the places as GeoJSON features, the rules and the roster.
+   * What does not change between mission versions: the places as GeoJSON features, the rules and
+   * the roster.
    */
   public static ObjectNode map(Mission mission) {
     ObjectNode map =

@@ -20,7 +20,7 @@ import jigsaw.files.Json;
 
 /**
  * People who watch a run: a console that is open on each node, and a webhook that takes every
- * alert. The requests and their pauses are those of the console's main.js and board.js.
+ * alert. The requests and their shortest pauses are those of the console's first page.
  */
 final class Watchers implements AutoCloseable {
   private static final long RELOAD_MS = 60_000;
@@ -30,7 +30,7 @@ final class Watchers implements AutoCloseable {
 
   private static final String ALERTS = "alerts";
   private static final List<String> EXPECTED =
-      List.of(ALERTS, "cluster", "feed", "incidents", "map", "situation", "verdicts");
+      List.of(ALERTS, "cluster", "feed", "incidents", "map", "situation", "time", "verdicts");
 
   private final ClusterClient client;
   private final HttpServer webhook;
@@ -89,12 +89,10 @@ final class Watchers implements AutoCloseable {
   private void open(int node, long atMs) {
     repeat(atMs, RELOAD_MS, () -> load(node));
     repeat(atMs, 1000, () -> read(node, "feed"));
-    repeat(atMs, 3000, () -> read(node, "situation"));
+    repeat(atMs, 3000, () -> read(node, "time"));
+    repeat(atMs, 2000 + client.mission().agents().size() / 2, () -> read(node, "situation"));
     repeat(atMs, 4000, () -> read(node, "cluster"));
-    repeat(
-        atMs,
-        1000,
-        () -> read(node, "incidents", "kind", "breach,limits,contradiction", "limit", "200"));
+    repeat(atMs, 1000, () -> read(node, "incidents", "open", "true", "limit", "20000"));
   }
 
   private void load(int node) throws IOException {

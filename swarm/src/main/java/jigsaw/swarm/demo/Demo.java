@@ -35,7 +35,8 @@ public final class Demo {
    * @param basePort 0 picks free ports
    * @param stay whether the cluster and its console stay up after the end, until Ctrl-C
    */
-  public static void run(long seed, int basePort, boolean stay, Consumer<String> out, Consumer<String> progress)
+  public static void run(
+      long seed, int basePort, boolean stay, Consumer<String> out, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload =
         Preset.DEMO

@@ -2,6 +2,7 @@ package jigsaw.cli;
 
 import java.io.Console;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import jigsaw.swarm.demo.Demo;
 import picocli.CommandLine.Command;
@@ -26,11 +27,10 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Output out = new Output();
-    Console console = System.console();
     Demo.run(
         seed,
         basePort,
-        console != null && console.isTerminal(),
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent(),
         text -> {
           out.text(text);
           out.flush();

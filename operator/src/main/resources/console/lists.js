@@ -4,7 +4,7 @@ import { changed, field, listing, pageIn } from "./address.js";
 import { AGENT_STATES, agentRow, chaseGroups } from "./agents.js";
 import { ask } from "./api.js";
 import { KINDS, incidentRow } from "./incidents.js";
-import { downNodes, nodeRows } from "./nodes.js";
+import { faultyNodes, nodeRows } from "./nodes.js";
 import { pager, unavailable } from "./parts.js";
 import { placeRow, unknownPlaces } from "./places.js";
 import { poll } from "./poll.js";
@@ -163,9 +163,9 @@ const LISTS = {
   },
   roll: { title: "Roll call", sheet: rollCall, count: (now) => now.situation.fresh?.late.length },
   nodes: {
-    title: "Nodes down",
+    title: "Node faults",
     sheet: nodes,
-    count: (now) => now.health.fresh && downNodes(now.health.fresh).length,
+    count: (now) => now.health.fresh && faultyNodes(now.health.fresh).length,
   },
 };
 
@@ -197,7 +197,8 @@ export function lists(now, cluster) {
       problem || null,
       h(SteadyRows, { key: `${name} ${only} ${page}`, rows, empty: problem ? "" : known }),
     ),
-    total !== undefined && pager(page, ROWS, total, (to) => changed({ page: to ? to + 1 : "" })),
+    Boolean(total || page) &&
+      pager(page, ROWS, total ?? 0, (to) => changed({ page: to ? to + 1 : "" })),
   ];
 }
 

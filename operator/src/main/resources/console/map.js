@@ -187,6 +187,13 @@ export class FleetMap {
     const place = this.places.get(key)?.layer.getBounds();
     const bounds = L.latLngBounds(place ? [place.getSouthWest(), place.getNorthEast()] : []);
     const line = { color: INK, weight: 1, interactive: false };
+    const outline = this.places.get(key)?.layer.toGeoJSON();
+    if (outline)
+      L.geoJSON(outline, {
+        style: { ...line, weight: 2, dashArray: "2 5", fill: false },
+        pointToLayer: (_, at) => L.circleMarker(at, { radius: 9 }),
+        interactive: false,
+      }).addTo(this.marks);
     const path = track.flatMap(({ lat, lon }) =>
       lat === undefined || lon === undefined ? [] : [L.latLng(lat, lon)],
     );

@@ -7,13 +7,13 @@ import { counted, someOf } from "./words.js";
 /** @import { Status } from "./types.js" */
 
 /** A node that was drained is meant to be gone. @param {Status} status */
-export function downNodes({ nodes }) {
+export function faultyNodes({ nodes }) {
   return nodes.filter((node) => !node.drained && (node.state !== "serving" || node.disk_full));
 }
 
 /** @param {Status} status @param {string} [own] the node that served the page @returns {Row[]} */
 export function nodeRows(status, own) {
-  const down = downNodes(status);
+  const down = faultyNodes(status);
   const short = status.short_of_copies.map(({ squad }) => squad);
   return [
     ...status.shards

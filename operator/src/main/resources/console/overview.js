@@ -4,7 +4,7 @@ import { listing } from "./address.js";
 import { chaseGroups } from "./agents.js";
 import { ruleNames, ruleNow } from "./header.js";
 import { KINDS } from "./incidents.js";
-import { downNodes } from "./nodes.js";
+import { faultyNodes } from "./nodes.js";
 import { answered, hint, section } from "./parts.js";
 import { unknownPlaces } from "./places.js";
 import { h } from "./preact.js";
@@ -36,8 +36,10 @@ function headline(now) {
   const latest = "The latest window is Clear.";
   if (open.fresh.length) return ["risk", `${counted(open.fresh.length, "incident")} open`, latest];
   if (status.fresh.blockers.length) return ["unknown", "Evidence is missing", latest];
-  const down = downNodes(status.fresh).length;
-  if (down) return ["risk", `${counted(down, "node")} down`, latest];
+  const down = faultyNodes(status.fresh).length;
+  if (down) return ["risk", `${counted(down, "node")} with a fault`, latest];
+  if (now.board.dueMs >= now.mission.ends_ms)
+    return ["unavailable", "The mission is over", "Its last window is Clear, and nothing is open."];
   return ["clear", "All clear", "Every rule holds, and nothing is open."];
 }
 
@@ -46,7 +48,7 @@ function toDo(now) {
   const open = Map.groupBy(now.open.value ?? [], ({ kind }) => kind);
   const unknown = unknownPlaces(now).length;
   const late = now.situation.value?.late.map(({ agent }) => agent) ?? [];
-  const down = now.health.value ? downNodes(now.health.value).map(({ node }) => node) : [];
+  const down = now.health.value ? faultyNodes(now.health.value).map(({ node }) => node) : [];
   /** @type {[count: number, title: string, text: string, href: string][]} */
   const items = Object.entries(KINDS).map(([kind, title]) => {
     const ofKind = open.get(kind) ?? [];
@@ -62,7 +64,7 @@ function toDo(now) {
       listing("unknown"),
     ],
     [late.length, "Agents late or never heard", someOf(late), listing("roll")],
-    [down.length, "Nodes down", someOf(down), listing("nodes")],
+    [down.length, "Nodes with a fault", someOf(down), listing("nodes")],
   );
   return items
     .filter(([count]) => count)

@@ -56,7 +56,7 @@ export function ruleWords(
     case "budget":
       return `A zone is broken when emissions there reach ${bound} within ${age(rule.within_ms)}.`;
     case "occupancy":
-      return `A cell is broken when it holds more agents than ${bound}.`;
+      return `A cell is broken when it holds more than ${limit === undefined ? "its limit of agents" : counted(limit, "agent")}.`;
     default:
       return name === LIMITS ? "Each agent must keep to its own limits in the roster." : "";
   }

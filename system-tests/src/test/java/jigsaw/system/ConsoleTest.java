@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.BoundingBox;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.log.Event;
@@ -210,8 +212,9 @@ class ConsoleTest {
     find(page, "squad-1", "Squad squad-1");
     assertThat(page.locator("#detail a.row:has-text('On time')")).hasCount(10);
 
-    assertThat(page.locator("#map").boundingBox().width).isEqualTo(768);
-    assertThat(page.locator("#map").boundingBox().height).isGreaterThan(250);
+    BoundingBox map = Objects.requireNonNull(page.locator("#map").boundingBox());
+    assertThat(map.width).isEqualTo(768);
+    assertThat(map.height).isGreaterThan(250);
     assertThat(page.evaluate("document.documentElement.scrollWidth")).isEqualTo(768);
   }
 

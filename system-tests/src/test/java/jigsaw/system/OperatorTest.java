@@ -196,7 +196,7 @@ class OperatorTest {
       page.click(".tabs a:has-text('Unknown')");
       page.click("#list a");
       assertThat(page.locator("#detail")).containsText("dark of grey, jammed or silent");
-      page.click(".tabs a:has-text('Nodes')");
+      page.click(".tabs a:has-text('Node faults')");
       assertThat(page.locator("#list")).containsText("unreachable");
       assertThat(page.evaluate("window.ran")).isNull();
       assertThat(requested).allMatch(url -> url.startsWith("https://127.0.0.1:"));

@@ -37,7 +37,7 @@ class SimulationTest {
 
   @Test
   void evidenceExpiresDuringAStormAndNothingNeededGoes() throws InterruptedException {
-    Sweep sweep = new Sweep(ChangeRun::runExpiring, 1, 3, 3);
+    Sweep sweep = new Sweep(ChangeRun::runExpiring, 1, 6, 3);
     sweep.run(2);
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.reached())

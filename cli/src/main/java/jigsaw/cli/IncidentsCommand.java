@@ -124,13 +124,7 @@ final class IncidentsCommand implements Callable<Integer> {
                   note.path("at").asString(),
                   note.path("note").asString()));
     }
-    if (incident.has("renewed")
-        && !incident.has("acknowledged")
-        && incident.path("episode").asInt() > 1) {
-      text.append(Output.DETAIL)
-          .append("it happened again at ")
-          .append(incident.path("renewed").asString());
-    }
+    
     return text.toString();
   }
 }

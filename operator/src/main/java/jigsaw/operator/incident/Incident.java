@@ -173,6 +173,9 @@ public record Incident(
           case LOST ->
               "Verdicts at risk from %s stay Unknown: %s lost evidence".formatted(since, place);
         };
+    if (course.renewedMs != 0) {
+      matter += ", and again at " + Times.format(course.renewedMs);
+    }
     List<String> agents = grounds.agents();
     if (kind == Kind.LIMITS || agents.isEmpty()) {
       return matter;

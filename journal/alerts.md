@@ -30,3 +30,41 @@ makes the same on every node.
 A small proof of a Clear would carry only a few signed fixes of each far agent. It needs a second evaluator that
 reasons across holes in a log, and we wanted each rule written once. `verify` folds whole logs instead. A Clear among 400
 agents after 40 s took 226 KB; the size grows with the mission's age, which is this design's real cost.
+
+## A short breach paged nobody
+
+Release 0.2.0 was tried against Alertmanager by counting its active alerts, and never by waiting for a page. A breach of
+19 s had resolved before `group_wait` was over, so no receiver heard of it.
+
+| option | result |
+|---|---|
+| Hold an alert for `group_wait`, 30 s | Not built. It pages only for a group's first alert. Under the default route all alerts share one group, which the heartbeat keeps alive, so the next look is `group_interval` away |
+| Ask Alertmanager whether it has notified | Its API does not say |
+| Hold for 6 minutes from delivery | Built. Against 0.25 with a route that has only a receiver, the looks came 300 s apart. An alert sent 61 s after one look was paged at the next, 239 s later |
+
+Alertmanager also merges an alert with its earlier self, and keeps the later of two ends that are both in its future. An
+end dated by a clock that is one second ahead therefore lost to the ten years of the firing alert. Ends are now dated five
+minutes back, or at the start if that is later.
+
+## Flicker, and news after an acknowledgement
+
+Waiting for a quiet spell before every "resolved" gives one incident, but delays the end of every ordinary breach. Reopening
+under the old id is prompt, but receivers drop an id and state that they have seen, so the second breach would not page. We
+built both halves: the first Clear resolves, a return within two minutes reopens with a new alert id, and only a reopened
+breach waits for quiet. Sixty windows with a Violation in every fourth are one incident and two alerts, where they were
+fifteen of each.
+
+A first design split a site's breach at the first new collection after a note. That makes ids depend on whether a node has
+heard the note yet. The book now only records *when* an incident was last renewed, which follows from the feed, and a note
+older than that has lapsed.
+
+## Dead nodes
+
+A node's death is not in the feed, so it has no id that all agree on, and each watcher sees it at another moment. An outage
+is numbered by how many ends the route has been sent, which senders already share. These alerts also have to go out when no
+shard answers, and 0.2.0 sent nothing then. Only the heartbeat stops now.
+
+## Many consoles
+
+A cache of a second would let a poll see an older state than the feed had shown. Requests are batched instead: each joins
+the next run, and runs start at most twice a second.

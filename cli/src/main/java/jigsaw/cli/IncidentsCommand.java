@@ -124,7 +124,7 @@ final class IncidentsCommand implements Callable<Integer> {
                   note.path("at").asString(),
                   note.path("note").asString()));
     }
-    
+
     return text.toString();
   }
 }

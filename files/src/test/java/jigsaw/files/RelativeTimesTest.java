@@ -1,14 +1,21 @@
 package jigsaw.files;
 
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RelativeTimesTest {
   @ParameterizedTest
-  @CsvSource({"now,7200000", "-1h,3600000", "NOW-90s,7110000", "+5m,7500000", "1970-01-01T00:00:01Z,1000", "42,42"})
+  @CsvSource({
+    "now,7200000",
+    "-1h,3600000",
+    "NOW-90s,7110000",
+    "+5m,7500000",
+    "1970-01-01T00:00:01Z,1000",
+    "42,42"
+  })
   void aTimeMayCountFromTheClock(String text, long timeMs) {
     assertThat(Times.parse(text, () -> 7_200_000)).isEqualTo(timeMs);
   }

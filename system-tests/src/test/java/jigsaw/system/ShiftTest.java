@@ -1,33 +1,34 @@
 package jigsaw.system;
 
-import org.junit.jupiter.api.AfterAll;
-import tools.jackson.databind.node.ArrayNode;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.BufferedReader;
-import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import jigsaw.files.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import org.junit.jupiter.api.MethodOrderer;
-import tools.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.Order;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
-import jigsaw.operator.proof.Verifier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.files.Json;
+import jigsaw.operator.proof.Verifier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An operator's questions from the command line, about a mission that is a minute old. */
 @Tag("slow")
@@ -137,7 +138,11 @@ class ShiftTest {
   }
 
   private static List<String> matches(String pattern, Path file) throws IOException {
-    return Pattern.compile(pattern).matcher(Files.readString(file)).results().map(found -> found.group()).toList();
+    return Pattern.compile(pattern)
+        .matcher(Files.readString(file))
+        .results()
+        .map(found -> found.group())
+        .toList();
   }
 
   private static String incident(String option, String value) throws Exception {
@@ -162,7 +167,8 @@ class ShiftTest {
         liar,b,east,48,14,1,photo radio,100
         """);
     String places = "{\"type\":\"FeatureCollection\",\"features\":[%s]}";
-    String place = "{\"type\":\"Feature\",\"id\":\"%s\",\"geometry\":{\"type\":\"%s\",\"coordinates\":%s}}";
+    String place =
+        "{\"type\":\"Feature\",\"id\":\"%s\",\"geometry\":{\"type\":\"%s\",\"coordinates\":%s}}";
     Files.writeString(
         folder.resolve("sites.geojson"),
         places.formatted(
@@ -191,7 +197,8 @@ class ShiftTest {
         folder.resolve("trace.jsonl"),
         Pattern.compile("@(\\d+)")
             .matcher(trace)
-            .replaceAll(second -> Long.toString(startsMs + 1000 * Long.parseLong(second.group(1)))));
+            .replaceAll(
+                second -> Long.toString(startsMs + 1000 * Long.parseLong(second.group(1)))));
     return Files.writeString(
         folder.resolve("mission.yaml"),
         """

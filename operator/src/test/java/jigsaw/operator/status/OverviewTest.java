@@ -1,15 +1,15 @@
 package jigsaw.operator.status;
 
-import jigsaw.core.verdict.Evidence;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import jigsaw.core.verdict.Missing;
-import org.junit.jupiter.api.Test;
-import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.query.VerdictScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.Shift;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Nothing reads as all-clear unless it is. The latest window to have ended is the tenth. */
 class OverviewTest {
@@ -48,6 +48,7 @@ class OverviewTest {
 
   private static JsonNode overview(List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
     List<VerdictScan.Page> scan = List.of(new VerdictScan.Page(verdicts, unavailable, true));
-    return new Overview(NOW, new Regions(Shift.MISSION), scan, List.of(), List.of(), null).describe("");
+    return new Overview(NOW, new Regions(Shift.MISSION), scan, List.of(), List.of(), null)
+        .describe("");
   }
 }

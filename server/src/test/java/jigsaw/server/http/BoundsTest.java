@@ -1,22 +1,22 @@
 package jigsaw.server.http;
 
-import java.util.ArrayList;
-import java.io.BufferedReader;
-import jigsaw.client.ClusterClient;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import jigsaw.core.log.Event;
-import java.io.IOException;
-import jigsaw.files.Json;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.log.Event;
+import jigsaw.files.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What keeps operators' requests from costing a node more than it has. */
 class BoundsTest {
@@ -33,7 +33,9 @@ class BoundsTest {
 
       readers.removeLast().close();
       // The node learns that a reader has gone when a heartbeat fails.
-      for (int tries = 0; tries < 300 && !opens(cluster, readers); tries++) { Thread.sleep(100); }
+      for (int tries = 0; tries < 300 && !opens(cluster, readers); tries++) {
+        Thread.sleep(100);
+      }
       assertThat(readers).hasSize(HttpApi.MAX_FEED_READERS);
     }
   }

@@ -102,6 +102,9 @@ public final class VerdictText {
     if (verdict.contradicted()) {
       return "was Clear, until an agent beyond its limits brought a piece; see its limits Violation";
     }
+    if (verdict.answer() == Answer.CLEAR && !verdict.isAllClear()) {
+      return "in question: a late piece may break it, and the evidence that would tell has expired";
+    }
     if (verdict.answer() == Answer.UNKNOWN) {
       return verdict.atRisk()
           ? "at risk: what is missing could break the rule"

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,14 @@ final class FinalityCheck {
     return before.answer() != Answer.UNKNOWN
         && (after.answer() != before.answer()
             || (before.contradicted() && !after.contradicted())
-            || (before.evidence() == Evidence.COMPLETE && after.evidence() != Evidence.COMPLETE));
+            || (before.evidence() == Evidence.COMPLETE
+                && after.evidence() != Evidence.COMPLETE
+                && !isQuestioned(after)));
+  }
+
+  private static boolean isQuestioned(Verdict verdict) {
+    return verdict.answer() == Answer.CLEAR
+        && verdict.missing().stream().anyMatch(piece -> piece.cause() == Missing.Cause.EXPIRED);
   }
 
   private static void report(

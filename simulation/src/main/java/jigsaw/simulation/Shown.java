@@ -138,6 +138,7 @@ final class Shown {
   private static boolean isOlder(Verdict verdict, Verdict other) {
     return verdict.answer() != other.answer()
         || (other.contradicted() && !verdict.contradicted())
+        || (verdict.isAllClear() && !other.isAllClear())
         || (other.settled() && !verdict.settled());
   }
 

@@ -101,11 +101,7 @@ final class ShardInbox implements Peers.Receiver {
           && (everyReplica || replica.reports.isSpeaking())
           && unanswered.size() < MOST_UNANSWERED
           && unanswered.add(question)) {
-        Scheduler.Queue queue =
-            inquiry.window() == Inquiry.RETELLING
-                ? Scheduler.Queue.SEALING
-                : Scheduler.Queue.INQUIRIES;
-        stripe.scheduler().defer(queue, () -> answer(question));
+        stripe.scheduler().defer(Scheduler.Queue.INQUIRIES, () -> answer(question));
       }
     }
   }
@@ -113,16 +109,10 @@ final class ShardInbox implements Peers.Receiver {
   private int answer(Question question) {
     unanswered.remove(question);
     SquadReplica squad = replicas.squad(question.squad());
-    // A budget's proof is sound however little of it is told. A retelling is taken as whole.
-    if (squad != null
-        && (question.inquiry().window() != Inquiry.RETELLING
-            || (squad.reconciled && squad.votes()))) {
+    // A budget's proof is sound however little of it is told.
+    if (squad != null) {
       ByteWriter testimony = new ByteWriter();
       squad.fold.testify(question.inquiry()).write(testimony);
-      if (question.inquiry().window() == Inquiry.RETELLING) {
-        // The speaker's vouch would not show whether it has told these facts a second time.
-        squad.reports.release();
-      }
       ToShard answer =
           new ToShard.Answer(stripe.index(), stripe.mission().version(), testimony.toBytes());
       byte[] message = answer.toBytes();

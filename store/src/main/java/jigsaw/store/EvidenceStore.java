@@ -59,6 +59,11 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** The numbers held, or expired. The set is live: do not change it. */
   RangeSet heldEvents(int agent);
 
+  @Override
+  default boolean holds(int agent, RangeSet numbers) {
+    return numbers.minus(heldEvents(agent)).isEmpty();
+  }
+
   /** The windows whose markers are held, or expired. The set is live: do not change it. */
   RangeSet heldWindows(int agent);
 

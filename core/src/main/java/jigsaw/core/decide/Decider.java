@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
@@ -62,15 +64,35 @@ public final class Decider {
 
   private final BitSet foreseen = new BitSet();
   private final BitSet gathering = new BitSet();
-  private final BitSet retrying = new BitSet();
+
+  /** The dockets that wait for a recall, longest first. The order decides nothing. */
+  private final Set<Integer> recalling = new LinkedHashSet<>();
+
+  private final Archive archive;
+
+  /** Whether the archive is part of the saved state. */
+  private final boolean savesArchive;
+
   private final Hints hints;
 
+  /** One that keeps its archive in memory, and saves it with its state. */
   public Decider(Rulebook rulebook, Ownership ownership) {
+    this(rulebook, ownership, new MemoryArchive(), true);
+  }
+
+  /** The archive is not saved with it. Unless it is in memory, answer {@link #recalls} from it. */
+  public Decider(Rulebook rulebook, Ownership ownership, Archive archive) {
+    this(rulebook, ownership, archive, false);
+  }
+
+  private Decider(Rulebook rulebook, Ownership ownership, Archive archive, boolean savesArchive) {
+    this.archive = archive;
+    this.savesArchive = savesArchive;
     mission = rulebook.mission();
     coverage = new FleetCoverage(rulebook);
     territory = Territory.of(rulebook, ownership);
     limits = new LimitsDocket(mission, ownership);
-    dockets = new Dockets(rulebook, ownership, coverage);
+    dockets = new Dockets(rulebook, ownership, coverage, archive);
     hints = new Hints(rulebook, dockets.all());
     agenda = new Agenda(dockets.all().size(), rulebook.roster().squadCount());
     now = Calendar.at(mission, -1);
@@ -82,15 +104,18 @@ public final class Decider {
    * must give the same ones, right or wrong.
    */
   public void decideAs(int version) {
-    decidesAs = version;
+    if (version != decidesAs) {
+      decidesAs = version;
+      dockets.allToChange().forEach(docket -> docket.decideAsFormerRelease(version < 3));
+    }
   }
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
     report.breaches().forEach(limits::accept);
     for (Doubt doubt : report.doubts()) {
-      if (doubt.cause() == Doubt.RULED_OUT) {
-        retry(doubt);
+      if (doubt.isOfKnownPiece()) {
+        question(doubt);
       } else {
         dockets.accept(doubt, limitsDuring(doubt));
       }
@@ -109,11 +134,11 @@ public final class Decider {
     return decidesAs < 3 ? career.latest() : career.loosestSince(doubt.fromMs(), doubt.anchor());
   }
 
-  /** Every tier still has the state of the latest windows, so a piece there needs no retrial. */
-  private void retry(Doubt piece) {
+  /** Every tier still has the state of the latest windows, so a piece there is simply added. */
+  private void question(Doubt piece) {
     Fix at = piece.anchor();
     if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
-      dockets.retry(piece, at);
+      dockets.question(piece, at);
     }
   }
 
@@ -124,6 +149,17 @@ public final class Decider {
 
   public void accept(Testimony testimony) {
     dockets.accept(testimony);
+  }
+
+  /** Takes a part of the answer to a recall. One that is repeated or out of order is ignored. */
+  public void accept(Recall.Part part) {
+    dockets.accept(part);
+    recalling.remove(dockets.numberOf(part.rule(), part.place()));
+  }
+
+  /** What places wait to have read from the archive, longest first. */
+  public Stream<Recall> recalls() {
+    return recalling.stream().flatMap(i -> Stream.ofNullable(dockets.get(i).recall()));
   }
 
   /**
@@ -214,7 +250,11 @@ public final class Decider {
       left -= attend(i, agenda.take(i), asVersionOne, records);
     }
     if (coverage.takeLossesChanged()) {
-      dockets.allToChange().forEach(docket -> docket.review(records));
+      dockets.finishSaving();
+      for (int i = 0; i < dockets.all().size(); i++) {
+        dockets.get(i).review(records);
+        finish(i, records);
+      }
     }
     limits.decide(now.before(fenceWindow), records);
     return records;
@@ -231,20 +271,34 @@ public final class Decider {
     docket.decide(now.before(fenceWindow), (chores & Agenda.SETTLE) != 0, limits, records);
     if ((chores & Agenda.ANNOUNCE) != 0) {
       docket.announce(now, decidesAs > 2, records);
-      if (asVersionOne) {
-        docket.forgetAsVersionOne(keptFrom);
-      } else {
-        docket.forgetBefore(keptFrom);
-      }
+      docket.passed(keptFrom, asVersionOne);
+    }
+    finish(i, records);
+    return Effort.spentOn(records.subList(earlier, records.size()));
+  }
+
+  private void finish(int i, List<Verdict> records) {
+    Docket docket = dockets.get(i);
+    Calendar fenced = now.before(fenceWindow);
+    docket.tidy(fenced);
+    for (Recall recall = docket.recall();
+        archive instanceof MemoryArchive memory && recall != null;
+        recall = docket.recall()) {
+      recall.read(memory::read).forEach(docket::accept);
+      docket.decide(fenced, false, limits, records);
+      docket.tidy(fenced);
     }
     index(i);
-    return Effort.spentOn(records.subList(earlier, records.size()));
   }
 
   private void index(int i) {
     Docket docket = dockets.get(i);
     gathering.set(i, !docket.findings().gatherings().isEmpty());
-    retrying.set(i, docket.retelling() != null);
+    if (docket.recall() != null) {
+      recalling.add(i);
+    } else if (!recalling.isEmpty()) {
+      recalling.remove(i);
+    }
     foreseen.set(i, docket.brokenFrom(now.begun()));
     agenda.setBlockingSquad(i, docket.blockingSquad());
   }
@@ -297,19 +351,13 @@ public final class Decider {
     for (int i = gathering.nextSetBit(0); i >= 0; i = gathering.nextSetBit(i + 1)) {
       dockets.get(i).findings().gatherings().forEach(open -> inquiries.add(open.inquiry()));
     }
-    // One at a time, as each makes every squad read its evidence.
-    retrying.stream()
-        .mapToObj(i -> dockets.get(i).retelling())
-        .filter(Objects::nonNull)
-        .limit(1)
-        .forEach(inquiries::add);
     return inquiries;
   }
 
   /** Whether the testimony says more than an open inquiry has from its squad. */
   public boolean needs(Testimony testimony) {
     Gathering open = gatheringFor(testimony.rule(), testimony.place(), testimony.window());
-    return testimony.window() == Inquiry.RETELLING || (open != null && open.gains(testimony));
+    return open != null && open.gains(testimony);
   }
 
   /** The squads that have not answered an open inquiry at all. */
@@ -396,6 +444,9 @@ public final class Decider {
     out.now().signed(keptFrom).varint(agenda.turn()).varint(fenceWindow).u8(decidesAs);
     coverage.write(out);
     limits.write(out.now());
+    if (savesArchive && archive instanceof MemoryArchive memory) {
+      memory.write(out.now());
+    }
     dockets.write(out, agenda.chores());
   }
 
@@ -414,6 +465,9 @@ public final class Decider {
     decidesAs = version < 3 ? version : in.u8();
     coverage.restore(in, version > 1);
     limits.restore(in);
+    if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
+      memory.restore(in);
+    }
     dockets.restore(
         in,
         version,
@@ -423,6 +477,7 @@ public final class Decider {
           dockets.get(i).endServices(now);
           index(i);
         });
+    dockets.all().forEach(docket -> docket.decideAsFormerRelease(decidesAs < 3));
     hints.anyMayBeHot();
   }
 

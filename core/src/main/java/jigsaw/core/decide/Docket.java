@@ -3,6 +3,7 @@ package jigsaw.core.decide;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -11,8 +12,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Findings.Proof;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
-import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.PlaceState;
@@ -20,6 +21,7 @@ import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Evidence;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * that blocks one window blocks all later ones until it is sealed.
  */
 final class Docket {
-  private static final int REMEMBERED_SPANS = 16;
+  /** One recall is about this many windows, or a lookback if that is longer. */
+  private static final int RECALLED_WINDOWS = 128;
 
   private final Rulebook rulebook;
   private final Mission mission;
@@ -51,14 +54,30 @@ final class Docket {
   /** The agents that the records of reserved windows name as declared lost. */
   private RangeSet namedAsLost = new RangeSet();
 
+  /** Reserved windows that are to be settled anew, once they are judged and at hand. */
+  private final RangeSet unreviewed = new RangeSet();
+
+  private final OpenQuestions questions = new OpenQuestions();
+  private final Past past;
+  private final Pager pager;
+
+  /** Set while the log of a release without an archive is replayed. */
+  private @Nullable FormerPast former;
+
+  /** Set during the one decision that follows a recall. */
+  private Past.@Nullable Results recalled;
+
   private @Nullable Blockers prepared;
-  private @Nullable Retrial retrial;
   private long settledTo;
+
+  /** Nobody blocked the windows before this one when last asked; they may wait for a recall. */
+  private long unblockedTo;
+
   private long announcedTo;
   private int blockingSquad = FleetCoverage.NO_SQUAD;
   private int likeliestSquad;
 
-  Docket(Rulebook rulebook, Rule rule, int place, FleetCoverage coverage) {
+  Docket(Rulebook rulebook, Rule rule, int place, FleetCoverage coverage, Archive archive) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.rule = rule;
@@ -68,6 +87,34 @@ final class Docket {
     this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
     this.findings = new Findings(rule, place, settledTo);
     this.announcedTo = settledTo;
+    this.past = new Past(rulebook, rule, place, archive);
+    this.pager = new Pager(rule, place, findings, lost, past);
+  }
+
+  void decideAsFormerRelease(boolean asFormer) {
+    if (asFormer && former == null) {
+      former = new FormerPast(rule, rulebook.roster().squadCount(), findings, lost);
+    } else if (!asFormer && former != null) {
+      findings.leaveFormerRelease();
+      former = null;
+    }
+  }
+
+  void accept(Fact fact) {
+    if (former == null) {
+      pager.merge(fact);
+    } else {
+      findings.mergeAsFormerly(fact);
+    }
+  }
+
+  /** What is to be read from the archive, if anything. */
+  @Nullable Recall recall() {
+    return past.recall();
+  }
+
+  void accept(Recall.Part part) {
+    past.accept(part, findings::recall);
   }
 
   Findings findings() {
@@ -91,7 +138,8 @@ final class Docket {
 
   /** The window after the last one that is Clear or broken, or 0. */
   long decidedTo() {
-    return Math.max(findings.brokenTo(), settledTo > firstWindow() ? settledTo : 0);
+    long brokenTo = Math.max(findings.brokenTo(), violations.end());
+    return Math.max(brokenTo, settledTo > firstWindow() ? settledTo : 0);
   }
 
   boolean isInForce(long window) {
@@ -125,6 +173,7 @@ final class Docket {
     if (earliestMs != Reach.NEVER) {
       long from = mission.windowOf(Math.max(earliestMs, doubt.fromMs()));
       RangeSet open = doubted(doubt, from, to);
+      pager.noteInputAt(doubt.fromMs());
       for (int i = 0; i < open.rangeCount(); i++) {
         lost.add(
             open.first(i),
@@ -154,49 +203,51 @@ final class Docket {
             Math.min(openFromMs, doubt.throughMs()));
   }
 
-  /** Asks for all that bears on the windows which a ruled-out piece could change. */
-  void retry(Doubt piece) {
-    long fromMs =
-        Math.max(
-            mission.startsMs(),
-            mission.startOf(mission.windowOf(piece.fromMs())) - rule.spec().withinMs());
-    long lastMs =
-        Math.min(
-            rule.lastAffectedMs(piece.throughMs()), Math.max(settledThroughMs(), piece.fromMs()));
-    if (rule.rememberedMs() == 0
-        || fromMs < mission.startOf(findings.keptFrom()) - rule.rememberedMs()) {
-      openRetrial().add(fromMs, mission.endOf(mission.windowOf(lastMs)));
+  /**
+   * Takes notice of a piece that its agent had ruled out. Its facts do the rest, unless the past
+   * that they would be added to is gone.
+   */
+  void question(Doubt piece) {
+    if (former != null) {
+      former.retry(piece, settledThroughMs());
+      return;
     }
-  }
-
-  private Retrial openRetrial() {
-    if (retrial == null) {
-      retrial = new Retrial(rule, place, rulebook.roster().squadCount());
+    long from = Math.max(firstWindow(), mission.windowOf(piece.fromMs()));
+    long to = Math.min(endWindow, mission.windowOf(rule.lastAffectedMs(piece.throughMs())) + 1);
+    Missing named =
+        new Missing(piece.agent(), piece.seq(), piece.seq(), piece.fromMs(), Missing.Cause.EXPIRED);
+    if (piece.cause() == Doubt.RULED_OUT) {
+      questions.raise(findings.unbroken().within(from, to - 1), named);
+      return;
     }
-    return retrial;
-  }
-
-  /** What the squads are to tell again next, if anything. */
-  @Nullable Inquiry retelling() {
-    return retrial != null && retrial.isAsking() ? retrial.inquiry() : null;
+    Fix at = Objects.requireNonNull(piece.anchor());
+    if (!rule.places().shape(place).contains(at.latE7(), at.lonE7())) {
+      return;
+    }
+    questions.raise(RangeSet.of(from, Math.min(to, settledTo) - 1), named);
+    if (Math.max(from, settledTo) < to) {
+      lost.add(Math.max(from, settledTo), to, named);
+    }
   }
 
   void accept(Testimony testimony) {
-    if (testimony.window() != Inquiry.RETELLING) {
+    if (testimony.window() != Retrial.RETELLING) {
       findings.accept(testimony);
-    } else if (retrial != null) {
-      retrial.accept(testimony, settledTo);
+    } else if (former != null) {
+      former.accept(testimony, settledTo);
     }
   }
 
   /**
-   * A reserved window has the facts of expired events already. Only a total, to which a lost
-   * agent's spool would add, must come again from a replica that has seen them.
+   * A reserved window has the facts of expired events already, and its own events are kept, from
+   * which a replica counts a total again. Release 0.2.0 did not.
    */
   private boolean isHarmlessWhereReserved(Doubt doubt) {
     return doubt.cause() == Missing.Cause.EXPIRED
         && coverage.of(doubt.agent()).sealedSeq() >= doubt.seq()
-        && !(rule.raisesInquiries() && coverage.hasLossesInSquadOf(doubt.agent()));
+        && !(former != null
+            && rule.raisesInquiries()
+            && coverage.hasLossesInSquadOf(doubt.agent()));
   }
 
   /** The windows in {@code [from, to)} whose answer the doubt can still change. */
@@ -210,8 +261,11 @@ final class Docket {
   /** Adds to {@code out} what has been decided since the last call. */
   void decide(Calendar calendar, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
     Calendar now = calendar.before(endWindow);
+    recalled = past.takeAnswer();
+    lost.setRecalled(recalled == null ? null : recalled.lost());
     long unprovedBefore = findings.firstUnproved();
-    List<Proof> proofs = findings.judge(now.foreseen());
+    List<Proof> proofs =
+        findings.judge(now.foreseen(), recalled, settledTo, window -> atHandTo(window) > window);
     for (Proof proof : proofs) {
       if (proof.from() < settledTo) {
         overturn(proof, limits, out);
@@ -220,12 +274,92 @@ final class Docket {
         violations.extend(new Proof(Math.max(proof.from(), settledTo), proof.to(), proof.events()));
       }
     }
-    if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore) {
+    if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore || unblockedTo > settledTo) {
       settle(now, out);
     }
     for (Proof proof : proofs) {
       describe(
           Math.max(proof.from(), settledTo), Math.min(proof.to(), now.begun()), true, out::add);
+    }
+    concludeReviewed(out);
+    publishQuestions(out);
+  }
+
+  /** Ends a decision: drops what is old from memory, and asks for the next that is needed back. */
+  void tidy(Calendar calendar) {
+    boolean wasRecalled = recalled != null;
+    recalled = null;
+    lost.setRecalled(null);
+    if (former != null || past.asked() != null) {
+      return;
+    }
+    Calendar now = calendar.before(endWindow);
+    long savedBefore = pager.savedTo();
+    pager.pageOut(pager.horizon(calendar), wasRecalled);
+    if (pager.savedTo() > Math.max(settledTo, savedBefore)) {
+      violations.join(
+          settledTo, savedBefore, pager.savedTo(), agent -> coverage.of(agent).sealedSeq());
+    }
+    askForPast(Math.min(findings.residentFrom(), now.foreseen()));
+  }
+
+  private void askForPast(long limit) {
+    long from = findings.nextUnjudged(0);
+    if (from < limit) {
+      long windows = Math.max(RECALLED_WINDOWS, rule.spec().withinMs() / mission.windowMs());
+      RangeSet judged = findings.takeUnjudged(from, Math.min(from + windows, limit));
+      past.ask(new Past.Slice(from, judged.max() + 1, judged));
+      return;
+    }
+    from = Math.min(findings.firstGathered(settledTo), unreviewed.nextPresent(0));
+    from = Math.min(from, questions.isEmpty() ? Long.MAX_VALUE : questions.first().from());
+    from = Math.min(from, unblockedTo > settledTo ? settledTo : Long.MAX_VALUE);
+    if (from < pager.savedTo()) {
+      past.ask(new Past.Slice(from, from + RECALLED_WINDOWS, new RangeSet()));
+    }
+  }
+
+  /** The first window from the given one on whose earlier results are not at hand. */
+  private long atHandTo(long window) {
+    if (window >= pager.savedTo()) {
+      return Long.MAX_VALUE;
+    }
+    RangeSet absent = past.windowsWithResults();
+    if (recalled != null) {
+      absent.remove(recalled.slice().from(), recalled.slice().to() - 1);
+    }
+    return absent.nextPresent(window);
+  }
+
+  /** The first window from the given one on that must be recalled before it can be settled. */
+  private long readyTo(long window) {
+    if (window >= findings.residentFrom()) {
+      return Long.MAX_VALUE;
+    }
+    Past.Slice asked = past.asked();
+    long unjudged = findings.nextUnjudged(window);
+    return Math.min(
+        Math.min(atHandTo(window), unjudged < findings.residentFrom() ? unjudged : Long.MAX_VALUE),
+        asked == null ? Long.MAX_VALUE : asked.judged().nextPresent(window));
+  }
+
+  private void publishQuestions(List<Verdict> out) {
+    while (!questions.isEmpty()) {
+      OpenQuestions.Question question = questions.first();
+      long to = Math.min(question.to(), atHandTo(question.from()));
+      if (to == question.from()) {
+        return;
+      }
+      RangeSet clear = RangeSet.of(question.from(), to - 1).minus(findings.reserved());
+      clear = findings.withoutBroken(clear).minus(lost.windows());
+      if (recalled != null) {
+        clear = clear.minus(recalled.broken()).minus(recalled.lost().windows());
+      }
+      for (int i = 0; i < clear.rangeCount(); i++) {
+        Verdict.Subject about = subject(clear.first(i), clear.last(i) + 1);
+        out.add(Verdict.questionedClear(about, List.of(question.piece())));
+      }
+      questions.advanceTo(to);
     }
   }
 
@@ -234,6 +368,7 @@ final class Docket {
     if (findings.state().endServices()) {
       findings.retractFrom(now.begun());
       violations.removeFrom(now.begun());
+      pager.saveAgain();
     }
   }
 
@@ -279,9 +414,7 @@ final class Docket {
 
   void addNeeds(Needs needs) {
     findings.addNeeds(needs);
-    if (retrial != null) {
-      needs.holdFrom(0);
-    }
+    pager.addNeeds(needs);
   }
 
   /** The Violations among the unsettled windows {@code [from, to)}, without their blockers. */
@@ -297,23 +430,16 @@ final class Docket {
     return records;
   }
 
-  void forgetBefore(long window) {
+  /** Every marker that is awaited has passed the window. */
+  void passed(long window, boolean asVersionOne) {
     prepared = null;
-    if (retrial != null && !retrial.isOverBy(window)) {
-      return;
-    }
-    retrial = null;
     // Facts keep coming for a place that has ended.
-    findings.forgetBefore(settledTo >= endWindow ? window : Math.min(window, settledTo));
-    lost.forgetBefore(
-        findings.keptFrom(), findings.reserved(), REMEMBERED_SPANS, findings::abandon);
-  }
-
-  /** What is kept shows in later records, which a replay of 0.1.0's log must not change. */
-  void forgetAsVersionOne(long window) {
-    prepared = null;
-    findings.forgetBefore(Math.min(window, settledTo));
-    lost.forgetBefore(findings.keptFrom(), findings.reserved(), 0, findings::abandon);
+    long bound = settledTo >= endWindow && !asVersionOne ? Long.MAX_VALUE : settledTo;
+    if (former == null) {
+      findings.keepFrom(Math.min(window, bound));
+    } else {
+      former.forgetBefore(window, bound, asVersionOne);
+    }
   }
 
   /** Settles anew the reserved windows for which a lost agent's evidence has been found. */
@@ -322,20 +448,45 @@ final class Docket {
     RangeSet found = namedAsLost.minus(stillLost());
     for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
       Losses losses = coverage.losses(rule, place, from);
-      long to = Math.min(reserved.nextAbsent(from), Math.min(losses.to(), nextChange(from)));
-      // A window whose total is reached waits for its proof, and is settled when that comes.
-      long unproved = violations.at(from) == null ? findings.nextBroken(from) : Long.MAX_VALUE;
-      to = Math.min(to, Math.max(unproved, from + 1));
-      if ((losses.missing().isEmpty() || !found.isEmpty()) && unproved > from) {
-        conclude(from, to, losses, out);
+      long to = Math.max(from + 1, Math.min(reserved.nextAbsent(from), losses.to()));
+      if (losses.missing().isEmpty() || !found.isEmpty()) {
+        unreviewed.add(from, to - 1);
       }
       from = reserved.nextPresent(to);
     }
     namedAsLost = namedAsLost.minus(found);
+    concludeReviewed(out);
+  }
+
+  private void concludeReviewed(List<Verdict> out) {
+    RangeSet reserved = findings.reserved();
+    for (long from = unreviewed.nextPresent(0), to;
+        from != Long.MAX_VALUE;
+        from = unreviewed.nextPresent(to)) {
+      if (!reserved.contains(from)) {
+        to = Math.min(unreviewed.nextAbsent(from), reserved.nextPresent(from));
+        unreviewed.remove(from, to - 1);
+        continue;
+      }
+      to =
+          Math.min(readyTo(from), Math.min(unreviewed.nextAbsent(from), reserved.nextAbsent(from)));
+      if (to == from) {
+        return;
+      }
+      Losses losses = coverage.losses(rule, place, from);
+      to = Math.min(to, Math.min(losses.to(), nextChange(from)));
+      // A window whose total is reached waits for its proof, and is settled when that comes.
+      long unproved = findings.nextUnproved(from);
+      to = Math.max(from + 1, Math.min(to, unproved));
+      unreviewed.remove(from, to - 1);
+      if (unproved > from) {
+        conclude(from, to, losses, out);
+      }
+    }
   }
 
   void forgetSettledRecords() {
-    findings.abandon(0, settledTo);
+    Objects.requireNonNull(former).abandon(0, settledTo);
     namedAsLost.remove(0, Integer.MAX_VALUE);
   }
 
@@ -357,10 +508,12 @@ final class Docket {
     if (blockingSquad != FleetCoverage.NO_SQUAD) {
       likeliestSquad = blockingSquad;
     }
-    while (settledTo < block.window()) {
+    unblockedTo = block.window();
+    long to = Math.min(unblockedTo, readyTo(settledTo));
+    while (settledTo < to) {
       long from = settledTo;
       Losses losses = coverage.losses(rule, place, from);
-      settledTo = Math.min(block.window(), Math.min(losses.to(), nextChange(from)));
+      settledTo = Math.min(to, Math.min(losses.to(), nextChange(from)));
       conclude(from, settledTo, losses, out);
     }
   }
@@ -377,8 +530,8 @@ final class Docket {
       losses.missing().forEach(gap -> namedAsLost.add(gap.agent(), gap.agent()));
       missing = Stream.concat(missing.stream(), losses.missing().stream()).toList();
     }
-    if (proof == null && losses.missing().isEmpty()) {
-      findings.noteUnbroken(from, to);
+    if (former != null && proof == null && losses.missing().isEmpty()) {
+      former.noteUnbroken(from, to);
     }
     if (proof != null) {
       Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
@@ -446,6 +599,9 @@ final class Docket {
   }
 
   private boolean atRisk(Verdict.Subject about, List<Missing> missing) {
+    if (about.fromMs() < mission.startOf(findings.residentFrom())) {
+      return true;
+    }
     Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
     for (Missing range : missing) {
       if (range.cause() == Missing.Cause.STRAYED
@@ -477,10 +633,13 @@ final class Docket {
     findings.write(out);
     lost.write(out);
     namedAsLost.write(out);
-    out.bool(retrial != null);
-    if (retrial != null) {
-      retrial.write(out);
+    out.bool(former != null);
+    if (former != null) {
+      former.writeRetrial(out);
     }
+    unreviewed.write(out.varint(unblockedTo));
+    questions.write(out);
+    pager.write(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -497,9 +656,16 @@ final class Docket {
     lost.restore(in);
     if (version > 1) {
       namedAsLost = RangeSet.read(in);
-      if (in.bool()) {
-        openRetrial().restore(in);
-      }
+    }
+    decideAsFormerRelease(version < 3 || in.bool());
+    if (former != null && version > 1) {
+      former.restoreRetrial(in);
+    }
+    if (version > 2) {
+      unblockedTo = in.varint();
+      unreviewed.addAll(RangeSet.read(in));
+      questions.restore(in);
+      pager.restore(in, rulebook);
     }
   }
 }

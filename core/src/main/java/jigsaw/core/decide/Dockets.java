@@ -36,7 +36,7 @@ final class Dockets {
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
-  Dockets(Rulebook rulebook, Ownership ownership, FleetCoverage coverage) {
+  Dockets(Rulebook rulebook, Ownership ownership, FleetCoverage coverage, Archive archive) {
     this.rulebook = rulebook;
     mission = rulebook.mission();
     numberOf = new int[rulebook.rules().size()][];
@@ -46,7 +46,7 @@ final class Dockets {
         boolean owned = ownership.owns(rule.index(), place);
         numberOf[rule.index()][place] = owned ? all.size() : NOT_OWNED;
         if (owned) {
-          all.add(new Docket(rulebook, rule, place, coverage));
+          all.add(new Docket(rulebook, rule, place, coverage, archive));
         }
       }
     }
@@ -95,8 +95,12 @@ final class Dockets {
 
   void accept(Fact fact) {
     if (owns(fact.rule(), fact.place())) {
-      touch(numberOf(fact.rule(), fact.place())).findings().merge(fact);
+      touch(numberOf(fact.rule(), fact.place())).accept(fact);
     }
+  }
+
+  void accept(Recall.Part part) {
+    touch(numberOf(part.rule(), part.place())).accept(part);
   }
 
   void accept(Testimony testimony) {
@@ -117,13 +121,13 @@ final class Dockets {
     forEachIn(reach, rule, number -> toChange(number).accept(doubt));
   }
 
-  /** Has the places near a piece that its agent had ruled out judged again. */
-  void retry(Doubt piece, Fix at) {
+  /** Tells the places near a piece that its agent had ruled out. */
+  void question(Doubt piece, Fix at) {
     Rule rule = rulebook.rules().get(piece.rule());
     Box near =
         Box.around(
             at.latE7(), at.lonE7(), rule.rangeM(mission.career(piece.agent()).at(at.timeMs())));
-    forEachIn(near, rule, number -> touch(number).retry(piece));
+    forEachIn(near, rule, number -> touch(number).question(piece));
   }
 
   private void forEachIn(Box box, Rule rule, IntConsumer number) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -23,14 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
 final class Findings {
-  private static final int REMEMBERED_RUNS = 64;
-
   private final Rule rule;
   private final Mission mission;
   private final int place;
   private final PlaceState state;
+  private final PlaceState.Span noteChange = this::noteChange;
+  private long changedFromMs;
 
-  /** Windows that facts have changed since they were last judged; some have not begun. */
+  /**
+   * Windows that facts have changed since they were last judged. Some have not begun, and some wait
+   * for their state to be recalled.
+   */
   private final RangeSet changed = new RangeSet();
 
   /** Windows found broken, including those whose events are still being gathered. */
@@ -38,12 +42,21 @@ final class Findings {
 
   private final NavigableMap<Long, Gathering> gatherings = new TreeMap<>();
 
-  /** Settled windows that a lost agent's spool could still decide, and whose state is kept. */
+  /** Settled windows that a lost agent's spool could still decide. */
   private final RangeSet reserved = new RangeSet();
 
-  /** The latest windows that were settled as not broken. A fact of any age may yet break one. */
+  /** Windows that a release without an archive left unbroken. Their state may be gone. */
   private final RangeSet unbroken = new RangeSet();
 
+  /** Windows of which such a release kept nothing, not even their answer. */
+  private final RangeSet abandoned = new RangeSet();
+
+  private final long firstWindow;
+
+  /** Windows from this one on can be judged from memory. */
+  private long residentFrom;
+
+  /** Earlier windows are settled, and no honest agent that is awaited can add to them. */
   private long keptFrom;
 
   /** The events prove the rule broken in each of the windows {@code [from, to)}. */
@@ -62,6 +75,7 @@ final class Findings {
     this.mission = rule.mission();
     this.place = place;
     this.state = rule.newPlaceState(place);
+    this.firstWindow = firstWindow;
     this.keptFrom = firstWindow;
   }
 
@@ -69,7 +83,58 @@ final class Findings {
     return state;
   }
 
-  void merge(Fact fact) {
+  /** Returns the first instant that the fact has changed, or {@link Long#MAX_VALUE}. */
+  long merge(Fact fact) {
+    changedFromMs = Long.MAX_VALUE;
+    state.merge(fact, noteChange);
+    return changedFromMs;
+  }
+
+  private void noteChange(long fromMs, long throughMs) {
+    if (fromMs <= throughMs) {
+      changedFromMs = Math.min(changedFromMs, fromMs);
+      long from = Math.max(firstWindow, mission.windowOf(fromMs));
+      long last = mission.windowOf(Math.min(throughMs, rule.span(place).toMs() - 1));
+      if (abandoned.intersects(from, last)) {
+        changed.addAll(RangeSet.of(from, last).minus(abandoned));
+      } else {
+        changed.add(from, last);
+      }
+    }
+  }
+
+  /** Merges a fact that has been judged before. */
+  void recall(Fact fact) {
+    state.merge(fact, (_, _) -> {});
+  }
+
+  void judgeAgain(RangeSet windows) {
+    changed.addAll(
+        windows
+            .within(firstWindow, mission.windowOf(rule.span(place).toMs() - 1))
+            .minus(abandoned));
+  }
+
+  /** The first window from the given one on that has changed since it was judged. */
+  long nextUnjudged(long window) {
+    return changed.nextPresent(window);
+  }
+
+  /** Hands over the changed windows in {@code [from, to)}, to be judged once they are recalled. */
+  RangeSet takeUnjudged(long from, long to) {
+    RangeSet taken = changed.within(from, to - 1);
+    changed.remove(from, to - 1);
+    return taken;
+  }
+
+  /** From now on nothing is forgotten. */
+  void leaveFormerRelease() {
+    unbroken.remove(keptFrom, Long.MAX_VALUE - 1);
+    abandoned.addAll(RangeSet.of(firstWindow, keptFrom - 1).minus(unbroken).minus(reserved));
+  }
+
+  /** See {@link FormerPast}. */
+  void mergeAsFormerly(Fact fact) {
     state.merge(
         fact,
         (fromMs, throughMs) -> {
@@ -101,16 +166,9 @@ final class Findings {
     broken.remove(window, Long.MAX_VALUE - 1);
   }
 
-  void noteUnbroken(long from, long to) {
-    unbroken.add(from, to - 1);
-    if (unbroken.rangeCount() > REMEMBERED_RUNS) {
-      unbroken.remove(0, unbroken.last(0));
-    }
-  }
-
-  /** Those windows, once dropped, are never judged again. */
-  void abandon(long from, long to) {
-    unbroken.remove(from, to - 1);
+  /** The live set. */
+  RangeSet unbroken() {
+    return unbroken;
   }
 
   /** The live set. */
@@ -123,9 +181,24 @@ final class Findings {
     return broken.isEmpty() ? 0 : broken.max() + 1;
   }
 
-  /** The first window from the given one on that is broken, proved or not. */
-  long nextBroken(long window) {
-    return broken.nextPresent(window);
+  /** The first window from the given one on that is broken and waits for its proof. */
+  long nextUnproved(long window) {
+    Long first = gatherings.isEmpty() ? null : gatherings.ceilingKey(window);
+    return first == null ? Long.MAX_VALUE : first;
+  }
+
+  RangeSet withoutBroken(RangeSet windows) {
+    return windows.minus(broken).minus(abandoned);
+  }
+
+  boolean isAnyBrokenBefore(long window) {
+    return broken.nextPresent(0) < window;
+  }
+
+  RangeSet takeBrokenBefore(long window) {
+    RangeSet taken = broken.within(0, window - 1);
+    broken.remove(0, window - 1);
+    return taken;
   }
 
   boolean isBroken(long window) {
@@ -143,19 +216,28 @@ final class Findings {
   /** The first window that is broken but not yet proved, and so can be neither Clear nor shown. */
   long firstUnproved() {
     // A dropped window's events may expire before they are named, which must hold up no later one.
-    Long first = gatherings.isEmpty() ? null : gatherings.ceilingKey(keptFrom);
-    return first == null ? Long.MAX_VALUE : first;
+    return nextUnproved(keptFrom);
   }
 
-  /** The new proofs for windows before {@code limit}, in order. */
-  List<Proof> judge(long limit) {
-    if (gatherings.isEmpty() && changed.nextPresent(0) >= limit) {
+  /**
+   * The new proofs, in order: of the windows in memory before {@code limit}, and of those that have
+   * just been recalled.
+   *
+   * @param atHand says for which windows before {@code settledTo} a record can be made now
+   */
+  List<Proof> judge(
+      long limit, Past.@Nullable Results recalled, long settledTo, LongPredicate atHand) {
+    if (gatherings.isEmpty() && recalled == null && changed.nextPresent(residentFrom) >= limit) {
       return List.of();
     }
     NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
-    for (long window = changed.nextPresent(0);
-        window < limit;
-        window = changed.nextPresent(window + 1)) {
+    RangeSet due = takeUnjudged(residentFrom, limit);
+    if (recalled != null) {
+      RangeSet asked = recalled.slice().judged();
+      due.addAll(asked.within(0, limit - 1).minus(recalled.broken()));
+      changed.addAll(asked.within(limit, Long.MAX_VALUE));
+    }
+    for (long window = due.nextPresent(0); window < limit; window = due.nextPresent(window + 1)) {
       PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
       if (finding != null) {
         broken.add(window, window);
@@ -167,11 +249,10 @@ final class Findings {
         }
       }
     }
-    changed.remove(0, limit - 1);
     gatherings.forEach(
         (window, gathering) -> {
-          List<EventRange> events = gathering.proof(rule.limit(place));
-          if (events != null) {
+          List<EventRange> events = proofOf(gathering, settledTo);
+          if (events != null && (window >= settledTo || atHand.test(window))) {
             proved.put(window, events);
           }
         });
@@ -179,6 +260,50 @@ final class Findings {
     return joined(proved);
   }
 
+  /** The first window whose proof is gathered, and waits only for a recall. */
+  long firstGathered(long settledTo) {
+    for (Map.Entry<Long, Gathering> entry : gatherings.headMap(settledTo).entrySet()) {
+      if (proofOf(entry.getValue(), settledTo) != null) {
+        return entry.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Where evidence was free to expire, the totals are the proof, with the events that remain. */
+  private @Nullable List<EventRange> proofOf(Gathering gathering, long settledTo) {
+    long window = gathering.inquiry().window();
+    return gathering.proof(rule.limit(place), window < settledTo && !reserved.contains(window));
+  }
+
+  void keepFrom(long window) {
+    keptFrom = Math.max(keptFrom, Math.min(window, firstUnproved()));
+  }
+
+  /** The windows at whose start the evidence that is needed begins or ends. */
+  RangeSet cuts() {
+    RangeSet cuts = RangeSet.of(keptFrom, keptFrom);
+    for (int i = 0; i < reserved.rangeCount(); i++) {
+      cuts.add(reserved.first(i), reserved.first(i));
+      cuts.add(reserved.last(i) + 1, reserved.last(i) + 1);
+    }
+    return cuts;
+  }
+
+  /** Drops from memory the state before the window, but for what lies across a cut. */
+  void dropBefore(long window, RangeSet cuts) {
+    residentFrom = window;
+    for (long from = 0, to; from < window; from = to) {
+      to = Math.min(window, cuts.nextPresent(from + 1));
+      state.forget(mission.startOf(from), mission.startOf(to));
+    }
+  }
+
+  long residentFrom() {
+    return residentFrom;
+  }
+
+  /** See {@link FormerPast}. */
   void forgetBefore(long window) {
     long from = Math.min(window, firstUnproved());
     if (from > keptFrom) {
@@ -197,6 +322,11 @@ final class Findings {
     for (int i = 0; i < reserved.rangeCount(); i++) {
       needs.keep(
           mission.startOf(reserved.first(i) - 1) - lookbackMs, mission.endOf(reserved.last(i) + 1));
+      keepPiecesAcross(reserved.first(i), needs);
+      keepPiecesAcross(reserved.last(i) + 1, needs);
+    }
+    if (changed.nextPresent(0) < residentFrom) {
+      needs.holdFrom(0);
     }
     gatherings.values().forEach(open -> needs.holdFrom(open.inquiry().fromMs()));
     long keptFromMs = mission.startOf(keptFrom);
@@ -208,7 +338,16 @@ final class Findings {
         (events, lasting) -> {
           if (lasting && keptFromMs < rule.span(place).toMs()) {
             needs.holdFrom(events.agent(), events.first());
-          } else if (!lasting && !reserved.isEmpty()) {
+          }
+        });
+  }
+
+  /** A Violation names the whole of a stay, even what came after its cell was removed. */
+  private void keepPiecesAcross(long window, Needs needs) {
+    state.forEachEarlierPiece(
+        mission.startOf(window),
+        (events, lasting) -> {
+          if (lasting) {
             needs.keep(events);
           }
         });
@@ -224,6 +363,7 @@ final class Findings {
     broken.write(out);
     reserved.write(out);
     unbroken.write(out);
+    abandoned.write(out.varint(residentFrom));
     out.list(gatherings.values(), Gathering::write);
   }
 
@@ -236,7 +376,11 @@ final class Findings {
     if (version > 1) {
       unbroken.addAll(RangeSet.read(in));
     }
-    in.list(Gathering::read)
+    if (version > 2) {
+      residentFrom = in.varint();
+      abandoned.addAll(RangeSet.read(in));
+    }
+    in.list(from -> Gathering.read(from, version))
         .forEach(gathering -> gatherings.put(gathering.inquiry().window(), gathering));
   }
 

@@ -32,16 +32,25 @@ final class Gathering {
 
   boolean gains(Testimony testimony) {
     Testimony held = bySquad.get(testimony.squad());
-    return held == null || testimony.amount() > held.amount();
+    return held == null
+        || testimony.amount() > held.amount()
+        || (testimony.amount() == held.amount() && testimony.expired() && !held.expired());
   }
 
   List<Integer> unheard() {
     return inquiry.squads().stream().filter(squad -> !bySquad.containsKey(squad)).toList();
   }
 
-  /** Events that add up to at least the limit, or null if those gathered do not yet. */
-  @Nullable List<EventRange> proof(long limit) {
-    if (bySquad.values().stream().mapToLong(Testimony::amount).reduce(0, Amounts::plus) < limit) {
+  /**
+   * Events that add up to at least the limit, or null if those gathered do not yet.
+   *
+   * @param orRemains whether less will do once all have answered and some of it has expired
+   */
+  @Nullable List<EventRange> proof(long limit, boolean orRemains) {
+    if (bySquad.values().stream().mapToLong(Testimony::amount).reduce(0, Amounts::plus) < limit
+        && !(orRemains
+            && unheard().isEmpty()
+            && bySquad.values().stream().anyMatch(Testimony::expired))) {
       return null;
     }
     return EventRange.joined(
@@ -53,9 +62,9 @@ final class Gathering {
     out.list(bySquad.values(), Testimony::write);
   }
 
-  static Gathering read(ByteReader in) {
+  static Gathering read(ByteReader in, int version) {
     Gathering gathering = new Gathering(Inquiry.read(in));
-    in.list(Testimony::read).forEach(gathering::accept);
+    in.list(from -> Testimony.read(from, version)).forEach(gathering::accept);
     return gathering;
   }
 }

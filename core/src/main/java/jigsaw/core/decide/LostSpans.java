@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
 
 /** The windows of one place that lost evidence blocks. */
 final class LostSpans {
@@ -14,6 +15,9 @@ final class LostSpans {
   private record Span(long from, long to, Missing missing) {}
 
   private final List<Span> spans = new ArrayList<>(0);
+
+  /** Spans from the archive, which count for as long as their windows are being decided. */
+  private List<Span> recalled = List.of();
 
   void add(long from, long to, Missing missing) {
     for (int i = spans.size() - 1; i >= 0; i--) {
@@ -47,6 +51,17 @@ final class LostSpans {
   }
 
   List<Missing> at(long window) {
+    if (recalled.isEmpty()) {
+      return at(spans, window);
+    }
+    // The archive may have one doubt several times.
+    LostSpans joined = new LostSpans();
+    at(recalled, window).forEach(missing -> joined.add(window, window + 1, missing));
+    at(spans, window).forEach(missing -> joined.add(window, window + 1, missing));
+    return joined.at(window);
+  }
+
+  private static List<Missing> at(List<Span> spans, long window) {
     return spans.isEmpty()
         ? List.of()
         : spans.stream()
@@ -57,6 +72,10 @@ final class LostSpans {
 
   /** The first window after the given one at which a span starts or ends. */
   long nextChange(long window) {
+    return Math.min(nextChange(spans, window), nextChange(recalled, window));
+  }
+
+  private static long nextChange(List<Span> spans, long window) {
     long next = Long.MAX_VALUE;
     for (Span span : spans) {
       if (span.to() > window) {
@@ -66,7 +85,31 @@ final class LostSpans {
     return next;
   }
 
-  /** The latest few stay, since a piece that comes late may still break their windows. */
+  void setRecalled(@Nullable LostSpans archived) {
+    recalled = archived == null ? List.of() : archived.spans;
+  }
+
+  RangeSet windows() {
+    RangeSet windows = new RangeSet();
+    spans.forEach(span -> windows.add(span.from(), span.to() - 1));
+    return windows;
+  }
+
+  boolean anyEndsBy(long window) {
+    return !spans.isEmpty() && spans.stream().anyMatch(span -> span.to() <= window);
+  }
+
+  LostSpans takeEndingBy(long window) {
+    LostSpans taken = new LostSpans();
+    spans.stream().filter(span -> span.to() <= window).forEach(taken.spans::add);
+    spans.removeIf(span -> span.to() <= window);
+    return taken;
+  }
+
+  /**
+   * For {@link FormerPast}: the latest few stay, since a piece that comes late may still break
+   * their windows.
+   */
   void forgetBefore(long window, RangeSet kept, int few, BiConsumer<Long, Long> forgotten) {
     for (int i = spans.size() - 1 - few; i >= 0; i--) {
       Span span = spans.get(i);

@@ -1,24 +1,17 @@
 package jigsaw.core.decide;
 
-import java.util.List;
-import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
-import jigsaw.core.rule.Rule;
 
-/**
- * Has the squads tell one place's past again, after a piece has come for windows whose state was
- * dropped. It asks for little at a time, so that an offender cannot hold up live checks.
- */
+/** How far release 0.2.0 had come in having the squads tell a place's past again. */
 final class Retrial {
-  private static final long SLICE_SECONDS = 30;
-  private static final int SQUADS_AT_ONCE = 8;
+  /** Stands in a testimony for the window, and its amount is then the end of what was told. */
+  static final long RETELLING = Long.MAX_VALUE;
 
-  private final Rule rule;
-  private final int place;
+  private static final long SLICE_SECONDS = 30;
+
   private final int squadCount;
   private final RangeSet owedSeconds = new RangeSet();
 
@@ -31,9 +24,7 @@ final class Retrial {
   /** Facts travel apart from testimony, so the state is kept for some windows after the last. */
   private long heardInWindow;
 
-  Retrial(Rule rule, int place, int squadCount) {
-    this.rule = rule;
-    this.place = place;
+  Retrial(int squadCount) {
     this.squadCount = squadCount;
   }
 
@@ -42,19 +33,8 @@ final class Retrial {
     takeSliceIfIdle();
   }
 
-  boolean isAsking() {
+  private boolean isAsking() {
     return !squads.isEmpty();
-  }
-
-  Inquiry inquiry() {
-    int first = (int) squads.first(0);
-    List<Integer> asked =
-        IntStream.range(first, (first / SQUADS_AT_ONCE + 1) * SQUADS_AT_ONCE)
-            .filter(squads::contains)
-            .boxed()
-            .toList();
-    return new Inquiry(
-        rule.index(), place, Inquiry.RETELLING, sliceFrom * 1000, sliceTo * 1000, asked);
   }
 
   void accept(Testimony retold, long presentWindow) {

@@ -1,15 +1,22 @@
 package jigsaw.core.decide;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Findings.Proof;
+import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
 /** One place's proved runs of windows that are not settled yet, or are reserved. */
 final class Violations {
+  /** A joined run with more ranges names each agent's events from its first to its last. */
+  private static final int MOST_RANGES = 64;
+
   private final NavigableMap<Long, Proof> byFirstWindow = new TreeMap<>();
 
   /** Joins it to the run before, if the same events prove that. */
@@ -41,8 +48,49 @@ final class Violations {
     return entry != null && entry.getValue().to() > window ? entry.getValue() : null;
   }
 
+  /** The window after the last run, or 0. */
+  long end() {
+    return byFirstWindow.isEmpty() ? 0 : byFirstWindow.lastEntry().getValue().to();
+  }
+
+  /**
+   * Joins the runs that start in {@code [from, to)} to those before them, back to {@code floor}, so
+   * that a breach which lasts for days takes the room of one.
+   *
+   * @param sealedSeq gives the number through which an agent's log has no gap
+   */
+  void join(long floor, long from, long to, IntToLongFunction sealedSeq) {
+    for (Proof next : List.copyOf(byFirstWindow.subMap(Math.min(from, to), to).values())) {
+      Proof before = at(next.from() - 1);
+      if (before != null && next.from() > floor) {
+        List<EventRange> events = new ArrayList<>(before.events());
+        events.addAll(next.events());
+        events = EventRange.joined(events);
+        remove(next);
+        put(
+            new Proof(
+                before.from(),
+                next.to(),
+                events.size() > MOST_RANGES ? bridged(events, sealedSeq) : events));
+      }
+    }
+  }
+
+  private static List<EventRange> bridged(List<EventRange> ranges, IntToLongFunction sealedSeq) {
+    List<EventRange> bridged = new ArrayList<>();
+    for (EventRange range : ranges) {
+      if (!bridged.isEmpty()
+          && bridged.getLast().agent() == range.agent()
+          && range.first() <= sealedSeq.applyAsLong(range.agent())) {
+        range = new EventRange(range.agent(), bridged.removeLast().first(), range.last());
+      }
+      bridged.add(range);
+    }
+    return bridged;
+  }
+
   boolean anyFrom(long window) {
-    return !byFirstWindow.isEmpty() && byFirstWindow.lastEntry().getValue().to() > window;
+    return end() > window;
   }
 
   /** The first window after the given one at which a run starts or ends. */

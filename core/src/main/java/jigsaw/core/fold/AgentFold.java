@@ -52,6 +52,7 @@ final class AgentFold {
   private final LimitsCheck limits;
   private final Whereabouts whereabouts;
   private final Sealer sealer;
+  private final LatePieces late;
   private final long countsFromMs;
   private final long leavesMs;
   private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
@@ -64,14 +65,15 @@ final class AgentFold {
    */
   private boolean skipping;
 
-  AgentFold(Rulebook rulebook, int agent, List<Folder> folders, EventSource source, FoldSink sink) {
+  AgentFold(Rulebook rulebook, int agent, List<Folder> folders, SquadEvents stored, FoldSink sink) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
     this.countsFromMs = mission.countsFromMs(agent);
     this.leavesMs = mission.service(agent).leavesMs();
     this.folders = folders;
-    this.source = source;
+    this.source = stored.source();
+    this.late = new LatePieces(rulebook, agent, folders, stored, sink);
     this.sink = sink;
     this.limits = new LimitsCheck(rulebook, agent, this::breached);
     this.whereabouts = new Whereabouts(rulebook, agent, sink);
@@ -162,7 +164,10 @@ final class AgentFold {
 
   /** Whether {@link #catchUp} or {@link #foldPast} has anything to do, or to try again. */
   boolean isBehind() {
-    return log.numbers().contains(sealer.nextSeq()) || hasMarkerToSeal() || owesThePast();
+    return log.numbers().contains(sealer.nextSeq())
+        || hasMarkerToSeal()
+        || owesThePast()
+        || owesTotals();
   }
 
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
@@ -175,8 +180,9 @@ final class AgentFold {
     if (batch != null) {
       acceptInOrder(batch);
     }
+    int recounted = owesTotals() ? late.recount() : 0;
     sealWaitingMarkers();
-    return batch == null ? 0 : batch.events().size();
+    return recounted + (batch == null ? 0 : batch.events().size());
   }
 
   /**
@@ -205,6 +211,10 @@ final class AgentFold {
       // An agent that is off sends nothing more that would tell a new cell of it.
       reportSealedStay();
     }
+  }
+
+  boolean owesTotals() {
+    return late.isOwed();
   }
 
   boolean owesThePast() {
@@ -269,6 +279,7 @@ final class AgentFold {
     Event before = log.edge(batch.firstSeq() - 1);
     Event after = log.edge(batch.lastSeq() + 1);
     log.add(batch);
+    late.noteFolded(batch);
     unreported = true;
     if (batch.firstSeq() == sealer.nextSeq() && sealer.rehash(source)) {
       acceptInOrder(batch);
@@ -331,8 +342,10 @@ final class AgentFold {
       sealer.accept(event);
       if (counts(event)) {
         limits.accept(event);
-        if (event.timeMs() >= leavesMs) {
-          whereabouts.announceStayUntil(event.timeMs());
+        // No marker of a retired agent proves its stays, so its next event can prove a long one.
+        Event stayedAt = event.timeMs() >= leavesMs ? whereabouts.lastCountedFix() : null;
+        if (stayedAt != null) {
+          late.noteRuledOut(stayedAt, event.timeMs());
         }
         whereabouts.accept(event);
         reportIfBehindMarker(event);
@@ -347,8 +360,10 @@ final class AgentFold {
     if (event.timeMs() < sealer.markedEndMs()) {
       reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
     }
-    if (event.timeMs() < sealer.markedEndMs() || event.timeMs() >= leavesMs) {
-      whereabouts.announceRuledOut(event, sealer.markedEndMs());
+    if (event.timeMs() < sealer.markedEndMs()
+        || event.timeMs() >= leavesMs
+        || (strayedSeq > 0 && mission.service(agent).lost())) {
+      late.noteRuledOut(event, sealer.markedEndMs());
     }
   }
 
@@ -358,6 +373,7 @@ final class AgentFold {
 
   private boolean hasMarkerToSeal() {
     return !waitingMarkers.isEmpty()
+        && !owesTotals()
         && fault != Missing.Cause.TWO_ACCOUNTS
         && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq();
   }
@@ -435,9 +451,10 @@ final class AgentFold {
     whereabouts.write(out);
     sealer.write(out);
     out.list(lookbacks, Lookback::write);
+    late.write(out);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     log.restore(in);
     windows.addAll(RangeSet.read(in));
     in.list(from -> Marker.read(agent, from))
@@ -448,5 +465,8 @@ final class AgentFold {
     whereabouts.restore(in);
     sealer.restore(in);
     lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from)));
+    if (version > 2) {
+      late.restore(in);
+    }
   }
 }

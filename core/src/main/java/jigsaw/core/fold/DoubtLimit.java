@@ -9,13 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DoubtLimit {
   private static final int MOST_EACH_SECOND = 100;
-  private static final int MOST_RULED_OUT_EACH_WINDOW = 1000;
 
   private final @Nullable Doubt[] coverByRule;
   private long second;
   private int inSecond;
-  private long window;
-  private int ruledOutInWindow;
 
   DoubtLimit(int ruleCount) {
     coverByRule = new Doubt[ruleCount];
@@ -52,15 +49,5 @@ final class DoubtLimit {
             doubt.anchor());
     coverByRule[doubt.rule()] = cover;
     return cover;
-  }
-
-  /** Whether one more ruled-out event may cost a retrial, with the log at that window. */
-  boolean admitsRuledOut(long reachedWindow) {
-    if (reachedWindow > window) {
-      window = reachedWindow;
-      ruledOutInWindow = 0;
-    }
-    ruledOutInWindow = Math.min(ruledOutInWindow + 1, MOST_RULED_OUT_EACH_WINDOW + 1);
-    return ruledOutInWindow <= MOST_RULED_OUT_EACH_WINDOW;
   }
 }

@@ -133,7 +133,7 @@ final class Lookback {
    * The number of the last event before the time, but not before its base, in a log that is whole
    * up to {@code throughSeq}.
    */
-  static long lastBefore(long sinceMs, EventSource source, int agent, long throughSeq) {
+  private static long lastBefore(long sinceMs, EventSource source, int agent, long throughSeq) {
     // Kept events lie between expired ones, where a search would lose its way.
     long before = Math.min(baseSeq(source, agent), throughSeq);
     for (long after = throughSeq + 1; after - before > 1; ) {

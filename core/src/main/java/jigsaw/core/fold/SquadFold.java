@@ -2,7 +2,6 @@ package jigsaw.core.fold;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
@@ -31,7 +30,7 @@ import jigsaw.core.spec.Service;
  * authentic, durable markers, in any order; repeats are skipped.
  */
 public final class SquadFold {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   /** Markers are due this long after their window's end. */
   private static final long MARKER_GRACE_MS = 1000;
@@ -40,7 +39,7 @@ public final class SquadFold {
 
   private final Rulebook rulebook;
   private final int squad;
-  private final EventSource source;
+  private final SquadEvents stored;
   private final FoldSink sink;
   private final List<Folder> folders;
   private final List<AgentFold> agents;
@@ -56,12 +55,14 @@ public final class SquadFold {
   public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
     this.rulebook = rulebook;
     this.squad = squad;
-    this.source = source;
+    this.stored =
+        new SquadEvents(
+            rulebook.mission(), rulebook.roster().members(squad), source, this::foldedEvents);
     this.sink = sink;
     this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
     this.agents =
         rulebook.roster().members(squad).stream()
-            .map(agent -> new AgentFold(rulebook, agent, folders, source, sink))
+            .map(agent -> new AgentFold(rulebook, agent, folders, stored, sink))
             .toList();
     this.positions = new int[2 * agents.size()];
     this.deferred = new Deferred(rulebook.roster().members(squad));
@@ -188,7 +189,6 @@ public final class SquadFold {
             Math.min(mission.windowOf(nowMs - MARKER_GRACE_MS), mission.lastWindow() + 1));
     long spareMs = Rulebook.SPARE_WINDOWS * mission.windowMs();
     long sealedMs = dueMs;
-    RangeSet owedSeconds = new RangeSet();
     for (int member : rulebook.roster().members(squad)) {
       AgentFold agent = of(member);
       // An agent that has just come back on owes no marker for the time that it was off.
@@ -196,17 +196,15 @@ public final class SquadFold {
         current(member).reportIfChanged();
       }
       Service service = mission.service(member);
-      if (agent.owesThePast()) {
-        // A total that was dropped halfway would start again from nothing.
-        sealedMs = 0;
-      } else if (service.lost() && !service.isOverBy(agent.markedEndMs())) {
-        owedSeconds.add(agent.markedEndMs() / 1000, service.leavesMs() / 1000);
-      } else if (!service.isOverBy(agent.markedEndMs())) {
+      if (!service.lost() && !service.isOverBy(agent.markedEndMs())) {
         sealedMs = Math.min(sealedMs, agent.markedEndMs());
       }
     }
-    for (Folder folder : folders) {
-      folder.forgetBefore(sealedMs - spareMs, owedSeconds);
+    // An added zone's total that was dropped halfway would start again from nothing.
+    if (agents.stream().noneMatch(AgentFold::owesThePast)) {
+      for (Folder folder : folders) {
+        folder.forgetBefore(sealedMs - spareMs);
+      }
     }
   }
 
@@ -226,7 +224,7 @@ public final class SquadFold {
   public FoldExtent extent() {
     return new FoldExtent(
         rulebook.mission().edition(),
-        agents.stream().noneMatch(AgentFold::owesThePast),
+        agents.stream().noneMatch(agent -> agent.owesThePast() || agent.owesTotals()),
         agents.stream()
             .map(
                 agent ->
@@ -237,16 +235,8 @@ public final class SquadFold {
 
   public Testimony testify(Inquiry inquiry) {
     foldDeferred();
-    if (inquiry.window() != Inquiry.RETELLING) {
-      return folders.get(inquiry.rule()).testify(inquiry, new Folded());
-    }
-    Retelling retelling = new Retelling(rulebook, squad, source, sink, inquiry);
-    rulebook
-        .roster()
-        .members(squad)
-        .forEach(agent -> retelling.tell(foldedEvents(agent), coverage(agent)));
-    return new Testimony(
-        inquiry.rule(), inquiry.place(), inquiry.window(), squad, inquiry.toMs(), List.of());
+    Testimony testimony = folders.get(inquiry.rule()).testify(inquiry, stored);
+    return inquiry.fromMs() <= stored.expiredThroughMs() ? testimony.ofWhatRemains() : testimony;
   }
 
   /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */
@@ -295,7 +285,7 @@ public final class SquadFold {
     List<Folder> savedFolders = folders.subList(0, in.index(folders.size() + 1));
     List<AgentFold> savedAgents = agents.subList(0, in.index(agents.size() + 1));
     savedFolders.forEach(folder -> folder.restore(in, version));
-    savedAgents.forEach(agent -> agent.restore(in));
+    savedAgents.forEach(agent -> agent.restore(in, version));
     if (edition < rulebook.mission().edition()) {
       savedAgents.forEach(agent -> agent.followFrom(edition));
     }
@@ -335,28 +325,5 @@ public final class SquadFold {
 
   private AgentFold of(int agent) {
     return agents.get(rulebook.roster().slotOf(agent));
-  }
-
-  private final class Folded implements Folder.FoldedEvents {
-    @Override
-    public RangeSet of(int agent) {
-      return foldedEvents(agent);
-    }
-
-    @Override
-    public void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
-      for (int agent : rulebook.roster().members(squad)) {
-        source.scan(
-            agent,
-            Math.max(fromMs, rulebook.mission().countsFromMs(agent)),
-            toMs,
-            stored -> {
-              RangeSet folded = of(agent).within(stored.firstSeq(), stored.lastSeq());
-              for (int i = 0; i < folded.rangeCount(); i++) {
-                batches.accept(stored.slice(folded.first(i), folded.last(i)));
-              }
-            });
-      }
-    }
   }
 }

@@ -153,19 +153,9 @@ final class Whereabouts {
     }
   }
 
-  /** Tells the shards of a ruled-out event, whose stay lasted at least until that time. */
-  void announceRuledOut(Event event, long staysUntilMs) {
-    if (limit()
-        .admitsRuledOut(rulebook.mission().windowOf(Math.max(event.timeMs(), staysUntilMs)))) {
-      Retelling.announce(rulebook, agent, event, staysUntilMs, sink);
-    }
-  }
-
-  /** No marker of a retired agent proves its stays, so its next event can prove a long one. */
-  void announceStayUntil(long untilMs) {
-    if (lastFix != null && lastFix.timeMs() >= countsFromMs) {
-      announceRuledOut(lastFix, untilMs);
-    }
+  /** The last fix that counts. */
+  @Nullable Event lastCountedFix() {
+    return lastFix != null && lastFix.timeMs() >= countsFromMs ? lastFix : null;
   }
 
   private DoubtLimit limit() {

@@ -15,6 +15,11 @@ public interface EventSource {
   /** At least the agent's stored events with times in {@code [fromMs, toMs)}, each once. */
   void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches);
 
+  /** Whether each of these events is stored or has expired, and none awaits its repair. */
+  default boolean holds(int agent, RangeSet numbers) {
+    return true;
+  }
+
   /** Where the agent's log begins, or null if none of it has expired. */
   default @Nullable Base base(int agent) {
     return null;

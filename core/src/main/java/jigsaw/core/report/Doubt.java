@@ -27,6 +27,14 @@ public record Doubt(
    */
   public static final Missing.Cause RULED_OUT = Missing.Cause.TWO_ACCOUNTS;
 
+  /**
+   * Whether it is about a known piece. With the cause {@code EXPIRED}, the total that the piece
+   * adds to could not be counted again.
+   */
+  public boolean isOfKnownPiece() {
+    return cause == RULED_OUT || (cause == Missing.Cause.EXPIRED && anchor != null);
+  }
+
   public void write(ByteWriter out) {
     out.varint(rule)
         .varint(agent)

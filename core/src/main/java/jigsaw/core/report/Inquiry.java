@@ -7,12 +7,6 @@ import jigsaw.core.bytes.ByteWriter;
 /** Asks squads which events make up their totals for a place in {@code [fromMs, toMs)}. */
 public record Inquiry(
     int rule, int place, long window, long fromMs, long toMs, List<Integer> squads) {
-  /**
-   * In place of a window: the squads are to report all their facts for that place and time again.
-   * Their testimony then has {@code toMs} as its amount, and no events.
-   */
-  public static final long RETELLING = Long.MAX_VALUE;
-
   /** The same question for other squads. */
   public Inquiry to(List<Integer> others) {
     return new Inquiry(rule, place, window, fromMs, toMs, others);

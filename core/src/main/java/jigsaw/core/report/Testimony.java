@@ -8,20 +8,51 @@ import jigsaw.core.verdict.EventRange;
 /**
  * One squad's answer to the inquiry about a rule, place and window: events that add up to the
  * amount.
+ *
+ * @param expired whether some of the squad's evidence of that time may have expired
  */
 public record Testimony(
-    int rule, int place, long window, int squad, long amount, List<EventRange> events) {
+    int rule,
+    int place,
+    long window,
+    int squad,
+    long amount,
+    List<EventRange> events,
+    boolean expired) {
+  private static final int VERSION = 3;
+
+  public Testimony(
+      int rule, int place, long window, int squad, long amount, List<EventRange> events) {
+    this(rule, place, window, squad, amount, events, false);
+  }
+
+  public Testimony ofWhatRemains() {
+    return new Testimony(rule, place, window, squad, amount, events, true);
+  }
+
   public void write(ByteWriter out) {
     out.varint(rule)
         .varint(place)
         .varint(window)
         .varint(squad)
         .varint(amount)
-        .list(events, EventRange::write);
+        .list(events, EventRange::write)
+        .bool(expired);
   }
 
   public static Testimony read(ByteReader in) {
+    return read(in, VERSION);
+  }
+
+  /** Reads it from a shard's log or state of that version. */
+  public static Testimony read(ByteReader in, int version) {
     return new Testimony(
-        in.index(), in.index(), in.varint(), in.index(), in.varint(), in.list(EventRange::read));
+        in.index(),
+        in.index(),
+        in.varint(),
+        in.index(),
+        in.varint(),
+        in.list(EventRange::read),
+        version > 2 && in.bool());
   }
 }

@@ -141,14 +141,18 @@ public final class Cutter {
     if (!isFollowedByAFix()) {
       reached.landmarks().forEach(landmark -> nameable.add(landmark.seq(), landmark.seq()));
     }
+    long earlierMs =
+        from.landmarks().isEmpty() ? Long.MAX_VALUE : from.landmarks().getLast().timeMs();
     for (Step step : steps) {
       if (step.isIdle()) {
         continue;
       }
       EventRange own = step.events();
+      // The event that follows a kept time ends the stay that a Violation there would name.
       boolean stays =
-          needs.keeps(own, step.firstMs(), step.lastMs())
+          needs.keeps(own, Math.min(earlierMs, step.firstMs()), step.lastMs())
               || nameable.intersects(own.first(), own.last());
+      earlierMs = step.lastMs();
       // The last marker after a kept event proves how long the agent stayed there.
       if (step.afterWindow() >= 0 && (stays || events.contains(own.first() - 1))) {
         windows.add(step.afterWindow(), step.afterWindow());

@@ -41,8 +41,14 @@ public interface Folder {
   /** Events up to this time have been passed over. Those that are still stored can be read. */
   default void skippedThrough(long timeMs) {}
 
-  /** No more events before this time will come, except in the seconds that lost agents owe. */
-  default void forgetBefore(long timeMs, RangeSet owedSeconds) {}
+  /** No more events before this time are awaited. Later state may go too, if there is much. */
+  default void forgetBefore(long timeMs) {}
+
+  /**
+   * Adds the seconds of those events whose facts depend on earlier events that have been forgotten.
+   * A new folder gives them, from all the squad's events of those seconds.
+   */
+  default void addUncounted(EventBatch batch, RangeSet seconds) {}
 
   default void write(ByteWriter out) {}
 

@@ -49,6 +49,11 @@ public record Verdict(
     return of(about, Answer.CLEAR, Evidence.COMPLETE, List.of(), List.of(), false, contradicted);
   }
 
+  /** A Clear that a late piece may break, where too little evidence is left to tell. */
+  public static Verdict questionedClear(Subject about, List<Missing> missing) {
+    return of(about, Answer.CLEAR, Evidence.LOST, List.of(), missing, false, false);
+  }
+
   public static Verdict unknown(
       Subject about, Evidence evidence, List<Missing> missing, boolean atRisk) {
     return of(about, Answer.UNKNOWN, evidence, List.of(), missing, atRisk, false);
@@ -83,6 +88,11 @@ public record Verdict(
 
   public Subject subject() {
     return new Subject(rule, place, fromMs, toMs);
+  }
+
+  /** Whether it is a Clear that is neither contradicted nor in question. */
+  public boolean isAllClear() {
+    return answer == Answer.CLEAR && evidence == Evidence.COMPLETE && !contradicted;
   }
 
   public boolean settled() {

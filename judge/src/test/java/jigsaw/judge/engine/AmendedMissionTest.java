@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.MemoryArchive;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.DigestChain;
@@ -49,7 +50,8 @@ class AmendedMissionTest implements EventSource {
       Field.mission(Field.agent("a", 0), Field.agent("b", 0)).endingAt(Mission.NO_END);
   private Mission mission = first;
   private SquadFold fold = new SquadFold(new Rulebook(mission), 0, this, outbox);
-  private Decider decider = new Decider(new Rulebook(mission), Ownership.ALL);
+  private final MemoryArchive archive = new MemoryArchive();
+  private Decider decider = new Decider(new Rulebook(mission), Ownership.ALL, archive);
 
   @Test
   void anAddedZoneIsNotClearBeforeItsPastIsFoldedAndCountsThatOnceAcrossARestart() {
@@ -193,7 +195,7 @@ class AmendedMissionTest implements EventSource {
     ByteWriter state = saved();
     mission = MissionCodec.decode(MissionCodec.encode(amendment.mission()));
     fold = new SquadFold(new Rulebook(mission), 0, this, outbox);
-    decider = new Decider(new Rulebook(mission), Ownership.ALL);
+    decider = new Decider(new Rulebook(mission), Ownership.ALL, archive);
     ByteReader in = new ByteReader(state.toBytes());
     fold.restore(in);
     decider.restore(in);

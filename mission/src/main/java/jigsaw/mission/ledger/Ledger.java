@@ -1,6 +1,7 @@
 package jigsaw.mission.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -8,18 +9,25 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.decide.Archive;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Disk;
 
 /**
- * A shard's records, in the order decided. The file's bytes depend only on the records appended, so
- * every member has the same file and a replay after a restart rewrites it unchanged.
+ * A shard's records, in the order decided, and between them its archive of old state. The file's
+ * bytes depend only on the records appended, so every member has the same file and a replay after a
+ * restart rewrites it unchanged.
  *
  * <p>Call it on the shard's loop. A read that needs the disk is returned as a task for a worker; it
  * sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
  */
-public final class Ledger {
+public final class Ledger implements Archive {
+  /** The first byte of the payload of a block that holds a page of the archive. */
+  private static final int ARCHIVED = 0x31;
+
+  private static final int USUAL_ARCHIVED_BYTES = 1024;
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int PAGE_BYTES = 512 << 10;
   private static final int PAGE_RECORDS = 8192;
@@ -30,6 +38,7 @@ public final class Ledger {
   private final PositionIndex positions = new PositionIndex();
   private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
   private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
+  private final List<Block> unwritten = new ArrayList<>();
   private long recentBytes;
   private Extent extent = Extent.EMPTY;
   private long records;
@@ -58,10 +67,6 @@ public final class Ledger {
 
   /** Writes without a sync: the Raft log can decide the records again until the next snapshot. */
   public void append(List<Verdict> decided, long decidedMs) {
-    if (decided.isEmpty()) {
-      return;
-    }
-    List<Block> blocks = new ArrayList<>();
     Iterator<Verdict> next = decided.iterator();
     while (next.hasNext()) {
       RecordCodec packed = new RecordCodec();
@@ -72,7 +77,7 @@ public final class Ledger {
       positions.note(records, extent.bytes());
       records = block.endPosition();
       keepRecent(block);
-      extend(Block.at(extent.bytes(), block.payload()), blocks);
+      extend(Block.at(extent.bytes(), block.payload()));
     }
     for (Verdict verdict : decided) {
       if (verdict.settled()) {
@@ -81,11 +86,28 @@ public final class Ledger {
         PlaceHistory history = histories.computeIfAbsent(key, _ -> new PlaceHistory());
         history.add(verdict);
         if (history.isFull()) {
-          extend(history.spill(extent.bytes()), blocks);
+          extend(history.spill(extent.bytes()));
         }
       }
     }
-    file.write(blocks);
+    if (!unwritten.isEmpty()) {
+      file.write(unwritten);
+      unwritten.clear();
+    }
+  }
+
+  @Override
+  public long append(byte[] page) {
+    long offset = extent.bytes();
+    extend(Block.at(offset, new ByteWriter(page.length + 1).u8(ARCHIVED).raw(page).toBytes()));
+    return offset;
+  }
+
+  /** Reads a page that was appended before the last {@link #append(List, long)}, on any thread. */
+  public byte[] archived(long address) {
+    byte[] payload = file.require(address, USUAL_ARCHIVED_BYTES).getFirst().payload();
+    new ByteReader(payload).version(ARCHIVED, "a page of a shard's archive");
+    return Arrays.copyOfRange(payload, 1, payload.length);
   }
 
   /**
@@ -175,8 +197,8 @@ public final class Ledger {
     return extent;
   }
 
-  private void extend(Block block, List<Block> blocks) {
-    blocks.add(block);
+  private void extend(Block block) {
+    unwritten.add(block);
     extent = extent.plus(block);
   }
 

@@ -72,7 +72,7 @@ final class RollupSweep {
 
   void add(Verdict verdict) {
     Verdict.Subject about = verdict.subject();
-    count(about, Count.CLEAR, verdict.answer() == Answer.CLEAR && !verdict.contradicted());
+    count(about, Count.CLEAR, verdict.isAllClear());
     count(about, Count.SETTLED, verdict.settled() && verdict.broke() == null);
     count(about, Count.VIOLATION, verdict.answer() == Answer.VIOLATION);
     count(about, Count.OPEN, !verdict.settled());

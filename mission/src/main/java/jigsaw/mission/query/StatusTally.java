@@ -86,7 +86,7 @@ final class StatusTally implements Summary<MissionStatus> {
       rule.violation += windows(verdict.fromMs(), verdict.toMs());
     } else if (verdict.contradicted()) {
       rule.contradicted += windows(verdict.fromMs(), verdict.toMs());
-    } else if (verdict.answer() == Answer.CLEAR) {
+    } else if (verdict.isAllClear()) {
       rule.clear += ended;
     } else {
       rule.unknown += ended;

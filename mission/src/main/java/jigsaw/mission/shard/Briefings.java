@@ -109,9 +109,7 @@ final class Briefings {
 
   private Asked askFirst(Inquiry inquiry, long nowNanos) {
     boolean leisurely =
-        inquiry.window() != Inquiry.RETELLING
-            && state.edition().rules().mission().startOf(inquiry.window())
-                > state.timeMs() + LEISURE_MS;
+        state.edition().rules().mission().startOf(inquiry.window()) > state.timeMs() + LEISURE_MS;
     send(inquiry, !leisurely && inquiry.squads().size() <= MOST_SQUADS_ASKED_THRICE);
     long waitNanos = leisurely ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS;
     return new Asked(nowNanos + waitNanos, waitNanos);

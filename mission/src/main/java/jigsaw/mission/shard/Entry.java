@@ -4,13 +4,18 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.Recall;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.wire.report.StreamPosition;
 
 /** One entry of a shard's log: its input since the last one, then a decision at this time. */
-record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonies) {
+record Entry(
+    long timeMs,
+    List<StreamReport> reports,
+    List<Testimony> testimonies,
+    List<Recall.Part> recalled) {
   static final int FIRST_FORMAT = 1;
 
   /** An entry says by its format how it is decided. */
@@ -65,6 +70,7 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
         .varint(timeMs)
         .list(reports, StreamReport::write)
         .list(testimonies, Testimony::write)
+        .list(recalled, Recall.Part::write)
         .toBytes();
   }
 
@@ -74,6 +80,7 @@ record Entry(long timeMs, List<StreamReport> reports, List<Testimony> testimonie
     return new Entry(
         in.varint(),
         in.list(from -> StreamReport.read(format, rules, from)),
-        in.list(Testimony::read));
+        in.list(from -> Testimony.read(from, format)),
+        format < 3 ? List.of() : in.list(Recall.Part::read));
   }
 }

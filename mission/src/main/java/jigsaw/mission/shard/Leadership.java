@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import jigsaw.consensus.Group;
+import jigsaw.core.decide.Recall;
 import jigsaw.core.report.Testimony;
 import jigsaw.host.Loop;
 import jigsaw.host.WallClock;
@@ -44,6 +45,7 @@ final class Leadership {
   private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
   private final Deque<Witnessed> testimonies = new ArrayDeque<>();
   private final Triage triage;
+  private final Recalls recalls;
   private long reportBytes;
   private long testimonyBytes;
   private int entriesInFlight;
@@ -63,6 +65,7 @@ final class Leadership {
       ShardState state,
       WallClock clock,
       Stripes stripes,
+      Recalls.Reader archive,
       Runnable onFailure) {
     this.group = group;
     this.loop = group.loop();
@@ -74,6 +77,7 @@ final class Leadership {
     this.term = self.term();
     this.input = new InputReader(state);
     this.triage = new Triage(state);
+    this.recalls = new Recalls(state, loop, archive, this::considerSoon);
     this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
     this.briefings = new Briefings(self, state, stripes, loop.monotonicNanos());
     loop.execute(this::wake);
@@ -159,7 +163,7 @@ final class Leadership {
       boolean timeIsDue =
           nowMs >= dueMs
               && (entriesInFlight == 0 ? nowMs > state.timeMs() : proposedTimeMs < dueMs);
-      if (!pressed && !overdue && !timeIsDue && testimonies.isEmpty()) {
+      if (!pressed && !overdue && !timeIsDue && testimonies.isEmpty() && !recalls.hasParts()) {
         return;
       }
       propose(nowMs);
@@ -184,6 +188,7 @@ final class Leadership {
       bytes += next.bytes();
       reportBytes -= next.bytes();
     }
+    List<Recall.Part> recalled = recalls.takeParts();
     overdue = !reports.isEmpty();
     pressed = false;
     if (linger != null) {
@@ -193,7 +198,8 @@ final class Leadership {
     entriesInFlight++;
     proposedTimeMs = nowMs;
     group.propose(
-        new Entry(nowMs, news, witnessed).toBytes(), committed -> onOutcome(committed, taken));
+        new Entry(nowMs, news, witnessed, recalled).toBytes(),
+        committed -> onOutcome(committed, taken));
   }
 
   private void onOutcome(boolean committed, List<Intake.Waiting> taken) {
@@ -207,6 +213,7 @@ final class Leadership {
     entriesInFlight--;
     taken.forEach(waiting -> triage.committed(waiting.report().report()));
     briefings.update(loop.monotonicNanos());
+    recalls.update();
     intake.onCommitted(taken);
     consider();
     if (state.decider().nextDueMs() < alarmForMs) {
@@ -222,6 +229,7 @@ final class Leadership {
   private void wake() {
     if (!ended) {
       briefings.update(loop.monotonicNanos());
+      recalls.update();
       consider();
       setAlarm();
     }

@@ -36,6 +36,7 @@ public final class ShardMember implements StateMachine {
   private final Stripes stripes;
   private final ShardState state;
   private final LedgerRepair repair;
+  private final Recalls.Reader archive;
   private final WallClock clock;
   private final QueryServer queries;
   private @Nullable Leadership leadership;
@@ -78,6 +79,7 @@ public final class ShardMember implements StateMachine {
     repair =
         new LedgerRepair(
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
+    archive = new Recalls.Reader(ledger, repair, host.newWorker("archive-" + shard));
     clock = host.clock();
     queries =
         new QueryServer(
@@ -191,7 +193,7 @@ public final class ShardMember implements StateMachine {
     }
     if (leading && leadership == null) {
       FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
-      leadership = new Leadership(self, group, state, clock, stripes, this::endLeadership);
+      leadership = new Leadership(self, group, state, clock, stripes, archive, this::endLeadership);
     }
   }
 

@@ -110,7 +110,8 @@ final class ShardState implements ShardView {
 
   private Decider newDecider() {
     Placement placement = edition.placement();
-    return new Decider(edition.rules(), (rule, place) -> placement.shardOf(rule, place) == shard);
+    return new Decider(
+        edition.rules(), (rule, place) -> placement.shardOf(rule, place) == shard, ledger);
   }
 
   @Override
@@ -157,6 +158,7 @@ final class ShardState implements ShardView {
     show.run();
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
+    entry.recalled().forEach(decider::accept);
     ledger.append(
         encoded[0] == Entry.FIRST_FORMAT
             ? decider.decideSomeAsVersionOne(timeMs)

@@ -58,7 +58,7 @@ class ParserFuzzTest {
     Testimony testimony =
         new Testimony(
             1, 0, rules.mission().firstWindow(), 0, 500, List.of(new EventRange(0, 2, 2)));
-    return new Entry(World.START_MS + 5000, List.of(report), List.of(testimony));
+    return new Entry(World.START_MS + 5000, List.of(report), List.of(testimony), List.of());
   }
 
   @Test

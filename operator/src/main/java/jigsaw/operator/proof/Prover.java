@@ -40,7 +40,7 @@ public final class Prover {
     Mission mission = cluster.mission();
     for (Verdict run : runs) {
       if (run.answer() == Answer.UNKNOWN
-          || run.contradicted()
+          || (run.answer() == Answer.CLEAR && !run.isAllClear())
           || run.broke() == Limit.TWO_ACCOUNTS) {
         throw new RefusedException(
             "only a Clear that stands, or a Violation that signed logs show, can be proved, and not this:\n"

@@ -190,7 +190,8 @@ public record Overview(
   private static State stateOf(Answer answer, Evidence evidence, boolean contradicted) {
     return switch (answer) {
       case VIOLATION -> State.VIOLATION;
-      case CLEAR -> contradicted ? State.CONTRADICTED : State.CLEAR;
+      case CLEAR ->
+          contradicted ? State.CONTRADICTED : evidence == Evidence.LOST ? State.LOST : State.CLEAR;
       case UNKNOWN -> evidence == Evidence.LOST ? State.LOST : State.UNKNOWN;
     };
   }

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
@@ -25,12 +26,18 @@ final class EmissionFolder implements Folder {
   private static final long LATENESS_SECONDS = 30;
   private static final long MOST_BACKLOG_SECONDS = 600;
 
+  /** Over an hour of one zone, for a squad with a dark agent. Older totals are counted again. */
+  private static final int MOST_TALLIES = 4096;
+
   private final BudgetRule rule;
   private final int squad;
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
   private final List<Tallies.Tally> raised = new ArrayList<>();
   private long latestSecond;
+
+  /** The totals of earlier seconds have been dropped, or were never counted here. */
+  private long wholeFromSecond;
 
   EmissionFolder(BudgetRule rule, int squad, FoldSink sink) {
     this.rule = rule;
@@ -106,21 +113,36 @@ final class EmissionFolder implements Folder {
   @Override
   public void skippedThrough(long timeMs) {
     tallies.forgetEventsBefore(timeMs / 1000 + 1);
+    wholeFromSecond = Math.max(wholeFromSecond, timeMs / 1000 + 1);
   }
 
   @Override
-  public void forgetBefore(long timeMs, RangeSet owedSeconds) {
+  public void addUncounted(EventBatch batch, RangeSet seconds) {
+    for (Event event : batch.events()) {
+      if (event.timeMs() < wholeFromSecond * 1000
+          && event.type() == EventType.EMIT
+          && rule.zonesOf(event).length > 0) {
+        seconds.add(event.timeMs() / 1000, event.timeMs() / 1000);
+      }
+    }
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
     long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
     // A backlog may still break any window that is not sealed, and reading it back stalls the
     // stripe.
     long openSecond = Math.clamp(timeMs / 1000, latestSecond - MOST_BACKLOG_SECONDS, latestSecond);
     tallies.forgetEventsBefore(openSecond - keptSeconds);
-    tallies.forgetBefore(timeMs / 1000, owedSeconds);
+    long overSecond = Math.max(timeMs / 1000, tallies.startOfLatest(MOST_TALLIES));
+    wholeFromSecond = Math.max(wholeFromSecond, Math.min(overSecond, tallies.eventsFromSecond()));
+    tallies.forgetBefore(wholeFromSecond);
   }
 
   @Override
   public void write(ByteWriter out) {
     tallies.write(out.varint(latestSecond));
+    out.varint(wholeFromSecond);
   }
 
   @Override
@@ -135,5 +157,6 @@ final class EmissionFolder implements Folder {
     } else {
       tallies.restoreEvents(in);
     }
+    wholeFromSecond = version < 3 ? tallies.eventsFromSecond() : in.varint();
   }
 }

@@ -125,14 +125,26 @@ final class Tallies {
     }
   }
 
-  /** Drops earlier seconds, except those that are owed and those whose events are still known. */
-  void forgetBefore(long second, RangeSet owed) {
-    RangeSet over = RangeSet.of(0, Math.max(0, Math.min(second, eventsFromSecond)) - 1).minus(owed);
-    int before = tallies.size();
-    for (int i = 0; i < over.rangeCount(); i++) {
-      tallies.subMap(key(over.first(i), 0), key(over.last(i) + 1, 0)).clear();
-    }
-    if (tallies.size() < before) {
+  long eventsFromSecond() {
+    return eventsFromSecond;
+  }
+
+  /** The second from which there are at most so many tallies. */
+  long startOfLatest(int count) {
+    return tallies.size() <= count
+        ? 0
+        : tallies.values().stream()
+                .skip(tallies.size() - count - 1L)
+                .findFirst()
+                .orElseThrow()
+                .second
+            + 1;
+  }
+
+  void forgetBefore(long second) {
+    Map<Long, Tally> over = tallies.headMap(key(second, 0));
+    if (!over.isEmpty()) {
+      over.clear();
       Arrays.fill(recent, null);
     }
   }

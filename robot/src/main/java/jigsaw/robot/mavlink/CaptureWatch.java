@@ -64,7 +64,7 @@ final class CaptureWatch {
     if (last != null && frame.sequence() != last.sequence) {
       boolean whole =
           last.sequence == NO_SEQUENCE
-              ? sentMs == startedMs
+              ? sentMs <= startedMs
               : frame.follows(last.sequence) && sentMs - last.accountedMs <= MAX_HOLD_MS;
       if (!whole) {
         hold(Imagery.doubt(last.accountedMs, sentMs));

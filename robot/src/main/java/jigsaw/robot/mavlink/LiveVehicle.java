@@ -55,11 +55,12 @@ public final class LiveVehicle {
     }
     long vehicleNowMs = latestMs + quietMs;
     long horizonMs = vehicleNowMs - (watch.isWatching() ? CAPTURE_DELAY_MS : REORDER_MS);
+    long stepMs = quietMs > MAX_STALL_MS ? CaptureWatch.MAX_HOLD_MS : STEP_MS;
     long limitMs =
         watch.isWatching() ? vehicle.awaitedMs() : Math.min(latestMs, vehicle.awaitedMs());
     return watch.release(
         quietMs > MAX_STALL_MS ? vehicleNowMs : latestMs,
-        Math.min(Math.floorDiv(horizonMs, STEP_MS) * STEP_MS, limitMs));
+        Math.min(Math.floorDiv(horizonMs, stepMs) * stepMs, limitMs));
   }
 
   /** All that is still held when the feed ends. */

@@ -14,32 +14,25 @@ import jigsaw.core.log.EventType;
 final class LoggedVehicle {
   private static final long SETTLE_MS = 60_000;
 
-  private final String kind;
   private final Timeline timeline = new Timeline(SETTLE_MS);
-  private final List<DatedFrame> frames = new ArrayList<>();
+  private final Vehicle vehicle;
+  private final CaptureWatch watch;
+  private final List<Event> events = new ArrayList<>();
+  private final List<Event> doubts = new ArrayList<>();
 
-  LoggedVehicle(String kind) {
-    this.kind = kind;
+  LoggedVehicle(String kind, long firstMs) {
+    vehicle = new Vehicle(kind, firstMs);
+    watch = new CaptureWatch(Set.of(), true, firstMs);
   }
 
   void hear(Frame frame, long arrivalMs) {
     timeline.hear(frame, arrivalMs);
-    frames.addAll(timeline.take(arrivalMs));
+    timeline.take(arrivalMs).forEach(this::take);
   }
 
   /** Its events in time order, once the log has ended. */
   List<Event> track() {
-    frames.addAll(timeline.finish());
-    long firstMs = frames.getFirst().timeMs();
-    Vehicle vehicle = new Vehicle(kind, firstMs);
-    CaptureWatch watch = new CaptureWatch(Set.of(), true, firstMs);
-    List<Event> events = new ArrayList<>();
-    List<Event> doubts = new ArrayList<>();
-    for (DatedFrame dated : frames) {
-      events.addAll(vehicle.eventsOf(dated));
-      watch.hear(dated.frame(), dated.timeMs());
-      doubts.addAll(watch.release(dated.timeMs(), dated.timeMs()));
-    }
+    timeline.finish().forEach(this::take);
     events.addAll(vehicle.stopWaiting());
     if (events.stream().anyMatch(event -> event.type() != EventType.POSITION)) {
       doubts.removeIf(doubt -> vehicle.counts().wouldShowALossIn(doubt.timeMs(), doubt.value()));
@@ -47,5 +40,11 @@ final class LoggedVehicle {
     }
     events.sort(Comparator.comparingLong(Event::timeMs));
     return events;
+  }
+
+  private void take(DatedFrame dated) {
+    events.addAll(vehicle.eventsOf(dated));
+    watch.hear(dated.frame(), dated.timeMs());
+    doubts.addAll(watch.release(dated.timeMs(), dated.timeMs()));
   }
 }

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
 
 /** A vehicle's last ten minutes of positions, which place its captures and check their times. */
 final class RecentTrack {
@@ -17,6 +18,9 @@ final class RecentTrack {
 
   /** How far a capture's place may lie from the track at its time. */
   private static final double AGREEMENT_M = 15;
+
+  /** Further back, a survey may have passed the same place before. */
+  private static final long SEARCHED_MS = 15_000;
 
   private final NavigableMap<Long, Event> positions = new TreeMap<>();
 
@@ -31,8 +35,21 @@ final class RecentTrack {
 
   /** The position between the fixes on either side. It has no fix if they are lacking. */
   Event at(long timeMs) {
-    Map.Entry<Long, Event> before = positions.floorEntry(timeMs);
-    Map.Entry<Long, Event> after = positions.ceilingEntry(timeMs);
+    return along(positions.floorEntry(timeMs), positions.ceilingEntry(timeMs), timeMs);
+  }
+
+  /** The same, and just after the last fix where its last leg leads. */
+  private Event expectedAt(long timeMs) {
+    if (positions.isEmpty() || reaches(timeMs) || timeMs - positions.lastKey() > MAX_STEP_MS) {
+      return at(timeMs);
+    }
+    return along(positions.lowerEntry(positions.lastKey()), positions.lastEntry(), timeMs);
+  }
+
+  private static Event along(
+      Map.@Nullable Entry<Long, Event> before,
+      Map.@Nullable Entry<Long, Event> after,
+      long timeMs) {
     if (before == null
         || after == null
         || !before.getValue().hasFix()
@@ -52,20 +69,23 @@ final class RecentTrack {
 
   /**
    * When the vehicle was at a capture's place: the first of these times that fits the track, else
-   * the time of the nearest fix if that fits, else the first of them.
+   * the time of the nearest recent fix if that fits, else the first of them.
    */
   long timeAt(Event place, List<Long> timesMs) {
     if (!place.hasFix()) {
       return timesMs.getFirst();
     }
     for (long timeMs : timesMs) {
-      Event then =
-          reaches(timeMs) || positions.isEmpty() ? at(timeMs) : positions.lastEntry().getValue();
+      Event then = expectedAt(timeMs);
       if (!then.hasFix() || distanceM(then, place) <= AGREEMENT_M) {
         return timeMs;
       }
     }
-    return positions.descendingMap().values().stream()
+    return positions
+        .tailMap(timesMs.getLast() - SEARCHED_MS, true)
+        .descendingMap()
+        .values()
+        .stream()
         .filter(fix -> fix.hasFix() && distanceM(fix, place) <= AGREEMENT_M)
         .min(Comparator.comparingDouble(fix -> distanceM(fix, place)))
         .map(Event::timeMs)

@@ -51,7 +51,7 @@ public final class Tlog implements AutoCloseable {
         long timeMs = entry.timeMs();
         progress.accept(timeMs);
         vehicles
-            .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind))
+            .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind, timeMs))
             .hear(entry.frame(), timeMs);
       }
     }

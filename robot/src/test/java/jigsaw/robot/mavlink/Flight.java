@@ -81,7 +81,7 @@ final class Flight {
   }
 
   static List<Event> logged(List<Packet> packets) {
-    LoggedVehicle vehicle = new LoggedVehicle("imagery");
+    LoggedVehicle vehicle = new LoggedVehicle("imagery", packets.getFirst().arrivalMs);
     packets.forEach(
         packet -> vehicle.hear(Frame.decode(packet.bytes, true).orElseThrow(), packet.arrivalMs));
     return vehicle.track();

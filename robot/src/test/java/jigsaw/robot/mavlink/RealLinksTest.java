@@ -145,6 +145,15 @@ class RealLinksTest {
   }
 
   @Test
+  void aPictureBetweenRareFixesKeepsItsTime() throws IOException {
+    for (long ms = 0; ms < 20_000; ms += 1400) {
+      flight.send(ms, AUTOPILOT, Flight.position(BOOT_MS + ms, ms));
+    }
+    flight.send(8300, AUTOPILOT, captured(0, 8300));
+    assertThat(collects()).containsExactly(8300L);
+  }
+
+  @Test
   void aReportThatIsTooLateToKeepItsTimeIsDoubtThatReachesItsPlace() throws IOException {
     flight.positions(0, 40_000).send(20_000, AUTOPILOT, captured(0, 10_000));
     List<Event> events = hear(List::of);

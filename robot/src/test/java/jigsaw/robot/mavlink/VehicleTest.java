@@ -84,7 +84,7 @@ class VehicleTest {
 
   @Test
   void aLogDoubtsPacketsLostAfterItsLastCapture() throws IOException {
-    LoggedVehicle logged = new LoggedVehicle("imagery");
+    LoggedVehicle logged = new LoggedVehicle("imagery", 0);
     for (int sequence = 0; sequence < 20; sequence++) {
       if (sequence != 3 && sequence != 15) {
         logged.hear(

@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import java.util.List;
+import java.util.Objects;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;
@@ -30,6 +31,12 @@ public final class Agent {
   /** A timer this long at most notices a clock that steps. */
   private static final long CLOCK_CHECK_MS = 2000;
 
+  /** While the cluster's time is not known, it is asked for this often. */
+  private static final long ASK_TIME_MS = 250;
+
+  /** A line that is not in the log yet is synced within this. */
+  private static final long STAGED_SYNC_MS = 230;
+
   private final GroupParts group;
   private final AgentLog log;
   private final String name;
@@ -37,6 +44,9 @@ public final class Agent {
   private final Uplink uplink;
   private final Batcher batcher;
   private final Recorder recorder;
+  private final Feeds feeds;
+  private final @Nullable Timekeeper timekeeper;
+  private final Alarm stagedAlarm;
   private final Notary notary;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
@@ -62,13 +72,26 @@ public final class Agent {
             Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
-    uplink = new Uplink(group.loop(), group.random(), group.rulebook(), log, route, new Answers());
+    uplink =
+        new Uplink(
+            group.loop(),
+            group.random(),
+            group.rulebook(),
+            log,
+            route,
+            group::presentMs,
+            new Answers());
     ToAgent.Moved recalled = group.tidings().whereIs(squad);
     if (recalled != null) {
       uplink.recall(recalled);
     }
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
+    feeds = new Feeds(group, log, recorder);
+    RobotClock clock = group.robotClock();
+    timekeeper =
+        clock == null ? null : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
+    stagedAlarm = new Alarm(group.loop(), () -> group.spool().whenSynced(false, () -> {}));
     notary = new Notary(group, log, member.key(), name, batcher::add);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
@@ -86,8 +109,8 @@ public final class Agent {
   }
 
   /**
-   * Numbers and spools an event. Its time is kept unless that is ahead of the clock, or behind the
-   * last event or marker; then it gets the nearest time that is allowed.
+   * Numbers and spools an event of a trace, whose time is on the group's clock. A time ahead of
+   * that, or behind the last event or marker, becomes the nearest one that is allowed.
    *
    * @return the event as it was stamped and numbered, or null if the spool has no room, in which
    *     case the time from now until there is room is recorded as blind
@@ -98,24 +121,60 @@ public final class Agent {
     if (defect != null) {
       throw new IllegalArgumentException(name + " cannot record an event: " + defect);
     }
+    feeds.hear(Math.min(event.timeMs(), group.clockMs().getAsLong()));
     Event recorded = recorder.record(event);
-    if (recorded == null && !refusing) {
-      report(Trouble.Kind.SPOOL_FULL, "the spool takes no events after number " + log.lastSeq());
-    }
-    refusing = recorded == null;
+    noteRoom(recorded == null);
     return recorded;
   }
 
-  /** Says that the feed works, and that all that happened up to now has been recorded. */
+  /** Takes a robot's line, whose times are on its steady clock. */
+  Receipt take(Line line) {
+    boolean wasSure = clockIsSure();
+    Receipt receipt = Objects.requireNonNull(timekeeper).take(line);
+    noteRoom(receipt.equals(Receipt.FULL));
+    if (!log.staging().isEmpty()) {
+      stagedAlarm.ringWithin(log.isOff() ? 0 : STAGED_SYNC_MS);
+    }
+    if (!wasSure) {
+      markerAlarm.ringWithin(ASK_TIME_MS);
+    }
+    return receipt;
+  }
+
+  /** Whether lines wait for the cluster's time or for another feed. */
+  boolean hasStagedLines() {
+    return !log.staging().isEmpty();
+  }
+
+  private boolean clockIsSure() {
+    return group.robotClock() == null || group.robotClock().isSure();
+  }
+
+  private void noteRoom(boolean full) {
+    if (full && !refusing) {
+      report(Trouble.Kind.SPOOL_FULL, "the spool takes no events after number " + log.lastSeq());
+    }
+    refusing = full;
+  }
+
+  /** Says that the trace has nothing more up to now. */
   public void alive() {
-    recorder.alive();
+    long nowMs = group.clockMs().getAsLong();
+    feeds.hear(nowMs);
+    recorder.vouch(nowMs, true);
   }
 
   /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
   public void markEndedWindows() {
-    recorder.markEndedWindows();
+    if (clockIsSure()) {
+      feeds.release();
+      recorder.markEndedWindows();
+      scheduleMarker();
+    } else {
+      uplink.askTime();
+      markerAlarm.ringWithin(ASK_TIME_MS);
+    }
     notary.sign();
-    scheduleMarker();
   }
 
   /** Sends what has gathered without waiting for more. */
@@ -153,6 +212,10 @@ public final class Agent {
 
   void close() {
     markerAlarm.stop();
+    stagedAlarm.stop();
+    if (timekeeper != null) {
+      timekeeper.close();
+    }
     batcher.close();
     uplink.close();
   }
@@ -184,6 +247,7 @@ public final class Agent {
   private void follow(Rulebook next) {
     known = next.mission();
     monitor.follow(next);
+    recorder.follow(known);
     long endsMs = Math.min(known.endsMs(), group.stopsMs());
     group.tidings().keepEnd(known.version(), endsMs);
     log.endAt(endsMs);
@@ -247,6 +311,19 @@ public final class Agent {
     @Override
     public void briefed(byte[] briefing) {
       group.signer().execute(() -> compile(briefing));
+    }
+
+    @Override
+    public void timed(long clusterMs, long roundTripMs) {
+      if (timekeeper == null) {
+        return;
+      }
+      boolean wasSure = clockIsSure();
+      if (timekeeper.heard(clusterMs, roundTripMs) && !wasSure) {
+        markEndedWindows();
+      } else if (!clockIsSure()) {
+        markerAlarm.ringWithin(ASK_TIME_MS);
+      }
     }
 
     @Override

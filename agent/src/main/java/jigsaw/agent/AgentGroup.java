@@ -12,6 +12,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Agents that share one loop, one spool with its syncs, and one signing thread. A robot's group has
@@ -21,7 +22,7 @@ public final class AgentGroup {
   /**
    * What a group works for.
    *
-   * @param clockMs the agents' clock: the loop's wall clock, unless the past is being played
+   * @param clockMs the agents' clock, which is taken on trust, as when a trace is played
    * @param stopsMs they mark no window from then on, however the mission's end changes
    */
   public record Setup(
@@ -52,6 +53,18 @@ public final class AgentGroup {
       Setup setup,
       List<Member> members,
       GroupListener listener) {
+    this(host, loop, folder, setup, members, listener, null);
+  }
+
+  /** With a robot's clock, which the setup's must follow, the one member takes {@link Line}s. */
+  AgentGroup(
+      Host host,
+      Loop loop,
+      String folder,
+      Setup setup,
+      List<Member> members,
+      GroupListener listener,
+      @Nullable RobotClock robotClock) {
     List<Integer> indexes = members.stream().map(Member::agent).toList();
     Mission enrolled = setup.rulebook().mission();
     Loop signer = host.newBackgroundWorker(folder + "-sign");
@@ -66,6 +79,7 @@ public final class AgentGroup {
             setup.placement(),
             setup.settings(),
             setup.clockMs(),
+            robotClock,
             loop,
             signer,
             host.newRandom(),

@@ -20,7 +20,7 @@ final class Batcher {
   /** The past is no live traffic, but the batches stay large when it is recorded at full speed. */
   private static final long PAST_MS = 50;
 
-  /** What is this far behind the wall clock belongs to the replay lane. */
+  /** What is this far behind the present belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
   /** Items that wait for the sync after this many, which later ones of their sort may join. */
@@ -110,6 +110,6 @@ final class Batcher {
   }
 
   private boolean isLive() {
-    return group.loop().wallMs() - newestMs < LIVE_AGE_MS;
+    return group.presentMs() - newestMs < LIVE_AGE_MS;
   }
 }

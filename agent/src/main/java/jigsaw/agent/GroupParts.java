@@ -8,6 +8,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /** What the agents of a group share. */
 record GroupParts(
@@ -15,6 +16,7 @@ record GroupParts(
     Placement placement,
     AgentSettings settings,
     LongSupplier clockMs,
+    @Nullable RobotClock robotClock,
     Loop loop,
     Loop signer,
     RandomGenerator random,
@@ -23,6 +25,11 @@ record GroupParts(
     Editions editions,
     long stopsMs,
     GroupListener listener) {
+
+  /** The real time, also while the past is being played. */
+  long presentMs() {
+    return robotClock == null ? loop.wallMs() : robotClock.nowMs();
+  }
 
   Mission mission() {
     return rulebook.mission();

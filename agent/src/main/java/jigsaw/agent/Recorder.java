@@ -5,7 +5,9 @@ import java.util.function.LongSupplier;
 import jigsaw.agent.spool.AgentLog;
 import jigsaw.agent.spool.Spool;
 import jigsaw.core.fold.AgentMonitor;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
@@ -15,68 +17,114 @@ import org.jspecify.annotations.Nullable;
  * is marked before the log is complete through its end or says that it is not.
  */
 final class Recorder {
+  /** Of a longer run of empty windows only the last is marked, which seals them all. */
+  private static final long MOST_MARKERS_AT_ONCE = 1000;
+
+  /** A robot that says each second that it has not moved gets a fix each time. */
+  private static final long REPEAT_FIX_AFTER_MS = 750;
+
   private final Mission mission;
   private final AgentSettings settings;
   private final LongSupplier clockMs;
+
+  /** It goes on where the clock of an ended log stands still, so that no event is moved. */
+  private final LongSupplier stampsMs;
+
   private final Spool spool;
   private final AgentLog log;
   private final AgentMonitor monitor;
   private final BiConsumer<Event, Urgency> appended;
 
-  /** Actions may have gone unrecorded since the last moment vouched for. */
-  private boolean doubt;
+  /** What has been refused since the last moment vouched for, if anything. */
+  private @Nullable Concerns refused;
+
+  private long refusedMs;
+  private long servesUntilMs;
+
+  /** The robot was where the log last put it until then. */
+  private long placedMs;
 
   Recorder(
       GroupParts group, AgentLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
     mission = group.mission();
     settings = group.settings();
     clockMs = group.clockMs();
+    stampsMs = group.robotClock() == null ? clockMs : group::presentMs;
     spool = group.spool();
     this.log = log;
     this.monitor = monitor;
     this.appended = appended;
-    // Whatever happened while the library was not running is unknown, however it stopped.
-    // A clock that has stepped back must not hide that.
-    doubt = log.floorMs() > 0 || clockMs.getAsLong() > log.vouchedMs();
+    placedMs = log.vouchedMs();
+    follow(mission);
+  }
+
+  void follow(Mission latest) {
+    servesUntilMs = Math.min(latest.endsMs(), latest.service(log.agent()).leavesMs());
   }
 
   /** Returns the event as stamped and numbered, or null if there is no room for it. */
   @Nullable Event record(Event event) {
-    long nowMs = nowMs();
-    long timeMs = Math.clamp(event.timeMs(), log.floorMs(), nowMs);
-    if (!hasRoom()) {
-      doubt = true;
-      // An off that this event would have broken vouches for nothing after it.
-      log.retract(timeMs);
+    long timeMs = Math.clamp(event.timeMs(), log.floorMs(), nowMs());
+    if (!hasRoomFor(event)) {
+      refuse(Concerns.of(event), timeMs);
       return null;
     }
-    declareDoubt(timeMs);
+    declareRefusals(timeMs);
+    if (!event.hidesPosition() || timeMs > vouchedMs()) {
+      declareSilence(timeMs);
+    }
     return append(event, timeMs);
   }
 
-  /** The feed works, and has had nothing to record up to now. */
-  void alive() {
-    long nowMs = nowMs();
-    if (hasRoom()) {
-      declareDoubt(nowMs);
+  /** Something of that time went unrecorded for lack of room. */
+  void refuse(Concerns concerns, long timeMs) {
+    refused = refused == null ? concerns : refused.and(concerns);
+    refusedMs = Math.max(refusedMs, timeMs);
+    // An off that this would have broken vouches for nothing after it.
+    log.retract(Math.max(timeMs, log.floorMs()));
+  }
+
+  /**
+   * The feeds have had nothing more to record up to that time.
+   *
+   * @param still whether the robot has not moved either
+   */
+  void vouch(long timeMs, boolean still) {
+    if (!hasRoom() || timeMs < log.floorMs()) {
+      return;
     }
-    if (!doubt && !silentAt(nowMs)) {
-      log.vouch(nowMs);
+    declareRefusals(timeMs);
+    if (still) {
+      placedMs = Math.max(placedMs, timeMs);
     }
+    declareSilence(timeMs);
+    log.vouch(timeMs);
+  }
+
+  /** Puts it in the log that the robot has not moved, which a tolerance would not take on trust. */
+  void repeatFix(long timeMs) {
+    Event last = log.last();
+    if (!mission.tolerance().isNone()
+        && isPlaced(last)
+        && last.type() != EventType.OFF
+        && refused == null
+        && hasRoom()
+        && timeMs < servesUntilMs
+        && timeMs >= Math.max(log.floorMs(), last.timeMs() + REPEAT_FIX_AFTER_MS)) {
+      append(Event.position(timeMs, last.latE7(), last.lonE7()), timeMs);
+    }
+  }
+
+  /** The earliest time at which new doubt can begin. */
+  long vouchedMs() {
+    return Math.max(log.vouchedMs(), log.floorMs());
   }
 
   /** Marks every window that has ended and is accounted for. */
   void markEndedWindows() {
-    long nowMs = clockMs.getAsLong();
-    if (!hasRoom() || !windowEndedBy(nowMs)) {
-      return;
+    if (hasRoom() && refused == null) {
+      markThrough(Math.min(clockMs.getAsLong(), log.vouchedMs()));
     }
-    if (doubt || silentAt(nowMs)) {
-      declareDoubt(nowMs);
-      // The feed is still not heard, so the time from now on is in doubt too.
-      doubt = nowMs >= log.vouchedMs();
-    }
-    markThrough(Math.min(nowMs, log.vouchedMs()));
   }
 
   boolean windowEndedBy(long timeMs) {
@@ -84,36 +132,74 @@ final class Recorder {
     return window <= log.lastWindow() && mission.endOf(window) <= timeMs;
   }
 
-  private long nowMs() {
-    return Math.max(clockMs.getAsLong(), log.floorMs());
+  /** The event that ends an off always fits, since a restart takes an off at its word. */
+  boolean hasRoomFor(Event event) {
+    return hasRoom() || (spool.accepting() && log.isOff() && event.type() != EventType.OFF);
+  }
+
+  boolean hasRoomToWait() {
+    return spool.accepting() && log.heldBytes() < settings.spoolBytes();
   }
 
   private boolean hasRoom() {
     return spool.accepting() && (log.heldBytes() < settings.spoolBytes() || log.allAcknowledged());
   }
 
-  private boolean silentAt(long nowMs) {
-    return nowMs - log.vouchedMs() > settings.silenceMs();
+  private long nowMs() {
+    return Math.max(stampsMs.getAsLong(), log.floorMs());
   }
 
-  private void declareDoubt(long untilMs) {
-    if ((doubt || silentAt(untilMs)) && untilMs >= log.vouchedMs()) {
-      long fromMs = Math.max(log.vouchedMs(), log.floorMs());
-      append(Event.blind(fromMs, 0, 0, untilMs), fromMs);
+  private static boolean isPlaced(Event last) {
+    return last.hasFix() && !last.hidesPosition();
+  }
+
+  private void declareRefusals(long timeMs) {
+    if (refused != null) {
+      long fromMs = Math.min(vouchedMs(), timeMs);
+      append(Event.blind(fromMs, 0, 0, Math.max(timeMs, refusedMs), refused), fromMs);
+      refused = null;
     }
-    doubt = false;
+  }
+
+  /** A feed that pauses has lost no action, but the robot may have been anywhere meanwhile. */
+  private void declareSilence(long timeMs) {
+    Event last = log.last();
+    if (timeMs - placedMs > settings.silenceMs()
+        && last.type() != EventType.OFF
+        && (log.lastSeq() == 0 || isPlaced(last))) {
+      long fromMs = Math.max(placedMs, log.floorMs());
+      append(Event.blind(fromMs, 0, 0, timeMs, Concerns.POSITION), fromMs);
+    }
   }
 
   private Event append(Event event, long timeMs) {
+    Event last = log.last();
+    if (event.type() == EventType.BLIND && !event.hasFix() && !event.hidesPosition()) {
+      // With no fix it would put the position in doubt too. Doubt may always begin early.
+      if (isPlaced(last) && log.floorMs() <= placedMs) {
+        timeMs = log.floorMs();
+        event = Event.blind(timeMs, last.latE7(), last.lonE7(), event.value(), Concerns.of(event));
+      }
+    }
     markThrough(timeMs);
     Event numbered = spool.append(log, event, timeMs);
+    placedMs = Math.max(placedMs, timeMs);
+    boolean turns = event.type() == EventType.OFF || last.type() == EventType.OFF;
+    if (turns) {
+      spool.whenSynced(true, () -> {});
+    }
     appended.accept(numbered, monitor.observe(numbered));
     return numbered;
   }
 
   private void markThrough(long timeMs) {
     while (windowEndedBy(timeMs)) {
-      spool.mark(log, monitor.withinLimits(log.nextWindow()));
+      long window = log.nextWindow();
+      long lastEnded = Math.min(mission.windowOf(timeMs) - 1, log.lastWindow());
+      if (lastEnded - window > MOST_MARKERS_AT_ONCE && log.allMarked()) {
+        window = lastEnded;
+      }
+      spool.mark(log, window, monitor.withinLimits(window));
     }
   }
 }

@@ -1,19 +1,13 @@
 package jigsaw.agent;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
@@ -23,6 +17,7 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.NettyHost;
+import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
@@ -31,8 +26,9 @@ import jigsaw.wire.keys.SigningKey;
  * What a robot embeds: one agent on its own threads. Any thread but the listener's may call it. No
  * call waits for the disk or the radio, except {@link #awaitAcknowledged} and {@link #close}.
  *
- * <p>Each recording call stamps the event with the clock and returns its number, or throws {@link
- * NotRecordedException}. Degrees of 0, 0 mean that there is no fix.
+ * <p>Each recording call stamps the event with the cluster's time and returns its number, as in a
+ * {@link Receipt}, or throws {@link NotRecordedException}. Degrees of 0, 0 mean that there is no
+ * fix.
  */
 public final class RobotAgent implements AutoCloseable {
   /** The spool's name within the robot's folder. */
@@ -47,7 +43,8 @@ public final class RobotAgent implements AutoCloseable {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final String name;
-  private final FileChannel lock;
+  private final SpoolLock lock;
+  private final RobotClock clock;
   private final NettyHost host;
   private final Loop loop;
   private final AgentGroup group;
@@ -67,7 +64,7 @@ public final class RobotAgent implements AutoCloseable {
         folder,
         settings,
         listener,
-        wallMs -> wallMs);
+        Mission.NO_END);
   }
 
   /**
@@ -79,8 +76,9 @@ public final class RobotAgent implements AutoCloseable {
     long leavesMs = enrolment.mission().service(log).leavesMs();
     AgentSettings roomy =
         new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
-    return new RobotAgent(
-        enrolment, log, folder, roomy, listener, wallMs -> Math.min(wallMs, leavesMs));
+    RobotAgent agent = new RobotAgent(enrolment, log, folder, roomy, listener, leavesMs);
+    agent.take(Line.of(Line.Kind.LOST, 0).onArrival());
+    return agent;
   }
 
   private RobotAgent(
@@ -89,7 +87,7 @@ public final class RobotAgent implements AutoCloseable {
       Path folder,
       AgentSettings settings,
       GroupListener listener,
-      LongUnaryOperator clock)
+      long stopsMs)
       throws IOException {
     name = enrolment.name();
     Rulebook rulebook = new Rulebook(enrolment.mission());
@@ -99,7 +97,7 @@ public final class RobotAgent implements AutoCloseable {
     if (!enrolment.mission().agents().get(index).key().equals(enrolment.key().publicBase64())) {
       throw new IllegalArgumentException("the roster has another key for " + name);
     }
-    lock = lock(folder);
+    lock = new SpoolLock(folder);
     host =
         new NettyHost(
             folder,
@@ -109,6 +107,8 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
+      RobotClock robotClock = new RobotClock(loop);
+      clock = robotClock;
       Dialer dialer = new TlsDialer(enrolment.trust(), enrolment.placement().nodes());
       group =
           new AgentGroup(
@@ -119,9 +119,10 @@ public final class RobotAgent implements AutoCloseable {
                   rulebook,
                   enrolment.placement(),
                   settings,
-                  () -> clock.applyAsLong(loop.wallMs())),
+                  () -> Math.min(robotClock.nowMs(), stopsMs)),
               List.of(new Member(index, enrolment.key(), dialer)),
-              listener);
+              listener,
+              robotClock);
     } catch (RuntimeException e) {
       host.close();
       lock.close();
@@ -132,41 +133,56 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   public long position(double lat, double lon) {
-    return record(Event.position(loop.wallMs(), e7(lat), e7(lon)));
+    return recordNow(Event.position(0, e7(lat), e7(lon)));
   }
 
   /** A collection of one kind of data. An empty {@code site} means all within sensor range. */
   public long collect(double lat, double lon, String kind, String site) {
-    return record(Event.collect(loop.wallMs(), e7(lat), e7(lon), kind, site));
+    return recordNow(Event.collect(0, e7(lat), e7(lon), kind, site));
   }
 
   public long emit(double lat, double lon, long amount) {
-    return record(Event.emit(loop.wallMs(), e7(lat), e7(lon), amount));
+    return recordNow(Event.emit(0, e7(lat), e7(lon), amount));
   }
 
   /** Promises to stay here and do nothing until then. Keep running until this window is marked. */
   public long off(double lat, double lon, Instant until) {
-    return record(Event.off(loop.wallMs(), e7(lat), e7(lon), until.toEpochMilli()));
+    return recordNow(Event.off(0, e7(lat), e7(lon), until.toEpochMilli()));
   }
 
-  /** Any event, with its own time; see {@link Agent#record}. */
+  /** Promises to stay here and do nothing until the next event, even across a restart. */
+  public long off(double lat, double lon) {
+    return recordNow(Event.off(0, e7(lat), e7(lon), Event.NO_UNTIL));
+  }
+
+  /** Any event, with its own time by the system clock. */
   public long record(Event event) {
-    String defect = event.defect();
-    if (defect != null) {
-      throw new IllegalArgumentException(name + " cannot record an event: " + defect);
-    }
-    return ask(() -> Optional.ofNullable(agent.record(event)))
-        .orElseThrow(() -> new NotRecordedException(name + ": the spool is full or has failed"))
-        .seq();
+    return seqOf(tell(Line.of(event)));
   }
 
-  /** Says that the sensors work and had nothing to record. An idle robot calls it every second. */
+  /** Says that the robot has not moved and had nothing to record. Call it every idle second. */
   public void alive() {
-    ask(
-        () -> {
-          agent.alive();
-          return true;
-        });
+    tell(Line.of(Line.Kind.ALIVE, 0).onArrival());
+  }
+
+  /** Any line of any feed, with times by the system clock. A refusal is in the receipt. */
+  public Receipt tell(Line line) {
+    return take(line.shifted(clock.steadyMinusSystemMs()));
+  }
+
+  /** A clock that never steps, for a feed that holds events back for a while. */
+  public long steadyMs() {
+    return clock.steadyMs();
+  }
+
+  /** An event whose times are by {@link #steadyMs}. */
+  public long recordSteady(Event event) {
+    return seqOf(take(Line.of(event)));
+  }
+
+  /** Says that nothing went unrecorded up to that time by {@link #steadyMs}. */
+  public void vouchSteady(long throughMs) {
+    take(Line.of(Line.Kind.VOUCH, throughMs));
   }
 
   /** Sends what has gathered, and returns whether everything was acknowledged within the time. */
@@ -195,9 +211,26 @@ public final class RobotAgent implements AutoCloseable {
     }
   }
 
+  private long recordNow(Event event) {
+    return seqOf(take(Line.of(event).shifted(clock.steadyMinusSystemMs()).at(clock.steadyMs())));
+  }
+
+  private Receipt take(Line line) {
+    return ask(() -> agent.take(line));
+  }
+
+  private long seqOf(Receipt receipt) {
+    if (receipt.refusal() != null) {
+      throw new NotRecordedException(name + ": " + receipt.refusal());
+    }
+    return receipt.seq();
+  }
+
   private boolean flushAndCheck() {
     agent.flush();
-    return agent.unacknowledgedEvents() == 0 && agent.unacknowledgedMarkers() == 0;
+    return !agent.hasStagedLines()
+        && agent.unacknowledgedEvents() == 0
+        && agent.unacknowledgedMarkers() == 0;
   }
 
   private <T> T ask(Supplier<T> question) {
@@ -221,22 +254,5 @@ public final class RobotAgent implements AutoCloseable {
       throw new IllegalArgumentException(degrees + " is not a latitude or longitude");
     }
     return (int) Math.round(degrees * 1e7);
-  }
-
-  /** Two processes on one spool would give two accounts of the same numbers. */
-  private static FileChannel lock(Path folder) throws IOException {
-    Path file = Files.createDirectories(folder).resolve("lock");
-    FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      if (channel.tryLock() != null) {
-        return channel;
-      }
-    } catch (OverlappingFileLockException e) {
-      // Closing any channel to the file would release this process's lock, so it stays open.
-      throw new IOException(folder + " is in use by another agent of this process", e);
-    }
-    channel.close();
-    throw new IOException(folder + " is in use by another agent");
   }
 }

@@ -131,7 +131,8 @@ final class FakeSquad {
         }
         case FromAgent.Ask _ -> {}
         case FromAgent.Ping _ ->
-            loop.schedule(pongDelayMs * 1000, () -> link.send(new ToAgent.Pong().encode()));
+            loop.schedule(
+                pongDelayMs * 1000, () -> link.send(new ToAgent.Pong(loop.wallMs()).encode()));
         case FromAgent.Events sent -> {
           charge(sent.lane(), frame);
           if (queueingReplay && sent.lane() == Lane.REPLAY) {
@@ -178,12 +179,12 @@ final class FakeSquad {
     }
 
     private boolean answer(RangeSet numbers, RangeSet windows, long dueMs) {
-      boolean future = dueMs > world.wallMs() + 100;
+      boolean future = dueMs > loop.wallMs() + 100;
       if (future || conflicting) {
         futureRejections += future ? 1 : 0;
         ToAgent.Reject.Cause cause =
             future ? ToAgent.Reject.Cause.FUTURE_DATED : ToAgent.Reject.Cause.CONFLICT;
-        link.send(new ToAgent.Reject(cause, numbers, windows, world.wallMs()).encode());
+        link.send(new ToAgent.Reject(cause, numbers, windows, loop.wallMs()).encode());
         return false;
       }
       if (!withholding.contains(node)) {

@@ -55,23 +55,35 @@ final class Rig implements GroupListener {
 
   private @Nullable Loop loop;
   private @Nullable AgentGroup group;
+  private @Nullable RobotClock clock;
 
   Rig(long seed) {
     this(seed, AgentSettings.DEFAULT);
   }
 
   Rig(long seed, AgentSettings settings) {
+    this(seed, settings, MISSION, false);
+  }
+
+  /** With a robot's clock it takes lines, as {@link RobotAgent} does. */
+  Rig(long seed, AgentSettings settings, Mission mission, boolean robotClock) {
     world = new World(seed);
-    squad = new FakeSquad(world, MISSION);
+    squad = new FakeSquad(world, mission);
     robot = world.addMachine();
     robot.boot(
         host -> {
           Loop agents = host.newLoop("agent");
           loop = agents;
+          RobotClock own = robotClock ? new RobotClock(agents) : null;
+          clock = own;
           AgentGroup.Setup setup =
-              new AgentGroup.Setup(new Rulebook(MISSION), PLACEMENT, settings, agents::wallMs);
+              new AgentGroup.Setup(
+                  new Rulebook(mission),
+                  PLACEMENT,
+                  settings,
+                  own == null ? agents::wallMs : own::nowMs);
           List<Member> members = List.of(new Member(0, KEY, host.dialer()));
-          AgentGroup opened = new AgentGroup(host, agents, "spool", setup, members, this);
+          AgentGroup opened = new AgentGroup(host, agents, "spool", setup, members, this, own);
           group = opened;
           agents.execute(() -> opened.start(0));
         });
@@ -111,6 +123,26 @@ final class Rig implements GroupListener {
   void onLoop(Runnable task) {
     Objects.requireNonNull(loop).execute(task);
     world.runFor(1);
+  }
+
+  long systemMs() {
+    return Objects.requireNonNull(loop).wallMs();
+  }
+
+  /** Leaves the line for a loop that may be standing still. */
+  void post(Line line, List<Receipt> receipts) {
+    Line steady = line.shifted(Objects.requireNonNull(clock).steadyMinusSystemMs());
+    Objects.requireNonNull(loop).execute(() -> receipts.add(agent().take(steady)));
+  }
+
+  /** Takes a line whose times are by the robot's system clock. */
+  Receipt tell(Line line) {
+    List<Receipt> receipts = new ArrayList<>();
+    post(line, receipts);
+    while (receipts.isEmpty()) {
+      world.runFor(1);
+    }
+    return receipts.getFirst();
   }
 
   /** Records one position, and returns the last event recorded. */

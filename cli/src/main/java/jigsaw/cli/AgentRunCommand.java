@@ -8,15 +8,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.RobotAgent;
+import jigsaw.agent.Trouble;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.RefusedException;
@@ -116,7 +118,7 @@ final class AgentRunCommand implements Callable<Integer> {
   private double speed = 1;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
     if (!(speed > 0)) {
       throw new InputException("--speed", 0, "it must be above 0");
     }
@@ -128,28 +130,42 @@ final class AgentRunCommand implements Callable<Integer> {
             : folder
                 .path()
                 .resolve("robots")
-                .resolve(URLEncoder.encode(name, StandardCharsets.UTF_8));
-    try (RobotAgent agent = open(enrolment, home)) {
+                .resolve(URLEncoder.encode(enrolment.name(), StandardCharsets.UTF_8));
+    CompletableFuture<Boolean> healthy = new CompletableFuture<>();
+    try (RobotAgent agent = open(enrolment, home, healthy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
-      follow(agent, enrolment.mission());
-      if (!agent.awaitAcknowledged(PATIENCE)) {
-        throw new UnreachableException(
-            "not all is acknowledged; " + home + " keeps the rest for the next run");
+      // A feed may block in a read for ever, so a failed disk must not have to wait for it.
+      Thread.ofPlatform().daemon().start(() -> deliver(agent, enrolment.mission(), home, healthy));
+      if (!healthy.get()) {
+        say("Stopping, because it can record nothing more until it is started again.");
+        return NodeCommand.TRY_AGAIN;
       }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
     }
     say("All is acknowledged.");
     return 0;
   }
 
+  private void deliver(
+      RobotAgent agent, Mission mission, Path home, CompletableFuture<Boolean> healthy) {
+    try {
+      follow(agent, mission);
+      if (!agent.awaitAcknowledged(PATIENCE)) {
+        throw new UnreachableException(
+            "not all is acknowledged; " + home + " keeps the rest for the next run");
+      }
+      healthy.complete(true);
+    } catch (Throwable e) {
+      healthy.completeExceptionally(e);
+    }
+  }
+
   private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
     MavlinkFeed mavlink =
         new MavlinkFeed(
-            agent::record,
-            InstantSource.system()::millis,
-            system,
-            cameras(mission),
-            AgentRunCommand::say);
-    LineFeed lines = new LineFeed(mission, spec(mission), agent::record, agent::alive);
+            agent::recordSteady, agent::steadyMs, system, cameras(mission), AgentRunCommand::say);
+    LineFeed lines = new LineFeed(mission, spec(mission), agent::tell);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
     } else if (feed.udp != null) {
@@ -174,8 +190,21 @@ final class AgentRunCommand implements Callable<Integer> {
     return new LiveVehicle.Cameras(Objects.requireNonNullElse(kind, "imagery"), watched, cameras);
   }
 
+  /** The robot must not wait for the cluster, so that is asked only if the folder cannot do. */
   private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {
-    Optional<ClusterClient> client = answeringCluster(folder);
+    Mission known = folder.latestMission();
+    int index = new Roster(known).agentNamed(name);
+    if (index >= 0 && known.service(index).leavesMs() == Mission.NO_END) {
+      RobotAgent.Enrolment local = enrolment(folder, Optional.empty());
+      if (known.agents().get(index).key().equals(local.key().publicBase64())) {
+        return local;
+      }
+    }
+    return enrolment(folder, answeringCluster(folder));
+  }
+
+  private RobotAgent.Enrolment enrolment(ClusterFolder folder, Optional<ClusterClient> client)
+      throws IOException {
     Mission mission =
         client
             .map(known -> known.keys().withNewestKeys(known.mission()))
@@ -188,7 +217,7 @@ final class AgentRunCommand implements Callable<Integer> {
             : folder.agentSecrets(List.of(agent)).getFirst();
     try {
       return new RobotAgent.Enrolment(
-          mission, placement, folder.trust(), name, SigningKey.fromBase64(secret));
+          mission, placement, folder.trust(), agent.name(), SigningKey.fromBase64(secret));
     } catch (IllegalArgumentException | MalformedException e) {
       throw new InputException(name, 0, "its private key cannot be read: " + e.getMessage());
     }
@@ -215,10 +244,20 @@ final class AgentRunCommand implements Callable<Integer> {
     return mission.agents().get(agent);
   }
 
-  private static RobotAgent open(RobotAgent.Enrolment enrolment, Path home) throws IOException {
+  private static RobotAgent open(
+      RobotAgent.Enrolment enrolment, Path home, CompletableFuture<Boolean> healthy)
+      throws IOException {
     try {
       return new RobotAgent(
-          enrolment, home, AgentSettings.DEFAULT, trouble -> say(trouble.message()));
+          enrolment,
+          home,
+          AgentSettings.DEFAULT,
+          trouble -> {
+            say(trouble.message());
+            if (trouble.kind() == Trouble.Kind.FAILED) {
+              healthy.complete(false);
+            }
+          });
     } catch (MalformedException | IllegalArgumentException e) {
       throw new InputException(home.toString(), 0, String.valueOf(e.getMessage()));
     }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "node", description = "Runs one node in the foreground, until it is signalled.")
 final class NodeCommand implements Callable<Integer> {
   /** EX_TEMPFAIL. Unlike 2, it lets a supervisor start the node again. */
-  private static final int TRY_AGAIN = 75;
+  static final int TRY_AGAIN = 75;
 
   @Parameters(
       paramLabel = "NODE_DIR",

@@ -9,29 +9,36 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import jigsaw.agent.Line;
 import jigsaw.agent.NotRecordedException;
+import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.ConcernsJson;
 import jigsaw.files.InputException;
 import jigsaw.files.Json;
+import jigsaw.files.Names;
+import jigsaw.files.Times;
 import jigsaw.files.TraceLine;
 import jigsaw.files.TraceReader;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Records trace lines, whose agent and time may be left out, and answers each with one line. */
 public final class LineFeed {
   private static final int MAX_LINE_BYTES = 64 << 10;
+  private static final String DEFAULT_FEED = "main";
 
   private final Mission mission;
   private final String name;
-  private final ToLongFunction<Event> recorder;
-  private final Runnable alive;
+  private final Function<Line, Receipt> agent;
 
-  public LineFeed(Mission whole, AgentSpec agent, ToLongFunction<Event> recorder, Runnable alive) {
+  public LineFeed(Mission whole, AgentSpec spec, Function<Line, Receipt> agent) {
     // With a roster of one, the trace reader refuses any other agent's line.
     this.mission =
         new Mission(
@@ -41,12 +48,11 @@ public final class LineFeed {
             Mission.NO_END,
             whole.windowMs(),
             whole.positionErrorM(),
-            List.of(agent),
+            List.of(spec),
             whole.areas(),
             whole.rules());
-    this.name = agent.name();
-    this.recorder = recorder;
-    this.alive = alive;
+    this.name = spec.name();
+    this.agent = agent;
   }
 
   /** Serves one stream to its end. Several threads may each serve one. */
@@ -68,15 +74,17 @@ public final class LineFeed {
     } while (next >= 0);
   }
 
-  private ObjectNode answer(byte[] line) {
+  private ObjectNode answer(byte[] text) {
     ObjectNode reply = Json.MAPPER.createObjectNode().put("recorded", true);
     try {
-      ObjectNode fields = parse(line);
-      if (fields.path("type").asString("").equals("alive")) {
-        alive.run();
-        return reply;
+      Receipt receipt = agent.apply(line(parse(text), reply));
+      if (receipt.refusal() != null) {
+        return reply.put("recorded", false).put("error", receipt.refusal());
       }
-      return reply.put("seq", recorder.applyAsLong(event(fields, reply)));
+      if (receipt.repeat()) {
+        return reply.put("repeat", true);
+      }
+      return receipt.seq() == 0 ? reply : reply.put("seq", receipt.seq());
     } catch (NotRecordedException e) {
       return reply.put("recorded", false).put("error", e.getMessage());
     } catch (InputException e) {
@@ -86,6 +94,50 @@ public final class LineFeed {
     } catch (IllegalArgumentException e) {
       return refuse(reply, String.valueOf(e.getMessage()));
     }
+  }
+
+  private Line line(ObjectNode fields, ObjectNode reply) {
+    boolean ownTime = fields.hasNonNull("t");
+    JsonNode number = fields.remove("feed_seq");
+    JsonNode feed = number == null ? null : fields.remove("feed");
+    String type = fields.path("type").asString("");
+    Line.Kind kind =
+        type.equals("alive")
+            ? Line.Kind.ALIVE
+            : number != null && type.equals("end") ? Line.Kind.END : Line.Kind.EVENT;
+    Line line;
+    if (kind == Line.Kind.EVENT) {
+      line = Line.of(event(fields, reply));
+    } else {
+      line = Line.of(kind, ownTime ? timeMs(fields.get("t")) : 0);
+      if (fields.has("concerns")) {
+        line = line.concerning(ConcernsJson.read(fields.get("concerns"), Names.kindsOf(mission)));
+      }
+    }
+    if (number != null) {
+      line = line.numbered(feedName(feed), count(number, "'feed_seq' must be a whole number"));
+    }
+    return ownTime ? line : line.onArrival();
+  }
+
+  private static String feedName(@Nullable JsonNode feed) {
+    if (feed != null && (!feed.isString() || feed.asString().isEmpty())) {
+      throw new IllegalArgumentException("'feed' must be a name");
+    }
+    return feed == null ? DEFAULT_FEED : feed.asString();
+  }
+
+  private static long timeMs(JsonNode time) {
+    return time.isString()
+        ? Times.parse(time.asString())
+        : count(time, "'t' must be RFC 3339 or an integer of epoch milliseconds");
+  }
+
+  private static long count(JsonNode value, String complaint) {
+    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
+      throw new IllegalArgumentException(complaint);
+    }
+    return value.asLong();
   }
 
   private static ObjectNode parse(byte[] line) {
@@ -103,7 +155,7 @@ public final class LineFeed {
     if (!fields.has("agent")) {
       fields.put("agent", name);
     }
-    if (!fields.has("t")) {
+    if (!fields.hasNonNull("t")) {
       fields.put("t", InstantSource.system().millis());
     }
     InputStream line = new ByteArrayInputStream(Json.MAPPER.writeValueAsBytes(fields));
@@ -120,8 +172,8 @@ public final class LineFeed {
   private ObjectNode refuse(ObjectNode reply, String cause) {
     reply.put("recorded", false).put("error", cause);
     try {
-      return reply.put(
-          "blind", recorder.applyAsLong(Event.blind(0, 0, 0, InstantSource.system().millis())));
+      long seq = agent.apply(Line.of(Line.Kind.LOST, 0).onArrival()).seq();
+      return seq == 0 ? reply : reply.put("blind", seq);
     } catch (NotRecordedException _) {
       // The library records its own refusals as blind.
       return reply;

@@ -8,8 +8,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.agent.Line;
+import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ class LineFeedTest {
             "");
     Mission mission =
         new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, List.of(agent), List.of(), List.of());
-    List<Event> log = new ArrayList<>();
+    List<Line> log = new ArrayList<>();
     String lines =
         """
         {"type":"emit","t":5,"lat":1,"lon":2,"amount":3}
@@ -47,11 +48,13 @@ class LineFeedTest {
     new LineFeed(
             mission,
             agent,
-            event -> {
-              log.add(event);
-              return log.size();
-            },
-            () -> {})
+            line -> {
+              if (line.kind() == Line.Kind.ALIVE) {
+                return Receipt.of(0);
+              }
+              log.add(line);
+              return Receipt.of(log.size());
+            })
         .serve(new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)), out);
 
     assertThat(out.toString(StandardCharsets.UTF_8).lines())
@@ -62,9 +65,10 @@ class LineFeedTest {
             reply -> assertThat(reply).contains("\"recorded\":false", "d-2"),
             reply -> assertThat(reply).contains("not valid JSON"),
             reply -> assertThat(reply).contains("longer than"));
-    assertThat(log.getFirst()).isEqualTo(Event.emit(5, 10_000_000, 20_000_000, 3).stamped(1, 5));
+    assertThat(log.getFirst().event())
+        .isEqualTo(Event.emit(5, 10_000_000, 20_000_000, 3).stamped(1, 5));
     assertThat(log.subList(1, log.size()))
         .hasSize(4)
-        .allMatch(event -> event.type() == EventType.BLIND);
+        .allMatch(line -> line.kind() == Line.Kind.LOST);
   }
 }

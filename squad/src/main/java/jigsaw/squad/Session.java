@@ -4,6 +4,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
 import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
 
@@ -58,6 +59,15 @@ final class Session {
   void welcome() {
     bePrompt();
     send(new ToAgent.Welcome(version, stripe.loop().wallMs(), grant()));
+  }
+
+  void pong(FromAgent.Ping ping) {
+    long clusterMs = ToAgent.Pong.NO_TIME;
+    if (ping.wallMs() != ToAgent.Pong.NO_TIME) {
+      clusterMs = stripe.loop().wallMs();
+      agent.clockOffsetMs = ping.wallMs() - clusterMs;
+    }
+    send(new ToAgent.Pong(clusterMs));
   }
 
   void bePrompt() {

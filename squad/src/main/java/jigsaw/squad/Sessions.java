@@ -167,9 +167,8 @@ final class Sessions {
     stripe.count(Counters.Name.BYTES_FROM_AGENTS, frame.length);
     int tag = frame.length == 0 ? 0 : frame[0];
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
-    if (tag == FromAgent.PING && frame.length == 1) {
-      acknowledgements.onPing(session);
-      session.send(new ToAgent.Pong());
+    if (tag == FromAgent.PING || tag == FromAgent.TIMED_PING) {
+      pong(session, frame);
     } else if (tag == FromAgent.ASK) {
       brief(session, frame);
     } else if (tag < FromAgent.EVENTS) {
@@ -180,6 +179,16 @@ final class Sessions {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
     } else {
       (lane == Lane.LIVE ? live : replay).take(session, frame);
+    }
+  }
+
+  private void pong(Session session, byte[] frame) {
+    try {
+      FromAgent.Ping ping = (FromAgent.Ping) FromAgent.decode(session.agent.index, frame);
+      acknowledgements.onPing(session);
+      session.pong(ping);
+    } catch (MalformedException e) {
+      breach(session, String.valueOf(e.getMessage()));
     }
   }
 

@@ -49,7 +49,7 @@ class HeldAcknowledgementTest {
   void aPingBringsOutWhatIsHeldAndNothingIsHeldForAWhile() {
     TestLink link = settled(0);
     EventBatch held = sendNext(link);
-    link.sendFrame(new FromAgent.Ping().encode());
+    link.sendFrame(new FromAgent.Ping(ToAgent.Pong.NO_TIME).encode());
     cluster.await(() -> link.hasAck(held), 5);
     world.runFor(2000);
     assertThat(link.hasAck(sendNext(link))).isTrue();

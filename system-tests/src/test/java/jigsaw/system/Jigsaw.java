@@ -21,7 +21,7 @@ final class Jigsaw {
 
   private Jigsaw() {}
 
-  static Outcome run(Object... arguments) throws IOException, InterruptedException {
+  static List<String> command(Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -30,10 +30,16 @@ final class Jigsaw {
     command.addAll(classPathOptions());
     command.add("jigsaw.cli.Main");
     Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
+    return command;
+  }
+
+  static Outcome run(Object... arguments) throws IOException, InterruptedException {
     Path out = Files.createTempFile("jigsaw", ".out");
     Path err = Files.createTempFile("jigsaw", ".err");
     ProcessBuilder builder =
-        new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
+        new ProcessBuilder(command(arguments))
+            .redirectOutput(out.toFile())
+            .redirectError(err.toFile());
     // Nodes and agents inherit this. Those of bench have deadlines, and run just as shipped.
     if (!arguments[0].equals("bench")) {
       builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");

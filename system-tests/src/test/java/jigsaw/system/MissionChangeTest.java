@@ -99,8 +99,10 @@ class MissionChangeTest {
       assertThat(robot("gone").position(LAT, LON)).isPositive();
       assertThat(robot("gone").awaitAcknowledged(Duration.ofSeconds(30))).isTrue();
       assertThat(
-              Jigsaw.succeed("evidence", "--cluster", dir, "--agent", "gone", "--log", 1, "--json"))
-          .hasLineCount(1);
+              Jigsaw.succeed("evidence", "--cluster", dir, "--agent", "gone", "--log", 1, "--json")
+                  .lines())
+          .anyMatch(line -> line.contains("\"type\":\"position\""))
+          .allMatch(line -> Json.MAPPER.readTree(line).path("t").asLong() < goneMs);
       int firstLog = new Roster(folder.mission()).agentNamed("gone");
       assertThat(client.signedLog(firstLog, Long.MAX_VALUE))
           .as("the earlier log, from which its verdicts are proved")

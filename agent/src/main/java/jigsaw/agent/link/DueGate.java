@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** After a node has rejected input as future-dated, holds back what its clock has not reached. */
 final class DueGate {
   /** The node's clock may be the wrong one, or be corrected, so it is asked again after this. */
-  private static final long VALID_MS = 5000;
+  static final long VALID_MS = 5000;
 
   private final Loop loop;
   private final Mission mission;
@@ -24,6 +24,11 @@ final class DueGate {
     long nowMs = Alarm.nowMs(loop);
     nodeOffsetMs = nodeWallMs - nowMs;
     validUntilMs = nowMs + VALID_MS;
+  }
+
+  /** Another node, with a clock of its own, is being tried. */
+  void lift() {
+    validUntilMs = Long.MIN_VALUE;
   }
 
   boolean holding() {

@@ -83,6 +83,22 @@ final class Failover {
     }
   }
 
+  /**
+   * Leaves a node that finds the input future-dated for one that has not. Returns whether it did.
+   */
+  boolean leaveIfTurnedAway(long nowMs) {
+    Session next = replicas.bestBut(active, nowMs);
+    if (active == null || nowMs >= active.turnedAwayUntilMs) {
+      return false;
+    }
+    if (next == null || nowMs < next.turnedAwayUntilMs) {
+      replicas.hurryStandby(nowMs);
+      return false;
+    }
+    moveTo(next, nowMs);
+    return true;
+  }
+
   /** An acknowledgement is late. Returns whether another session has taken over. */
   boolean late(long nowMs) {
     for (Session session : replicas.open()) {

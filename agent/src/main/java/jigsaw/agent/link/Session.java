@@ -41,6 +41,9 @@ final class Session implements Link.Handler {
 
   final ReplayPacer pacer = new ReplayPacer();
 
+  /** Until then its node is taken to find this agent's input future-dated. */
+  long turnedAwayUntilMs = Long.MIN_VALUE;
+
   private final Loop loop;
   private final Suspicion suspicion;
   private final Owner owner;
@@ -59,6 +62,7 @@ final class Session implements Link.Handler {
   private long acknowledgedMs = Long.MIN_VALUE;
   private long bytesSinceHeard;
   private long roundTripMs;
+  private long lastRoundTripMs;
   private long hotRules;
 
   Session(int node, Loop loop, Suspicion suspicion, Owner owner) {
@@ -95,6 +99,10 @@ final class Session implements Link.Handler {
 
   long roundTripMs() {
     return roundTripMs;
+  }
+
+  long lastRoundTripMs() {
+    return lastRoundTripMs;
   }
 
   /** How long an answer that is due at once may take. */
@@ -148,7 +156,7 @@ final class Session implements Link.Handler {
     pingsMs.add(nowMs);
     promptFromMs = nowMs < promptUntilMs ? promptFromMs : nowMs;
     promptUntilMs = nowMs + PROMPT_MS;
-    Objects.requireNonNull(link).send(new FromAgent.Ping().encode());
+    Objects.requireNonNull(link).send(new FromAgent.Ping(Math.max(0, loop.wallMs())).encode());
     return true;
   }
 
@@ -241,6 +249,7 @@ final class Session implements Link.Handler {
     Long askedMs = pingsMs.poll();
     if (askedMs != null) {
       long sampleMs = heardMs - askedMs;
+      lastRoundTripMs = sampleMs;
       pacer.ponged(sampleMs);
       // A pong that sat out a jam says nothing of the link, so the estimate rises in steps.
       roundTripMs = Math.min(sampleMs, roundTripMs + roundTripMs / 2 + 10);

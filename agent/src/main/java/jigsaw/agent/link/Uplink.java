@@ -2,6 +2,7 @@ package jigsaw.agent.link;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.LiveFlights.Flight;
 import jigsaw.agent.spool.AgentLog;
@@ -40,6 +41,9 @@ public final class Uplink {
 
     void hinted(long hotRules);
 
+    /** The cluster's time at some moment of a round trip that has just ended. */
+    void timed(long clusterMs, long roundTripMs);
+
     /** The agent now uses these replicas. */
     void moved(ToAgent.Moved moved);
 
@@ -61,6 +65,7 @@ public final class Uplink {
   private final Items unanswered = new Items();
   private final StallWatch oldestEvent = new StallWatch();
   private final StallWatch oldestMarker = new StallWatch();
+  private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
   private boolean running;
@@ -72,9 +77,11 @@ public final class Uplink {
       Rulebook rulebook,
       AgentLog log,
       Route route,
+      LongSupplier presentMs,
       Listener listener) {
     this.loop = loop;
     this.log = log;
+    this.presentMs = presentMs;
     this.listener = listener;
     replicas = new Replicas(route, loop, random, new Answers());
     failover = new Failover(replicas, random);
@@ -106,6 +113,15 @@ public final class Uplink {
   /** Starts to call the replicas after the delay. */
   public void connect(long delayMs) {
     starter.ringWithin(delayMs);
+  }
+
+  /** Brings the next pong forward. */
+  public void askTime() {
+    Session session = openSession();
+    if (session != null && !session.awaitsPong()) {
+      session.ping();
+      review();
+    }
   }
 
   /** How many links are open and answering. */
@@ -222,6 +238,10 @@ public final class Uplink {
 
   private void chooseSession(long nowMs) {
     boolean moved = failover.review(nowMs);
+    if (gate.holding() && failover.leaveIfTurnedAway(nowMs)) {
+      gate.lift();
+      moved = true;
+    }
     Session session = failover.active();
     if (session == null) {
       return;
@@ -275,7 +295,7 @@ public final class Uplink {
 
   private void replay(Session session) {
     if (!session.awaitsPong() && hasBacklog()) {
-      backlog.sendBurst(session, gate, loop.wallMs() - recentMs);
+      backlog.sendBurst(session, gate, presentMs.getAsLong() - recentMs);
     }
   }
 
@@ -297,7 +317,12 @@ public final class Uplink {
         case ToAgent.Welcome _ -> flights.resume();
         case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
         case ToAgent.Page page -> briefing.heard(session.node, page);
-        case ToAgent.Hint _, ToAgent.Pong _ -> {}
+        case ToAgent.Pong pong -> {
+          if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
+            listener.timed(pong.clusterMs(), session.lastRoundTripMs());
+          }
+        }
+        case ToAgent.Hint _ -> {}
       }
       review();
     }
@@ -334,7 +359,10 @@ public final class Uplink {
       Items items = new Items(reject.events(), reject.windows()).common(unanswered);
       flights.answered(items, session, Alarm.nowMs(loop));
       if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
-        gate.rejectedAt(reject.wallMs());
+        session.turnedAwayUntilMs = Alarm.nowMs(loop) + DueGate.VALID_MS;
+        if (session.equals(failover.active())) {
+          gate.rejectedAt(reject.wallMs());
+        }
         session.outstanding.removeAll(items);
         backlog.waiting.addAll(items);
       } else if (!items.isEmpty()) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -31,11 +32,13 @@ public final class AgentLog {
   private Mission mission;
   private final HeldEvents held = new HeldEvents();
   private final NavigableMap<Long, Marker> markers = new TreeMap<>();
+  private final Staging staging = new Staging();
   private RangeSet acknowledged = new RangeSet();
   private DigestChain chain;
   private @Nullable Event last;
   private @Nullable Marker lastMarker;
   private long vouchedMs;
+  private boolean offInDoubt;
 
   AgentLog(int slot, int agent, Mission mission) {
     this.slot = slot;
@@ -47,6 +50,28 @@ public final class AgentLog {
 
   public int agent() {
     return agent;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  /** Whether the agent has promised to do nothing before its next event. */
+  public boolean isOff() {
+    return last().type() == EventType.OFF && !offInDoubt;
+  }
+
+  /** The event that ended an off may have been lost. */
+  void doubtOff() {
+    offInDoubt = last().type() == EventType.OFF;
+  }
+
+  boolean offInDoubt() {
+    return offInDoubt;
+  }
+
+  public boolean allMarked() {
+    return markedSeq() == lastSeq();
   }
 
   public long lastSeq() {
@@ -97,7 +122,7 @@ public final class AgentLog {
 
   /** Memory taken by events and markers, which the disk mirrors. */
   public long heldBytes() {
-    return held.bytes() + (long) markers.size() * MARKER_BYTES;
+    return held.bytes() + (long) markers.size() * MARKER_BYTES + staging.bytes();
   }
 
   /** A new set of the events that are not acknowledged. */
@@ -148,7 +173,8 @@ public final class AgentLog {
     return slot;
   }
 
-  Event last() {
+  /** The last event, or {@link EventCodec#ORIGIN}. */
+  public Event last() {
     return last == null ? EventCodec.ORIGIN : last;
   }
 
@@ -159,7 +185,10 @@ public final class AgentLog {
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
     last = event;
-    boolean hasUntil = event.type() == EventType.BLIND || event.type() == EventType.OFF;
+    offInDoubt = false;
+    boolean hasUntil =
+        event.type() == EventType.OFF
+            || (event.type() == EventType.BLIND && Concerns.of(event).isAll());
     vouchedMs = Math.max(event.timeMs(), hasUntil ? event.value() : 0);
   }
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -46,6 +47,7 @@ public final class Spool {
   private boolean lazyTimerSet;
   private boolean compacting;
   private boolean stopped;
+  private boolean sound;
 
   /**
    * Recovers the folder, blocking the calling thread. The loop must not use the spool meanwhile.
@@ -69,6 +71,11 @@ public final class Spool {
             + files.recover(
                 snapshot -> SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
+    sound = files.isSound();
+    if (!sound) {
+      logs.forEach(AgentLog::doubtOff);
+    }
+    logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
     // What was just read may never have been synced, and is about to be sent.
     byte[] snapshot = SpoolFormat.snapshot(mission, logs).get();
     files.writeSnapshot(generation, snapshot);
@@ -96,12 +103,16 @@ public final class Spool {
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();
     }
+    if (event.type() == EventType.OFF && !sound && logs.stream().noneMatch(AgentLog::offInDoubt)) {
+      sound = true;
+      writer.execute(() -> attempt(files::declareSound));
+    }
     return numbered;
   }
 
-  /** Closes the log's next window. */
-  public void mark(AgentLog log, boolean withinLimits) {
-    SpoolFormat.writeMarker(log, log.mark(log.nextWindow(), withinLimits), unwritten);
+  /** Closes the log's next window, or a later one if those between are empty. */
+  public void mark(AgentLog log, long window, boolean withinLimits) {
+    SpoolFormat.writeMarker(log, log.mark(window, withinLimits), unwritten);
   }
 
   /** While this stays the same, a task that waits for a sync also covers what is appended later. */
@@ -234,6 +245,11 @@ public final class Spool {
       diskWork.run();
       return true;
     } catch (UncheckedIOException e) {
+      try {
+        files.declareUnsound();
+      } catch (UncheckedIOException also) {
+        e.addSuppressed(also);
+      }
       loop.execute(
           () -> {
             stopped = true;

@@ -21,6 +21,9 @@ final class SpoolFiles {
   private static final String SNAPSHOT = "snapshot-";
   private static final String LOG = "log-";
 
+  /** There from an off until a write fails. Even a full disk lets a file be deleted. */
+  private static final String SOUND = "sound";
+
   /** Overwriting zeros spares a sync the file system's own journal. */
   private static final int GROWTH_BYTES = 128 << 10;
 
@@ -90,6 +93,23 @@ final class SpoolFiles {
     file.sync();
     // The block may now be sent, so damage to it must never pass for a torn write.
     file.write(end, Blocks.syncedStamp());
+  }
+
+  /** Whether no write has failed since the last off. */
+  boolean isSound() {
+    return disk.list().contains(SOUND);
+  }
+
+  void declareSound() {
+    disk.open(SOUND).close();
+    disk.syncFolder();
+  }
+
+  void declareUnsound() {
+    if (isSound()) {
+      disk.delete(SOUND);
+      disk.syncFolder();
+    }
   }
 
   void closeLog() {

@@ -13,8 +13,8 @@ import jigsaw.core.spec.Mission;
 
 /** What a spool's snapshots and log records hold. */
 final class SpoolFormat {
-  /** Version 1 has the same snapshots, and only the first two kinds of record. */
-  private static final int VERSION = 2;
+  /** Version 1 has only the first two kinds of record, and version 2 no {@link Staging}. */
+  private static final int VERSION = 3;
 
   private static final int MARKER = 0;
   private static final int WHOLE_EVENT = 1;
@@ -25,11 +25,14 @@ final class SpoolFormat {
   /** Which window comes next depends on the mission's end, which may have changed by a restart. */
   private static final int MARKER_OF_WINDOW = 3;
 
+  private static final int STAGING = 4;
+
   private SpoolFormat() {}
 
   /** Captures the logs; any thread may then ask for the bytes. */
   static Supplier<byte[]> snapshot(Mission mission, List<AgentLog> logs) {
-    List<Consumer<ByteWriter>> states = logs.stream().map(AgentLog::snapshot).toList();
+    List<Consumer<ByteWriter>> states =
+        logs.stream().map(log -> log.snapshot().andThen(log.staging().snapshot())).toList();
     return () -> {
       ByteWriter out = new ByteWriter().u8(VERSION).text(identity(mission));
       out.list(names(mission, logs), (name, to) -> to.text(name));
@@ -39,7 +42,7 @@ final class SpoolFormat {
   }
 
   static void restore(Mission mission, List<AgentLog> logs, ByteReader in) {
-    in.versionUpTo(VERSION, "the spool");
+    int version = in.versionUpTo(VERSION, "the spool");
     String identity = in.text();
     if (!identity.equals(identity(mission))) {
       throw new MalformedException("it belongs to " + identity + ", not " + identity(mission));
@@ -48,7 +51,16 @@ final class SpoolFormat {
     if (!names.equals(names(mission, logs))) {
       throw new MalformedException("it belongs to other agents: " + names);
     }
-    logs.forEach(log -> log.restore(in));
+    for (AgentLog log : logs) {
+      log.restore(in);
+      if (version >= 3) {
+        log.staging().restore(in);
+      }
+    }
+  }
+
+  static ByteWriter beginStaging(AgentLog log, ByteWriter out) {
+    return out.varint(log.slot()).u8(STAGING);
   }
 
   /** Begins the record that the event, encoded relative to the log's last, completes. */
@@ -71,6 +83,7 @@ final class SpoolFormat {
             log.add(EventCodec.read(log.lastSeq() + 1, EventCodec.ORIGIN, block), new ByteWriter());
         case NEXT_EVENT ->
             log.add(EventCodec.read(log.lastSeq() + 1, log.last(), block), new ByteWriter());
+        case STAGING -> log.staging().replay(block);
         default -> throw new MalformedException("the spool's log has an unknown record");
       }
     }

@@ -12,12 +12,16 @@ import jigsaw.core.log.Marker;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /** The protocol's latest version. Version 1 has no held acknowledgements and no nudges. */
-  int VERSION = 2;
+  /**
+   * The protocol's latest version. Version 2 has no times in pings and pongs, and version 1 no held
+   * acknowledgements and no nudges either.
+   */
+  int VERSION = 3;
 
   int HELLO = 0x01;
   int PING = 0x02;
   int ASK = 0x03;
+  int TIMED_PING = 0x0A;
 
   /** The lowest bit of this tag says replay lane, and the next says urgent. */
   int EVENTS = 0x04;
@@ -102,7 +106,8 @@ public sealed interface FromAgent {
                   in.text(),
                   in.varint(),
                   in.raw(Marker.SIGNATURE_BYTES));
-          case PING -> new Ping();
+          case PING -> new Ping(ToAgent.Pong.NO_TIME);
+          case TIMED_PING -> new Ping(in.varint());
           case ASK -> new Ask(in.index(), in.index());
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
@@ -135,11 +140,17 @@ public sealed interface FromAgent {
     }
   }
 
-  /** Asks for a {@link ToAgent.Pong} at once. It needs no credit. */
-  record Ping() implements FromAgent {
+  /**
+   * Asks for a {@link ToAgent.Pong} at once. It needs no credit.
+   *
+   * @param wallMs the machine's own clock, or {@link ToAgent.Pong#NO_TIME}
+   */
+  record Ping(long wallMs) implements FromAgent {
     @Override
     public byte[] encode() {
-      return new byte[] {PING};
+      return wallMs == ToAgent.Pong.NO_TIME
+          ? new byte[] {PING}
+          : new ByteWriter(8).u8(TIMED_PING).varint(wallMs).toBytes();
     }
   }
 

@@ -15,6 +15,7 @@ public sealed interface ToAgent {
   int REJECT = 0x14;
   int HINT = 0x15;
   int PONG = 0x16;
+  int TIMED_PONG = 0x1A;
   int MOVED = 0x17;
   int NUDGE = 0x18;
   int PAGE = 0x19;
@@ -37,7 +38,8 @@ public sealed interface ToAgent {
                   RangeSet.read(in),
                   in.varint());
           case HINT -> new Hint(in.varint());
-          case PONG -> new Pong();
+          case PONG -> new Pong(Pong.NO_TIME);
+          case TIMED_PONG -> new Pong(in.varint());
           case NUDGE -> new Nudge(in.index());
           case PAGE ->
               new Page(
@@ -184,11 +186,19 @@ public sealed interface ToAgent {
     }
   }
 
-  /** Answers a Ping. */
-  record Pong() implements ToAgent {
+  /**
+   * Answers a Ping.
+   *
+   * @param clusterMs the cluster's time, or {@link #NO_TIME} if the Ping had none
+   */
+  record Pong(long clusterMs) implements ToAgent {
+    public static final long NO_TIME = -1;
+
     @Override
     public byte[] encode() {
-      return new byte[] {PONG};
+      return clusterMs == NO_TIME
+          ? new byte[] {PONG}
+          : new ByteWriter(8).u8(TIMED_PONG).varint(clusterMs).toBytes();
     }
   }
 

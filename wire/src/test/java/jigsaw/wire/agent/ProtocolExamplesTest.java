@@ -59,7 +59,7 @@ class ProtocolExamplesTest {
           "ask",
           ASK,
           "ping",
-          new FromAgent.Ping(),
+          new FromAgent.Ping(T),
           "events",
           new FromAgent.Events(Lane.LIVE, true, new EventBatch(0, EVENTS)),
           "markers",
@@ -67,7 +67,7 @@ class ProtocolExamplesTest {
   private static final Map<String, ToAgent> TO_AGENT =
       Map.of(
           "welcome",
-          new ToAgent.Welcome(2, T, CREDIT),
+          new ToAgent.Welcome(3, T, CREDIT),
           "refused",
           new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting"),
           "ack",
@@ -88,7 +88,7 @@ class ProtocolExamplesTest {
           "nudge",
           new ToAgent.Nudge(2),
           "pong",
-          new ToAgent.Pong());
+          new ToAgent.Pong(T));
 
   @Test
   void framesAreAsDocumented() throws IOException {

@@ -1,0 +1,29 @@
+package jigsaw.agent;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a line.
+ *
+ * @param seq the number of its event, or 0 if it gave none. While the event waits for the cluster's
+ *     time or for another feed, the number is a forecast: others may yet be put before it
+ * @param refusal why it is not recorded, or null. If it told of an action, doubt is recorded
+ *     instead
+ */
+public record Receipt(long seq, boolean repeat, @Nullable String refusal) {
+  static final Receipt NOTED = of(0);
+  static final Receipt REPEAT = new Receipt(0, true, null);
+  static final Receipt FULL = refused("the spool is full or has failed");
+
+  public static Receipt of(long seq) {
+    return new Receipt(seq, false, null);
+  }
+
+  static Receipt refused(String cause) {
+    return new Receipt(0, false, cause);
+  }
+
+  static Receipt late(long byMs) {
+    return refused("it is dated " + byMs + " ms before what is already recorded");
+  }
+}

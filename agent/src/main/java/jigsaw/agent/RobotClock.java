@@ -1,0 +1,130 @@
+package jigsaw.agent;
+
+import jigsaw.agent.link.Alarm;
+import jigsaw.host.Loop;
+
+/**
+ * The cluster's time on a robot: a steady clock, which never steps, and an offset that pongs keep
+ * true. The robot's system clock only gives the first guess. Use it on the loop, but for {@link
+ * #steadyMs} and {@link #steadyMinusSystemMs}.
+ */
+final class RobotClock {
+  /** A line may be moved by this much, and the offset corrected by as much, with no doubt. */
+  static final long SLACK_MS = 100;
+
+  /** Two clocks that are read one after the other differ a little. */
+  private static final long READING_MS = 20;
+
+  /** A first round trip that is slower than this is tried again, a few times. */
+  private static final long QUICK_MS = 120;
+
+  private static final int FIRST_TRIES = 4;
+
+  /** A node's own clock may leap and come back, so a leap of the cluster's must last this long. */
+  private static final long CONFIRM_MS = 4000;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** The offset lay in this range, as one round trip showed. */
+  private record Sample(long leastMs, long mostMs) {
+    long widthMs() {
+      return mostMs - leastMs;
+    }
+
+    long missMs(long offsetMs) {
+      return Math.abs(Math.clamp(offsetMs, leastMs, mostMs) - offsetMs);
+    }
+
+    long bestMs(long guessMs) {
+      return missMs(guessMs) == 0 ? guessMs : leastMs + widthMs() / 2;
+    }
+  }
+
+  /** What a sample led to. */
+  enum Reading {
+    UNSURE,
+    SURE,
+    /** Sure again, of another time than before. The stamps since the last check may be wrong. */
+    STEPPED
+  }
+
+  private final Loop loop;
+  private final long originMs;
+  private long offsetMs;
+  private boolean sure;
+  private int tries;
+  private Sample quickest = new Sample(0, Long.MAX_VALUE);
+  private long systemGapMs;
+  private boolean systemLeapt;
+  private long disputedSinceMs = NEVER;
+
+  RobotClock(Loop loop) {
+    this.loop = loop;
+    originMs = loop.wallMs() - Alarm.nowMs(loop);
+  }
+
+  long steadyMs() {
+    return originMs + Alarm.nowMs(loop);
+  }
+
+  long steadyMinusSystemMs() {
+    long gapMs = steadyMs() - loop.wallMs();
+    return Math.abs(gapMs) <= READING_MS ? 0 : gapMs;
+  }
+
+  long offsetMs() {
+    return offsetMs;
+  }
+
+  long nowMs() {
+    return steadyMs() + offsetMs;
+  }
+
+  /**
+   * Whether {@link #nowMs} is the cluster's time. A leap of the system clock may be a sleep, which
+   * the steady clock does not count, so the cluster must then be asked again.
+   */
+  boolean isSure() {
+    long gapMs = steadyMinusSystemMs();
+    if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
+      systemGapMs = gapMs;
+      systemLeapt = true;
+      sure = false;
+    }
+    return sure;
+  }
+
+  /**
+   * Takes the cluster's time, which was read at some moment of a round trip that has just ended.
+   */
+  Reading sample(long clusterMs, long roundTripMs) {
+    long leastMs = clusterMs - steadyMs();
+    Sample sample = new Sample(leastMs - 1, leastMs + roundTripMs + 1);
+    if (tries < FIRST_TRIES) {
+      quickest = sample.widthMs() < quickest.widthMs() ? sample : quickest;
+      tries = roundTripMs <= QUICK_MS ? FIRST_TRIES : tries + 1;
+      return tries < FIRST_TRIES ? Reading.UNSURE : settle(quickest.bestMs(0), Reading.SURE);
+    }
+    if (sample.missMs(offsetMs) <= SLACK_MS) {
+      return settle(Math.clamp(offsetMs, sample.leastMs, sample.mostMs), Reading.SURE);
+    }
+    sure = false;
+    long systemOffsetMs = -steadyMinusSystemMs();
+    if (systemLeapt && sample.missMs(systemOffsetMs) == 0) {
+      return settle(systemOffsetMs, Reading.SURE);
+    }
+    disputedSinceMs = disputedSinceMs == NEVER ? steadyMs() : disputedSinceMs;
+    return steadyMs() - disputedSinceMs < CONFIRM_MS
+        ? Reading.UNSURE
+        : settle(sample.bestMs(systemOffsetMs), Reading.STEPPED);
+  }
+
+  private Reading settle(long newOffsetMs, Reading reading) {
+    offsetMs = newOffsetMs;
+    sure = true;
+    systemGapMs = steadyMinusSystemMs();
+    systemLeapt = false;
+    disputedSinceMs = NEVER;
+    return reading;
+  }
+}

@@ -1,0 +1,185 @@
+package jigsaw.agent;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.agent.spool.Staging;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.log.Concerns;
+import jigsaw.host.Loop;
+
+/**
+ * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
+ * because a stamp in the log cannot be taken back.
+ */
+final class Timekeeper {
+  /** A sign of life must not pass events that are on their way, unless they take longer. */
+  private static final long MAX_LAG_MS = 2000;
+
+  private final RobotClock clock;
+  private final Stalls stalls;
+  private final Staging staging;
+  private final Feeds feeds;
+  private final Recorder recorder;
+  private final long startSteadyMs;
+
+  /** Among the lines that wait, the latest time of each feed. */
+  private final Map<String, Long> latestMs = new HashMap<>();
+
+  /** So much of what waits is from earlier runs, whose clocks nobody can check any more. */
+  private int earlierBytes;
+
+  private boolean begun;
+  private boolean overflowed;
+  private long waitingEvents;
+  private long lagMs;
+
+  Timekeeper(Loop loop, RobotClock clock, Staging staging, Feeds feeds, Recorder recorder) {
+    this.clock = clock;
+    stalls = new Stalls(loop, clock);
+    this.staging = staging;
+    this.feeds = feeds;
+    this.recorder = recorder;
+    startSteadyMs = clock.steadyMs();
+    earlierBytes = staging.undatedBytes();
+    for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
+      waitingEvents += Line.read(in).kind() == Line.Kind.EVENT ? 1 : 0;
+    }
+    // Their blind takes a number too.
+    waitingEvents += earlierBytes > 0 ? 1 : 0;
+    feeds.begin(startSteadyMs);
+  }
+
+  /** Takes a line whose times are on the steady clock. */
+  Receipt take(Line line) {
+    long nowMs = clock.steadyMs();
+    if (line.ownTime() && line.timeMs() > nowMs + RobotClock.SLACK_MS) {
+      if (line.kind() == Line.Kind.EVENT) {
+        pass(doubtOf(line, nowMs, nowMs));
+      }
+      return Receipt.refused("it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock");
+    }
+    long earliestMs = stalls.earliestArrivalMs();
+    if (!line.ownTime()
+        && earliestMs < nowMs - RobotClock.SLACK_MS
+        && line.kind() != Line.Kind.LOST) {
+      return takeUntimely(line, earliestMs, nowMs);
+    }
+    long timeMs = line.ownTime() ? Math.min(line.timeMs(), nowMs) : nowMs;
+    if (!line.isNumbered() && line.kind() == Line.Kind.EVENT) {
+      lagMs = Math.min(nowMs - timeMs, MAX_LAG_MS);
+    } else if (!line.isNumbered() && line.kind() == Line.Kind.ALIVE && !line.ownTime()) {
+      timeMs -= lagMs;
+    }
+    return pass(line.at(Math.max(0, timeMs)));
+  }
+
+  void close() {
+    stalls.close();
+  }
+
+  /** It has no time of its own and was written at some moment of a stall, which nobody can tell. */
+  private Receipt takeUntimely(Line line, long fromMs, long untilMs) {
+    if (line.kind() != Line.Kind.EVENT) {
+      return pass(line.at(fromMs));
+    }
+    Receipt receipt = pass(doubtOf(line, fromMs, untilMs));
+    return receipt.refusal() != null
+        ? receipt
+        : Receipt.refused("it has no time, and waited up to " + (untilMs - fromMs) + " ms");
+  }
+
+  /** Returns whether the clock is sure now. */
+  boolean heard(long clusterMs, long roundTripMs) {
+    long oldOffsetMs = clock.offsetMs();
+    RobotClock.Reading reading = clock.sample(clusterMs, roundTripMs);
+    if (reading == RobotClock.Reading.UNSURE) {
+      return false;
+    }
+    if (reading == RobotClock.Reading.STEPPED) {
+      feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
+    }
+    if (!begun || staging.undatedBytes() > 0 || overflowed) {
+      release(oldOffsetMs);
+    }
+    return true;
+  }
+
+  private Receipt pass(Line steady) {
+    Line line = steady.shifted(clock.offsetMs());
+    if (clock.isSure()) {
+      return feeds.take(line);
+    }
+    if (overflowed || !recorder.hasRoomToWait()) {
+      overflowed = true;
+      return Receipt.FULL;
+    }
+    long floorMs = latestMs.getOrDefault(line.feed(), 0L);
+    if (!line.isNumbered()
+        && line.kind() == Line.Kind.EVENT
+        && line.timeMs() < floorMs - RobotClock.SLACK_MS) {
+      staging.addUndated(doubtOf(line, floorMs, clock.nowMs()).encode());
+      return Receipt.late(floorMs - line.timeMs());
+    }
+    latestMs.put(line.feed(), Math.max(floorMs, line.timeMs()));
+    staging.addUndated(line.encode());
+    if (line.kind() != Line.Kind.EVENT && line.kind() != Line.Kind.LOST) {
+      return Receipt.NOTED;
+    }
+    waitingEvents++;
+    return Receipt.of(feeds.forecastSeq(line) + waitingEvents);
+  }
+
+  /** It takes the number of the refused line, whose feed has then lost nothing else. */
+  private static Line doubtOf(Line refused, long fromMs, long untilMs) {
+    return refused.with(Feeds.doubtOf(refused.event(), fromMs, untilMs));
+  }
+
+  /** What waits was dated with the offset of its time, which was 0 at an earlier run's start. */
+  private void release(long oldOffsetMs) {
+    byte[] lines = staging.undated();
+    staging.clearUndated();
+    if (!begun) {
+      long startMs = startSteadyMs + clock.offsetMs();
+      feeds.begin(startMs);
+      releaseEarlier(new ByteReader(lines, 0, earlierBytes), startMs);
+    }
+    ByteReader in = new ByteReader(lines, earlierBytes, lines.length - earlierBytes);
+    while (in.remaining() > 0) {
+      feeds.take(Line.read(in).shifted(clock.offsetMs() - oldOffsetMs));
+    }
+    if (overflowed) {
+      feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
+    }
+    begun = true;
+    overflowed = false;
+    earlierBytes = 0;
+    waitingEvents = 0;
+    latestMs.clear();
+  }
+
+  /**
+   * Their clock is taken to have been as wrong as this run's. That may not be so, and whatever they
+   * report is therefore in doubt for all the time in which it can have happened.
+   */
+  private void releaseEarlier(ByteReader in, long startMs) {
+    if (in.remaining() == 0) {
+      return;
+    }
+    long fromMs = recorder.vouchedMs();
+    Concerns unsure = Concerns.POSITION;
+    List<Line> possible = new ArrayList<>();
+    while (in.remaining() > 0) {
+      Line line = Line.read(in).shifted(clock.offsetMs());
+      // Without numbers, nothing shows what happened between those runs either.
+      unsure = unsure.and(line.isNumbered() ? Concerns.of(line.event()) : Concerns.ALL);
+      if (line.timeMs() >= fromMs && line.timeMs() <= startMs) {
+        possible.add(line);
+      }
+    }
+    feeds.doubtBeforeStart(unsure);
+    possible.forEach(feeds::take);
+    feeds.begin(startMs);
+  }
+}

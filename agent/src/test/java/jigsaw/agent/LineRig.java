@@ -1,0 +1,125 @@
+package jigsaw.agent;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.World;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.GeometryFactory;
+
+/** A robot with a camera that stands at a site and speaks in lines. The rule wants two kinds. */
+final class LineRig {
+  static final int LAT = 500_000_000;
+  static final int LON = 100_000_000;
+
+  final Mission mission;
+  final Rig rig;
+  final World world;
+  final FakeSquad squad;
+
+  /** The number of the last event of the numbered feed. */
+  long number;
+
+  LineRig(long seed, long windowMs, long startsAfterMs) {
+    AgentSpec robot =
+        new AgentSpec(
+            "robot", "s", "r", null, 20, List.of("imagery"), 100, 1000, -1, Rig.KEY.publicBase64());
+    PlaceSpec site =
+        new PlaceSpec("site", new GeometryFactory().createPoint(new Coordinate(LON, LAT)), 0);
+    RuleSpec rule =
+        new RuleSpec(
+            "jigsaw",
+            "collection",
+            RuleSpec.Scope.REACH,
+            List.of(site),
+            6 * 3_600_000,
+            List.of("imagery", "radio"));
+    mission =
+        new Mission(
+                "trial",
+                1,
+                World.START_MS + startsAfterMs,
+                Mission.NO_END,
+                windowMs,
+                30,
+                List.of(robot),
+                List.of(),
+                List.of(rule))
+            .withTolerance(Tolerance.DEFAULT);
+    rig = new Rig(seed, AgentSettings.DEFAULT, mission, true);
+    world = rig.world;
+    squad = rig.squad;
+  }
+
+  /** It starts two seconds before its mission. */
+  LineRig() {
+    this(1, 10_000, 2000);
+  }
+
+  Line position(long agoMs) {
+    return Line.of(Event.position(rig.systemMs() - agoMs, LAT, LON));
+  }
+
+  Line picture(long agoMs) {
+    return Line.of(Event.collect(rig.systemMs() - agoMs, LAT, LON, "imagery", ""));
+  }
+
+  Line alive() {
+    return Line.of(Line.Kind.ALIVE, 0).onArrival();
+  }
+
+  Line numbered(Line line) {
+    number += line.kind() == Line.Kind.EVENT ? 1 : 0;
+    return line.numbered("main", number);
+  }
+
+  Receipt tell(Line line) {
+    return rig.tell(line);
+  }
+
+  /** A position each second. */
+  void work(long seconds, UnaryOperator<Line> feed) {
+    for (long i = 0; i < seconds; i++) {
+      tell(feed.apply(position(0)));
+      world.runFor(999);
+    }
+  }
+
+  void work(long seconds) {
+    work(seconds, line -> line);
+  }
+
+  /** Cuts the power, and comes back with its clock changed by so much. */
+  void reboot(long downMs, long clockStepMs) {
+    rig.robot.crash();
+    world.runFor(downMs);
+    rig.robot.stepClock(clockStepMs);
+    rig.robot.restart();
+  }
+
+  List<Event> stored(EventType type) {
+    return squad.events.values().stream().filter(event -> event.type() == type).toList();
+  }
+
+  /** The collection rule's records for what the squad holds, which must be sealed up to now. */
+  List<Verdict> verdicts() {
+    squad.assertSealed();
+    if (mission.endOf(squad.markers.lastKey() + 2) < world.wallMs()) {
+      throw new AssertionError("the last marker is for window " + squad.markers.lastKey());
+    }
+    List<Verdict> records = new ArrayList<>();
+    Checker checker = new Checker(mission, records::add);
+    squad.events.values().forEach(event -> checker.accept(0, event));
+    checker.finish();
+    return records;
+  }
+}

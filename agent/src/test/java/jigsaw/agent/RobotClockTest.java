@@ -1,0 +1,144 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Offset.offset;
+
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.verdict.Answer;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever a robot's system clock shows, its events get the cluster's time. */
+class RobotClockTest {
+  private static final long HOUR = 3_600_000;
+  private static final long ROLLOVER = 1024L * 7 * 24 * HOUR;
+
+  private final LineRig robot = new LineRig();
+
+  @ParameterizedTest
+  @ValueSource(longs = {-World.START_MS, -ROLLOVER, -HOUR, -1500, 1500, HOUR, ROLLOVER})
+  void aRobotThatBootsOutOfRangeWithAWrongClockIsDatedWhenItActed(long errorMs) {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, errorMs);
+    robot.work(15);
+    long actedMs = robot.world.wallMs();
+    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+    robot.work(10);
+    robot.rig.robot.stepClock(-errorMs);
+    robot.work(10);
+    robot.rig.robot.radio().up();
+    robot.work(15);
+
+    assertPictureAt(actedMs);
+    assertThat(robot.verdicts()).allMatch(record -> record.answer() == Answer.CLEAR);
+    assertThat(robot.squad.futureRejections).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-World.START_MS, -HOUR, -400, 400, HOUR, ROLLOVER})
+  void aLeapThereAndBackMovesNothingAndStopsNothing(long leapMs) {
+    robot.work(5);
+    robot.rig.robot.stepClock(leapMs);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(3);
+    assertPictureAt(actedMs);
+    robot.rig.robot.stepClock(-leapMs);
+    robot.work(20);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    assertThat(robot.squad.markers).hasSize(2);
+    assertThat(robot.squad.futureRejections).isZero();
+  }
+
+  @Test
+  void whatARunDidWithoutEverLearningTheTimeIsInDoubt() {
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().jam();
+    robot.reboot(1000, -5 * HOUR);
+    robot.work(10, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.work(2, robot::numbered);
+    robot.reboot(1000, 5 * HOUR);
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.squad.blinds())
+        .anyMatch(
+            blind ->
+                blind.timeMs() <= actedMs
+                    && actedMs < blind.value()
+                    && Concerns.of(blind).collectionOf("imagery"));
+    robot.squad.assertSealed();
+  }
+
+  @Test
+  void whatAnEarlierRunRecordedOutOfRangeIsDelivered() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.work(5);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(2);
+    robot.reboot(1000, 0);
+    robot.rig.robot.radio().up();
+    robot.world.runFor(2000);
+
+    assertPictureAt(actedMs);
+  }
+
+  @Test
+  void aBriefLeapOfTheClustersTimeIsNotFollowed() {
+    robot.work(5);
+    stepCluster(HOUR);
+    robot.work(3);
+    stepCluster(-HOUR);
+    robot.work(20);
+
+    assertThat(robot.squad.events.lastEntry().getValue().timeMs())
+        .isCloseTo(robot.world.wallMs(), offset(2500L));
+    assertThat(robot.squad.blinds()).isEmpty();
+  }
+
+  @Test
+  void aLastingLeapOfTheClustersTimeIsFollowedWithDoubtAndFewMarkers() {
+    robot.work(5);
+    stepCluster(ROLLOVER);
+    robot.work(30);
+
+    assertThat(robot.squad.events.lastEntry().getValue().timeMs())
+        .isCloseTo(robot.world.wallMs() + ROLLOVER, offset(2500L));
+    assertThat(robot.squad.blinds()).anyMatch(blind -> blind.value() - blind.timeMs() > HOUR);
+    assertThat(robot.squad.markers).hasSizeBetween(2, 6);
+    robot.squad.assertSealed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anAgentThatOneNodeTurnsAwayTriesAnother(int node) {
+    Rig rig = new Rig(1);
+    rig.world.machine(node).stepClock(-HOUR);
+    rig.work(5000);
+    Event urgent = rig.cross();
+    rig.work(1000);
+
+    assertThat(rig.squad.events).containsKey(urgent.seq());
+  }
+
+  private void stepCluster(long byMs) {
+    for (int node = 0; node < 3; node++) {
+      robot.world.machine(node).stepClock(byMs);
+    }
+  }
+
+  private void assertPictureAt(long timeMs) {
+    assertThat(robot.stored(EventType.COLLECT))
+        .singleElement()
+        .satisfies(picture -> assertThat(picture.timeMs()).isCloseTo(timeMs, offset(50L)));
+  }
+}

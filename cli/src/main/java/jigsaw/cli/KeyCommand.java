@@ -12,6 +12,7 @@ import jigsaw.client.NodeFolder;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
+import jigsaw.core.change.Theft;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.InputException;
@@ -52,14 +53,20 @@ final class KeyCommand {
     }
     VerdictJson names = new VerdictJson(client.mission());
     VerdictText text = new VerdictText(client.mission());
-    Reliance reliance = new Reliance(client.mission(), agent);
+    List<Reliance> logs =
+        new Theft(agent, sinceMs)
+            .logsIn(client.mission()).stream()
+                .map(log -> new Reliance(client.mission(), log))
+                .toList();
     List<String> lines = new ArrayList<>();
-    if (!client.verdicts(new VerdictQuery("", "", Long.toString(sinceMs), "", ""), lines::add)) {
+    if (!client.verdictsByThisVersion(
+        new VerdictQuery("", "", Long.toString(sinceMs), "", ""), lines::add)) {
       throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
     }
     List<Verdict> clears =
         lines.stream()
-            .flatMap(line -> reliance.of(names.read(line).verdict(), sinceMs).stream())
+            .map(line -> names.read(line).verdict())
+            .flatMap(run -> logs.stream().flatMap(log -> log.of(run, sinceMs).stream()).limit(1))
             .toList();
     System.err.printf("%,d runs of Clear windows rest on the key of %s.%n", clears.size(), name);
     try (Output out = new Output()) {

@@ -145,7 +145,12 @@ public final class ClusterClient {
    * @return false if some have the answer {@link VerdictQuery#UNAVAILABLE}
    */
   public boolean verdicts(VerdictQuery query, Consumer<String> lines) {
-    return new VerdictDownload(requests, query).run(failover, lines);
+    return new VerdictDownload(requests, query, 0).run(failover, lines);
+  }
+
+  /** The same, from shards that have all taken up the version of the mission that this has. */
+  public boolean verdictsByThisVersion(VerdictQuery query, Consumer<String> lines) {
+    return new VerdictDownload(requests, query, state.revision()).run(failover, lines);
   }
 
   /**

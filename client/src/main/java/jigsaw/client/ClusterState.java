@@ -10,6 +10,11 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster's mission and placement, as one revision of its configuration has them. */
 record ClusterState(long revision, Mission mission, Placement placement, KeyRing keys) {
+  static long revisionAt(NodeRequests requests, int node) throws IOException {
+    String target = NodeRequests.target("configuration", "known", Long.toString(Long.MAX_VALUE));
+    return requests.get(node, target).path("revision").asLong();
+  }
+
   /** What the node knows if that is later than this, and otherwise this. */
   ClusterState orLater(NodeRequests requests, int node) throws IOException {
     JsonNode answer =

@@ -22,11 +22,14 @@ import tools.jackson.databind.JsonNode;
 final class VerdictDownload {
   private final NodeRequests requests;
   private final String target;
+  private final long leastRevision;
 
   /** The last answer that came whole, though some of its shards may have been unavailable. */
   private @Nullable FileChannel best;
 
-  VerdictDownload(NodeRequests requests, VerdictQuery query) {
+  /** Nodes that do not know {@code leastRevision} of the configuration are passed over. */
+  VerdictDownload(NodeRequests requests, VerdictQuery query, long leastRevision) {
+    this.leastRevision = leastRevision;
     this.requests = requests;
     this.target = query.target();
   }
@@ -53,6 +56,9 @@ final class VerdictDownload {
   }
 
   private boolean fetch(int node) throws IOException {
+    if (leastRevision > 0 && ClusterState.revisionAt(requests, node) < leastRevision) {
+      throw new IOException("it has not heard of revision " + leastRevision);
+    }
     FileChannel file =
         FileChannel.open(
             Files.createTempFile("jigsaw-verdicts", ".jsonl"),

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -26,6 +27,7 @@ final class Gate {
   private final RandomGenerator random;
   private final History own;
   private final Supplier<Summary> ownSummary;
+  private final IntPredicate revoked;
   private final Consumer<History> open;
   private final Map<Integer, Summary> answers = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
@@ -44,10 +46,12 @@ final class Gate {
       RandomGenerator random,
       History own,
       Supplier<Summary> ownSummary,
+      IntPredicate revoked,
       Consumer<History> open) {
     this.channel = channel;
     this.random = random;
     this.own = own;
+    this.revoked = revoked;
     this.open = open;
     self = channel.self();
     this.ownSummary = ownSummary;
@@ -90,10 +94,15 @@ final class Gate {
    * The members that have not answered. One without a vote may have got it since, and committed
    * entries with this member alone. A group is founded only if its founders and its placed members
    * all hold nothing, and agree on who those are.
+   *
+   * <p>A revoked node will never answer, so a member that has a log goes on without it. One whose
+   * disk is empty knows that entries may be lost, and leaves that to an operator.
    */
   List<Integer> awaited() {
     Summary best = best();
+    boolean hasLog = !answerOf(self).holdsNothing();
     return best.members().all().stream()
+        .filter(node -> !(hasLog && revoked.test(node)))
         .filter(
             node -> {
               Summary answer = answers.get(node);

@@ -1,7 +1,9 @@
 package jigsaw.consensus;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Host;
@@ -23,6 +25,7 @@ final class GatedGroup implements Group {
   private @Nullable StateMachine machine;
   private @Nullable Gate gate;
   private @Nullable Member member;
+  private final Set<Integer> revoked = new HashSet<>();
   private Goal wanted = Goal.NONE;
   private boolean closed;
   private volatile boolean leading;
@@ -109,9 +112,13 @@ final class GatedGroup implements Group {
   }
 
   @Override
-  public void moveTo(long placementVersion, List<Integer> members) {
+  public void moveTo(long placementVersion, List<Integer> members, Set<Integer> nowRevoked) {
     Goal goal = new Goal(placementVersion, List.copyOf(members));
-    loop.execute(() -> wanted = wanted.orNewer(goal));
+    loop.execute(
+        () -> {
+          wanted = wanted.orNewer(goal);
+          revoked.addAll(nowRevoked);
+        });
   }
 
   @Override
@@ -164,7 +171,9 @@ final class GatedGroup implements Group {
     History own =
         Objects.requireNonNullElse(
             parts.store().history(), new History(0, Snapshot.founding(founders), List.of()));
-    gate = new Gate(parts.channel(), parts.random(), own, witness::summary, this::pass);
+    gate =
+        new Gate(
+            parts.channel(), parts.random(), own, witness::summary, revoked::contains, this::pass);
     gate.alsoAsk(founders);
     gate.start();
     witness.start();
@@ -176,7 +185,9 @@ final class GatedGroup implements Group {
   private void pass(History history) {
     parts.store().adopt(history, parts.channel().self());
     gate = null;
-    member = new Member(parts, history, Objects.requireNonNull(machine), this::noticeRole);
+    member =
+        new Member(
+            parts, history, Objects.requireNonNull(machine), revoked::contains, this::noticeRole);
     member.start();
   }
 

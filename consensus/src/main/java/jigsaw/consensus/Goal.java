@@ -1,6 +1,7 @@
 package jigsaw.consensus;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -13,6 +14,11 @@ record Goal(long placementVersion, List<Integer> members) {
 
   Goal orNewer(Goal other) {
     return other.placementVersion > placementVersion ? other : this;
+  }
+
+  Goal without(IntPredicate revoked) {
+    return new Goal(
+        placementVersion, members.stream().filter(node -> !revoked.test(node)).toList());
   }
 
   void write(ByteWriter out) {

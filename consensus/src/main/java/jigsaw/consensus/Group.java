@@ -1,6 +1,7 @@
 package jigsaw.consensus;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -79,8 +80,11 @@ public interface Group {
    * States the members that a placement wants; the highest version wins. Whichever member leads
    * then replaces members through committed changes; a newcomer votes once it has caught up. Any
    * thread.
+   *
+   * @param revoked the nodes that are shut out for good. They leave the group at once, even if it
+   *     is then short of a member, and the start-up gate need not wait for them
    */
-  void moveTo(long placementVersion, List<Integer> members);
+  void moveTo(long placementVersion, List<Integer> members, Set<Integer> revoked);
 
   /**
    * The operator's override: passes the gate on the answers heard so far. Any thread.

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Loop;
@@ -52,6 +53,7 @@ final class Member {
   private final Readiness readiness;
   private final Resignations resignations;
   private final RandomGenerator random;
+  private final IntPredicate revoked;
   private final Runnable afterStep;
   private final int entriesPerSnapshot;
   private long appliedIndex;
@@ -60,7 +62,13 @@ final class Member {
   private boolean changing;
 
   /** The store must hold the history already, with this member's vote for itself. */
-  Member(Parts parts, History history, StateMachine machine, Runnable afterStep) {
+  Member(
+      Parts parts,
+      History history,
+      StateMachine machine,
+      IntPredicate revoked,
+      Runnable afterStep) {
+    this.revoked = revoked;
     this.afterStep = afterStep;
     random = parts.random;
     entriesPerSnapshot = parts.settings.entriesPerSnapshot();
@@ -142,7 +150,7 @@ final class Member {
 
   private void tellLeader() {
     if (serving() && follows()) {
-      Goal goal = applier.goal();
+      Goal goal = applier.goal().without(revoked);
       readiness.tell(leader(), goal, appliedIndex, !Replacement.isReached(node.state(), goal));
     }
   }
@@ -214,12 +222,15 @@ final class Member {
   }
 
   private void moveTowards(Goal wanted) {
-    Goal goal = applier.goal();
+    Goal goal = applier.goal().without(revoked);
     Members next = Replacement.nextStep(node.state(), goal, readiness, transport);
     Optional<Endpoint> successor = Replacement.successor(node.state(), goal, transport, random);
     Runnable done = () -> changing = false;
     changing = true;
-    if (wanted.placementVersion() > goal.placementVersion()) {
+    Members rest = Replacement.withoutRevoked(node.state(), revoked);
+    if (rest != null) {
+      propose(rest.toChange(), _ -> done.run());
+    } else if (wanted.placementVersion() > goal.placementVersion()) {
       propose(wanted, _ -> done.run());
     } else if (next != null) {
       propose(next.toChange(), _ -> done.run());

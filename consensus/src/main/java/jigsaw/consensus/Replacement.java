@@ -4,6 +4,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,21 @@ final class Replacement {
     for (int node : goal.members()) {
       if (!now.all().contains(node)) {
         return new Members(0, with(now.all(), node), now.voters());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The members without one that is revoked, or null if there is no such change to make. It waits
+   * for nobody: once a log holds it, no gate asks for that node.
+   */
+  static @Nullable Members withoutRevoked(RaftState state, IntPredicate revoked) {
+    Members now = Members.of(state.effectiveGroupMembers());
+    for (int node : without(now.all(), Endpoint.nodeOf(state.localEndpoint()))) {
+      List<Integer> voters = without(now.voters(), node);
+      if (revoked.test(node) && now.index() <= state.commitIndex() && voters.size() >= 2) {
+        return new Members(0, without(now.all(), node), voters);
       }
     }
     return null;

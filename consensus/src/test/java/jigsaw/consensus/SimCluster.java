@@ -2,9 +2,11 @@ package jigsaw.consensus;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteWriter;
@@ -17,6 +19,7 @@ final class SimCluster {
 
   final World world;
   final List<String> broken = new ArrayList<>();
+  final Set<Integer> revoked = new HashSet<>();
   int snapshotPaddingBytes;
   int entryPaddingBytes;
   int stepsPerImage = 300;
@@ -46,7 +49,7 @@ final class SimCluster {
     LedgerMachine machine = new LedgerMachine(this, host, group);
     machines.put(host.peers().self(), machine);
     group.start(machine);
-    group.moveTo(placement.placementVersion(), placement.members());
+    group.moveTo(placement.placementVersion(), placement.members(), Set.copyOf(revoked));
     if (skipGate) {
       group.overrideGate(outcome -> {});
     }
@@ -54,7 +57,9 @@ final class SimCluster {
 
   void place(List<Integer> members) {
     placement = new Goal(placement.placementVersion() + 1, members);
-    machines.values().forEach(m -> m.group.moveTo(placement.placementVersion(), members));
+    machines
+        .values()
+        .forEach(m -> m.group.moveTo(placement.placementVersion(), members, Set.copyOf(revoked)));
   }
 
   LedgerMachine on(int node) {

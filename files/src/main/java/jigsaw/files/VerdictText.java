@@ -67,6 +67,7 @@ public final class VerdictText {
       case REPLAYING -> awaits + ": replaying its backlog since " + since;
       case STRAYED -> awaits + ": beyond its limits since " + since + ", so it could be anywhere";
       case WRONG_DIGEST -> awaits + ": its marker after " + since + " does not match its events";
+      case REVOKED_KEY -> awaits + ": only a revoked key has sealed it since " + since;
       case TWO_ACCOUNTS -> awaits + ": it gave two accounts of its log after " + since;
       case BLIND -> "lost: " + agent + " was blind from " + since;
       case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;

@@ -13,6 +13,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.ledger.FormerLedger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.MissionQueries;
@@ -129,7 +130,9 @@ public final class MissionTier {
     placement = next;
     members.forEach(
         (shard, member) -> {
-          member.group().moveTo(next.version(), next.shardMembers().get(shard));
+          member
+              .group()
+              .moveTo(next.version(), next.shardMembers().get(shard), NodeChanges.revoked(next));
           if (!isPlaced(shard)) {
             loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
           }

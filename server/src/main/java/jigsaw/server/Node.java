@@ -35,8 +35,8 @@ public final class Node {
   private Rulebook rulebook;
 
   /**
-   * Starts from the last configuration on this node's disk, or else from the first. Neither tier
-   * waits for the control group, which only brings changes.
+   * Starts from the last configuration on this node's disk, or else from the first. That may be out
+   * of date, so the squad tier waits until the control group has confirmed it, and never again.
    *
    * @param clusterId the same on every node of a cluster, and on no other
    * @throws ForeignDataException if the host's data is another node's or another cluster's
@@ -77,6 +77,7 @@ public final class Node {
     retention = new Retention(host, peers.self(), control, missionTier, squads);
     administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
+    control.whenConfirmed(follower, squads::confirm);
     control.start();
   }
 
@@ -109,7 +110,8 @@ public final class Node {
   /** What keeps this node from serving, for a person. It is empty once the node serves. */
   public List<String> awaited() {
     List<String> awaited = new ArrayList<>(missionTier.awaited());
-    if (!squads.ready()) {
+    awaited.addAll(control.awaited());
+    if (control.confirmed() && !squads.ready()) {
       awaited.add("the squad tier is reading its disk");
     }
     return awaited;

@@ -32,7 +32,9 @@ public final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
   private static final long WATCH_MICROS = 200_000;
 
-  /** A revoked node is heard for this long, so that an honest one learns of it and stops. */
+  /**
+   * A revoked node is heard for this long, so that an honest one can hand over its lead and stop.
+   */
   private static final long FAREWELL_MICROS = 500_000;
 
   private final NodeFolder folder;
@@ -94,7 +96,7 @@ public final class NodeProcess {
   private void serve() throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
     node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
-    node.control().subscribe(watcher, this::keepOutsideData);
+    node.control().subscribe(watcher, latest -> keepOutsideData(watcher, latest));
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
         host,
@@ -116,11 +118,11 @@ public final class NodeProcess {
   }
 
   /** After data/ is emptied, the node must still know its peers and refuse old tokens. */
-  private void keepOutsideData(Configuration latest) {
+  private void keepOutsideData(Loop watcher, Configuration latest) {
     folder.remember(latest.placement());
     folder.tokens(latest.settings());
     if (folder.latestPlacement().nodes().get(folder.index()).isRevoked()) {
-      revoked.countDown();
+      watcher.schedule(FAREWELL_MICROS, revoked::countDown);
     }
   }
 

@@ -30,12 +30,19 @@ final class Replicas {
   private final StoredLogs logs;
   private final Reports reports;
   private final PeerChannels channels;
+  private final Signatures signatures;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
   private @Nullable AgentReplica[] agents;
 
   private long parcelsFolded;
 
-  Replicas(StripeContext stripe, StoredLogs logs, Reports reports, PeerChannels channels) {
+  Replicas(
+      StripeContext stripe,
+      StoredLogs logs,
+      Reports reports,
+      PeerChannels channels,
+      Signatures signatures) {
+    this.signatures = signatures;
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
@@ -152,7 +159,12 @@ final class Replicas {
   }
 
   private SquadFold newFold(int index) {
-    return new SquadFold(stripe.rulebook(), index, logs.store(), reports.sinkOf(index));
+    return new SquadFold(
+        stripe.rulebook(),
+        index,
+        logs.store(),
+        reports.sinkOf(index),
+        signatures::isSignedByUnrevoked);
   }
 
   private void addMembers(SquadReplica squad) {

@@ -66,6 +66,11 @@ final class Signatures {
             });
   }
 
+  /** It checks on the calling thread, so it is only for the few agents that had a key revoked. */
+  boolean isSignedByUnrevoked(Marker marker) {
+    return ring.get().signedByUnrevoked(stripe.mission(), marker, this::decoded);
+  }
+
   private boolean isSigned(Marker marker) {
     return ring.get().signed(stripe.mission(), marker, this::decoded);
   }

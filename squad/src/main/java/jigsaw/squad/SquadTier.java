@@ -49,6 +49,9 @@ public final class SquadTier {
     final Loop loop;
     volatile @Nullable Stripe stripe;
 
+    /** Set once the disk is read, until the stripe has started. */
+    @Nullable Runnable start;
+
     Slot(Loop loop) {
       this.loop = loop;
     }
@@ -65,6 +68,7 @@ public final class SquadTier {
   private final Set<byte[]> strangers =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
+  private volatile boolean confirmed;
   private volatile Plan plan;
   private volatile KeyRing keys = KeyRing.NONE;
 
@@ -113,14 +117,35 @@ public final class SquadTier {
           Checkpoint checkpoint = Checkpointer.load(disk, context.rulebook());
           slot.loop.execute(
               () -> {
-                Plan now = plan;
-                context.followed().set(now.rulebook);
-                Placement latest = now.placement;
-                Stripe stripe = new Stripe(context, store, signatures, disk, worker, latest);
-                stripe.start(latest, checkpoint);
-                slot.stripe = stripe;
+                slot.start =
+                    () -> {
+                      Plan now = plan;
+                      context.followed().set(now.rulebook);
+                      Placement latest = now.placement;
+                      Stripe stripe = new Stripe(context, store, signatures, disk, worker, latest);
+                      stripe.start(latest, checkpoint);
+                      slot.stripe = stripe;
+                    };
+                startIfDue(slot);
               });
         });
+  }
+
+  /**
+   * Says that the mission, placement and keys that it was given are no older than this node's
+   * start. Until then it takes no link, and is no replica of anything.
+   */
+  public void confirm() {
+    confirmed = true;
+    slots.forEach(slot -> slot.loop.execute(() -> startIfDue(slot)));
+  }
+
+  private void startIfDue(Slot slot) {
+    Runnable start = slot.start;
+    if (confirmed && start != null) {
+      slot.start = null;
+      start.run();
+    }
   }
 
   /** Whether every stripe has read its disk and takes part in replication. */
@@ -168,7 +193,7 @@ public final class SquadTier {
     Slot slot = slotOf(agent);
     Stripe stripe = slot.stripe;
     if (stripe == null) {
-      page.complete(new EvidencePage.Unavailable("it is still reading its disk"));
+      page.complete(new EvidencePage.Unavailable("it is still starting"));
     } else {
       slot.loop.execute(() -> stripe.readEvidence(agent, Math.max(1, fromSeq), page::complete));
     }

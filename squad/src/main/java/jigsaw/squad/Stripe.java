@@ -72,7 +72,7 @@ final class Stripe implements PeerChannels.Listener {
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
-    replicas = new Replicas(context, logs, reports, channels);
+    replicas = new Replicas(context, logs, reports, channels, signatures);
     speakers = new Speakers(context, replicas, reports, channels);
     offers = new Offers(context, logs, replicas, channels);
     receipts = new Receipts(context, logs, replicas, channels);

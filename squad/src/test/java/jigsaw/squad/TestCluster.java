@@ -102,6 +102,7 @@ final class TestCluster {
             known,
             placement,
             StoreSettings.DEFAULT);
+    tier.confirm();
     host.acceptByFirstFrame(tier::loopFor, tier::accept);
     return tier;
   }

@@ -105,6 +105,12 @@ public record Placement(
         memberships);
   }
 
+  /** The same version, with these shards for each rule's places. */
+  public Placement withPlaces(List<List<Integer>> shards) {
+    return new Placement(
+        version, nodes, stripes, squadReplicas, shardMembers, controlMembers, shards, memberships);
+  }
+
   public Membership membership(int squad) {
     Membership moved = memberships.get(squad);
     return moved != null ? moved : Membership.first(squadReplicas.get(squad));

@@ -144,7 +144,7 @@ public final class Briefing {
         List.copyOf(agents),
         areas,
         List.copyOf(rules),
-        new History(terms.history().changesFromMs(), Map.copyOf(services)),
+        new History(terms.history().changesFromMs(), Map.copyOf(services), Map.of()),
         terms.tolerance());
   }
 }

@@ -10,6 +10,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.History;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Service;
 
@@ -20,6 +21,7 @@ final class Draft {
   final List<PlaceSpec> areas;
   final List<RuleSpec> rules;
   private final Map<Integer, Service> services;
+  private final Map<Integer, Revocation> revocations;
   private final List<String> changes = new ArrayList<>();
 
   private long endsMs;
@@ -31,6 +33,7 @@ final class Draft {
     areas = new ArrayList<>(current.areas());
     rules = new ArrayList<>(current.rules());
     services = new HashMap<>(current.history().services());
+    revocations = new HashMap<>(current.history().revocations());
   }
 
   Service service(int agent) {
@@ -39,6 +42,10 @@ final class Draft {
 
   void setService(int agent, Service service) {
     services.put(agent, service);
+  }
+
+  void revoke(int agent, long stolenMs) {
+    revocations.merge(agent, new Revocation(current.edition() + 1, stolenMs), Revocation::and);
   }
 
   /** Starts a log whose roster position, if it has one, holds at that time. */
@@ -86,7 +93,7 @@ final class Draft {
             List.copyOf(agents),
             List.copyOf(areas),
             List.copyOf(rules),
-            new History(List.copyOf(times), Map.copyOf(services)),
+            new History(List.copyOf(times), Map.copyOf(services), Map.copyOf(revocations)),
             current.tolerance());
     String from = fromMs == Mission.NO_END ? "" : " from " + Instant.ofEpochMilli(fromMs);
     changes.addFirst("version " + next.version() + from);

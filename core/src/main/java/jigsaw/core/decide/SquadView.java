@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Outline;
@@ -12,6 +13,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.RuleSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class SquadView {
   private final Blocking blocking;
   private final SquadReach squadReach;
   private final Coverage[] agents;
+  private final int revokedInEdition;
   private @Nullable Outline outline;
 
   /** The slots that the stream has filled. */
@@ -55,6 +58,12 @@ final class SquadView {
     this.squadReach = squadReach;
     this.agents = roster.toArray(Coverage[]::new);
     this.blocking = new Blocking(rulebook);
+    this.revokedInEdition =
+        roster.stream()
+            .flatMap(entry -> Stream.ofNullable(mission.history().revocations().get(entry.agent())))
+            .mapToInt(Revocation::edition)
+            .max()
+            .orElse(0);
     for (int slot = 0; slot < agents.length; slot++) {
       lost.set(slot, mission.service(agents[slot].agent()).lost());
     }
@@ -75,7 +84,10 @@ final class SquadView {
 
   void put(Coverage coverage) {
     int slot = rulebook.roster().slotOf(coverage.agent());
-    agents[slot] = coverage;
+    agents[slot] =
+        mission.history().revokesAfter(coverage.edition(), coverage.agent())
+            ? coverage.beforeTheft(mission)
+            : coverage;
     reported.set(slot);
     strayed.set(slot, coverage.strayed());
     if (boxes.length > 0) {
@@ -85,8 +97,9 @@ final class SquadView {
     summed = false;
   }
 
+  /** An outline from before a revocation may rest on the stolen key. */
   void put(Outline next) {
-    outline = next;
+    outline = next.edition() < revokedInEdition ? null : next;
   }
 
   @Nullable Outline outline() {

@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -52,7 +53,21 @@ public final class SquadFold {
 
   private final Deferred deferred;
 
+  private final TrustedMarkers trusted;
+
+  /** For markers that have all been checked against the keys that the mission has now. */
   public SquadFold(Rulebook rulebook, int squad, EventSource source, FoldSink sink) {
+    this(rulebook, squad, source, sink, _ -> true);
+  }
+
+  /** {@code unrevoked} says whether a key that has not been revoked signed a marker. */
+  public SquadFold(
+      Rulebook rulebook,
+      int squad,
+      EventSource source,
+      FoldSink sink,
+      Predicate<Marker> unrevoked) {
+    this.trusted = new TrustedMarkers(rulebook.mission(), unrevoked);
     this.rulebook = rulebook;
     this.squad = squad;
     this.stored =
@@ -62,7 +77,7 @@ public final class SquadFold {
     this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
     this.agents =
         rulebook.roster().members(squad).stream()
-            .map(agent -> new AgentFold(rulebook, agent, folders, stored, sink))
+            .map(agent -> new AgentFold(rulebook, agent, folders, stored, trusted.before(sink)))
             .toList();
     this.positions = new int[2 * agents.size()];
     this.deferred = new Deferred(rulebook.roster().members(squad));
@@ -104,12 +119,14 @@ public final class SquadFold {
   }
 
   public void fold(Marker marker) {
+    trusted.check(marker);
     current(marker.agent()).fold(marker);
     noteChange(rulebook.roster().slotOf(marker.agent()));
   }
 
   /** Starts a log from its base. Nothing after the base may have been folded. */
   public void skipTo(Base base) {
+    trusted.check(base.marker());
     current(base.agent()).skipTo(base);
     folders.forEach(folder -> folder.skippedThrough(base.throughMs()));
     noteChange(rulebook.roster().slotOf(base.agent()));
@@ -217,7 +234,10 @@ public final class SquadFold {
 
   public void reportOutline() {
     sink.outline(
-        Outline.of(rulebook.mission(), squad, agents.stream().map(AgentFold::coverage).toList()));
+        Outline.of(
+            rulebook.mission(),
+            squad,
+            agents.stream().map(AgentFold::coverage).map(trusted::limit).toList()));
   }
 
   /** What the sink has been given the facts of. */
@@ -272,6 +292,7 @@ public final class SquadFold {
         .varint(agents.size());
     folders.forEach(folder -> folder.write(out));
     agents.forEach(agent -> agent.write(out));
+    trusted.write(out);
   }
 
   /**
@@ -286,6 +307,9 @@ public final class SquadFold {
     List<AgentFold> savedAgents = agents.subList(0, in.index(agents.size() + 1));
     savedFolders.forEach(folder -> folder.restore(in, version));
     savedAgents.forEach(agent -> agent.restore(in, version));
+    if (version >= 3) {
+      trusted.restore(in, edition);
+    }
     if (edition < rulebook.mission().edition()) {
       savedAgents.forEach(agent -> agent.followFrom(edition));
     }

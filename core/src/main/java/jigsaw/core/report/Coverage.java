@@ -2,11 +2,13 @@ package jigsaw.core.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,36 @@ public record Coverage(
   public boolean outrunsItsEdition(Mission mission) {
     return edition < mission.edition()
         && markedEndMs > mission.history().agreesWithUntilMs(edition);
+  }
+
+  /**
+   * What is left if no marker counts for the time after the theft of the agent's key. Its place at
+   * the theft is not kept, so if it has been sealed since, it could be anywhere.
+   */
+  public Coverage beforeTheft(Mission mission) {
+    Map<Integer, Revocation> revocations = mission.history().revocations();
+    Revocation revocation = revocations.isEmpty() ? null : revocations.get(agent);
+    if (revocation == null) {
+      return this;
+    }
+    long trustedMs =
+        Math.max(mission.joinsMs(agent), mission.startOf(mission.windowOf(revocation.stolenMs())));
+    if (Math.max(markedEndMs, offUntilMs) <= trustedMs) {
+      return this;
+    }
+    return new Coverage(
+        agent,
+        Math.min(markedEndMs, trustedMs),
+        Math.min(offUntilMs, markedEndMs <= trustedMs ? trustedMs : 0),
+        sealedSeq,
+        markedEndMs <= trustedMs ? anchor : null,
+        received,
+        0,
+        0,
+        strayedSeq,
+        fault != null ? fault : Missing.Cause.REVOKED_KEY,
+        edition,
+        pastEdition);
   }
 
   /** All that is not sealed, as one entry. */

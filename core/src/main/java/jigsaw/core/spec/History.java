@@ -8,11 +8,22 @@ import java.util.Map;
  * index means the same in every version.
  *
  * @param changesFromMs for each change, the window from which it applies; {@link Mission#NO_END}
- *     for one that only ends an agent's service, and so alters nothing that is folded
+ *     for one that only ends an agent's service or revokes a key, and so alters nothing that is
+ *     folded
  * @param services by agent, where it is not {@link Service#WHOLE}
+ * @param revocations by agent, for those that have had a key revoked
  */
-public record History(List<Long> changesFromMs, Map<Integer, Service> services) {
-  public static final History NONE = new History(List.of(), Map.of());
+public record History(
+    List<Long> changesFromMs,
+    Map<Integer, Service> services,
+    Map<Integer, Revocation> revocations) {
+  public static final History NONE = new History(List.of(), Map.of(), Map.of());
+
+  /** Whether a key of the agent was revoked after the given edition. */
+  public boolean revokesAfter(int edition, int agent) {
+    Revocation revocation = revocations.isEmpty() ? null : revocations.get(agent);
+    return revocation != null && revocation.edition() > edition;
+  }
 
   /** The time before which the given edition and this one read every event alike. */
   public long agreesWithUntilMs(int edition) {

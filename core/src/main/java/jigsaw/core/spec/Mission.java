@@ -148,6 +148,14 @@ public record Mission(
   }
 
   public Mission withAgents(List<AgentSpec> newAgents) {
+    return withContent(newAgents, areas, rules, history);
+  }
+
+  Mission withContent(
+      List<AgentSpec> newAgents,
+      List<PlaceSpec> newAreas,
+      List<RuleSpec> newRules,
+      History newHistory) {
     return new Mission(
         name,
         version,
@@ -156,9 +164,9 @@ public record Mission(
         windowMs,
         positionErrorM,
         newAgents,
-        areas,
-        rules,
-        history,
+        newAreas,
+        newRules,
+        newHistory,
         tolerance);
   }
 }

@@ -11,9 +11,9 @@ import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKBWriter;
 
 /**
- * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance
- * comes last, and only if there is one: missions that were stored without it keep their bytes, and
- * so their digests, and agents that know nothing of it can read the rest.
+ * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance and
+ * the revocations come last, and only if there are any: missions that were stored without them keep
+ * their bytes, and so their digests, and agents that know nothing of them can read the rest.
  */
 public final class MissionCodec {
   private static final int VERSION = 1;
@@ -33,10 +33,18 @@ public final class MissionCodec {
         .list(mission.areas(), MissionCodec::writePlace)
         .list(mission.rules(), MissionCodec::writeRule)
         .list(mission.history().changesFromMs(), (fromMs, to) -> to.varint(fromMs))
-        .list(new TreeMap<>(mission.history().services()).entrySet(), MissionCodec::writeService);
+        .list(
+            new TreeMap<>(mission.history().services()).entrySet(),
+            (entry, to) -> writeService(entry.getValue(), to.varint(entry.getKey())));
     Tolerance tolerance = mission.tolerance();
-    if (!tolerance.isNone()) {
+    Map<Integer, Revocation> revocations = mission.history().revocations();
+    if (!tolerance.isNone() || !revocations.isEmpty()) {
       out.varint(tolerance.clockMs()).float64(tolerance.fixM()).varint(tolerance.silenceMs());
+    }
+    if (!revocations.isEmpty()) {
+      out.list(
+          new TreeMap<>(revocations).entrySet(),
+          (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
     }
     return out.toBytes();
   }
@@ -44,18 +52,33 @@ public final class MissionCodec {
   public static Mission decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     in.version(VERSION, "the mission");
-    return new Mission(
-        in.text(),
-        in.index(),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.float64(),
-        in.list(MissionCodec::readAgent),
-        in.list(MissionCodec::readPlace),
-        in.list(MissionCodec::readRule),
-        new History(in.list(ByteReader::varint), readServices(in)),
-        in.remaining() == 0 ? Tolerance.NONE : readTolerance(in));
+    Mission mission =
+        new Mission(
+            in.text(),
+            in.index(),
+            in.varint(),
+            in.varint(),
+            in.varint(),
+            in.float64(),
+            in.list(MissionCodec::readAgent),
+            in.list(MissionCodec::readPlace),
+            in.list(MissionCodec::readRule),
+            new History(in.list(ByteReader::varint), readServices(in), Map.of()),
+            in.remaining() == 0 ? Tolerance.NONE : readTolerance(in));
+    return in.remaining() == 0 ? mission : withRevocations(mission, in);
+  }
+
+  private static Mission withRevocations(Mission mission, ByteReader in) {
+    Map<Integer, Revocation> revocations = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      revocations.put(in.index(), Revocation.read(in));
+    }
+    History history = mission.history();
+    return mission.withContent(
+        mission.agents(),
+        mission.areas(),
+        mission.rules(),
+        new History(history.changesFromMs(), history.services(), Map.copyOf(revocations)));
   }
 
   private static Tolerance readTolerance(ByteReader in) {
@@ -66,9 +89,8 @@ public final class MissionCodec {
     }
   }
 
-  private static void writeService(Map.Entry<Integer, Service> entry, ByteWriter out) {
-    Service service = entry.getValue();
-    out.varint(entry.getKey()).varint(service.joinsMs()).varint(service.leavesMs());
+  static void writeService(Service service, ByteWriter out) {
+    out.varint(service.joinsMs()).varint(service.leavesMs());
     out.bool(service.lost()).signed(service.earlierLog());
     out.list(service.earlierRows(), (row, to) -> writeAgent(row.spec(), to.varint(row.untilMs())));
   }
@@ -76,16 +98,14 @@ public final class MissionCodec {
   private static Map<Integer, Service> readServices(ByteReader in) {
     Map<Integer, Service> services = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      services.put(
-          in.index(),
-          new Service(
-              in.varint(),
-              in.varint(),
-              in.bool(),
-              (int) in.signed(),
-              in.list(MissionCodec::readRow)));
+      services.put(in.index(), readService(in));
     }
     return Map.copyOf(services);
+  }
+
+  static Service readService(ByteReader in) {
+    return new Service(
+        in.varint(), in.varint(), in.bool(), (int) in.signed(), in.list(MissionCodec::readRow));
   }
 
   private static Service.Row readRow(ByteReader in) {
@@ -93,7 +113,7 @@ public final class MissionCodec {
     return new Service.Row(readAgent(in), untilMs);
   }
 
-  private static void writeAgent(AgentSpec agent, ByteWriter out) {
+  static void writeAgent(AgentSpec agent, ByteWriter out) {
     out.text(agent.name()).text(agent.squad()).text(agent.region());
     Fix.write(agent.start(), out);
     out.float64(agent.maxSpeedMps())
@@ -104,7 +124,7 @@ public final class MissionCodec {
         .text(agent.key());
   }
 
-  private static AgentSpec readAgent(ByteReader in) {
+  static AgentSpec readAgent(ByteReader in) {
     return new AgentSpec(
         in.text(),
         in.text(),
@@ -118,12 +138,12 @@ public final class MissionCodec {
         in.text());
   }
 
-  private static void writePlace(PlaceSpec place, ByteWriter out) {
+  static void writePlace(PlaceSpec place, ByteWriter out) {
     out.text(place.name()).blob(new WKBWriter().write(place.shape())).varint(place.limit());
     place.span().write(out);
   }
 
-  private static PlaceSpec readPlace(ByteReader in) {
+  static PlaceSpec readPlace(ByteReader in) {
     String name = in.text();
     try {
       return new PlaceSpec(name, new WKBReader().read(in.blob()), in.varint(), Span.read(in));

@@ -28,7 +28,9 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     /** Its squad is still reading the past for a place that a change has added. */
     FOLDING,
     /** It was received and has since been deleted, and this place never saw it. */
-    EXPIRED
+    EXPIRED,
+    /** Only a stolen key has sealed it since the theft. */
+    REVOKED_KEY
   }
 
   public void write(ByteWriter out) {

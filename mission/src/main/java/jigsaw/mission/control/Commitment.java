@@ -53,10 +53,12 @@ final class Commitment {
     try {
       long nowMs = loop.wallMs();
       Outcome outcome = change.applyTo(known, nowMs);
-      byte[] entry = outcome.next().audited(nowMs, order, outcome.changes()).changes();
+      byte[] entry =
+          ConfigurationDelta.between(
+              known, outcome.next().audited(nowMs, order, outcome.changes()));
       if (entry.length > Group.MAX_ENTRY_BYTES) {
         throw new RefusedChangeException(
-            "the mission, its history and the audit log would take %d bytes; the most is %d"
+            "what it changes takes %,d bytes, and the most is %,d; give it as several orders"
                 .formatted(entry.length, Group.MAX_ENTRY_BYTES));
       }
       propose.accept(entry);

@@ -3,17 +3,16 @@ package jigsaw.mission.control;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import jigsaw.consensus.Checksummed;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -25,23 +24,27 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's link to the control group. Every node has one, and any thread may call it.
  *
- * <p>Each node keeps the latest configuration that it has seen on disk, and regularly tells others
- * its revision. That is its sign of life, and whoever knows a later revision answers with it. Only
- * committed configurations ever get into this exchange, so it needs no leader.
+ * <p>Each node keeps the latest configuration that it has seen on disk, and hears of later ones by
+ * {@link Gossip}. Its disk may be old or new, so after a start that copy is not confirmed until the
+ * leader has named the latest revision, and the node has it.
  */
 public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
-  private static final String FILE = "configuration";
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final long CONFIRM_RETRY_MICROS = 50_000;
   private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
     ALIVE,
-    CONFIGURATION,
     PROPOSAL,
     VERSION_QUESTION,
     VERSION_ANSWER
+  }
+
+  /** Takes the leader's word on what was committed at a moment after the question. */
+  private interface Answer {
+    void take(int leader, long revision, long placementVersion);
   }
 
   private final Host host;
@@ -49,14 +52,18 @@ public final class Control implements Administration {
   private final Configuration first;
   private final ControlSettings settings;
   private final Loop loop;
-  private final Disk disk;
+  private final ConfigurationFile file;
+  private final Gossip gossip;
   private final Liveness liveness;
-  private volatile boolean reconciled;
   private final List<Runnable> notices = new ArrayList<>();
   private final List<Commitment> commitments = new ArrayList<>();
-  private final SequencedMap<Long, LongConsumer> questions = new LinkedHashMap<>();
+  private final SequencedMap<Long, Answer> questions = new LinkedHashMap<>();
   private volatile Configuration current;
   private volatile @Nullable Group member;
+  private volatile @Nullable ControlMachine machine;
+  private final List<Runnable> awaitingConfirmation = new ArrayList<>();
+  private long confirmedByRevision = Long.MAX_VALUE;
+  private volatile boolean confirmed;
   private int lastTold;
 
   /**
@@ -70,23 +77,49 @@ public final class Control implements Administration {
     this.first = first;
     this.settings = settings;
     loop = host.newWorker(NAME);
-    disk = host.disk(NAME);
     liveness = new Liveness(settings.replaceAfterMs());
-    List<ByteReader> stored = Checksummed.readAll(disk.readAll(FILE));
-    current = stored.isEmpty() ? first : first.orLater(stored.getFirst());
+    file = new ConfigurationFile(host.disk(NAME), first);
+    current = file.stored();
+    gossip = new Gossip(peers, loop, first, current, this::learn);
     Group.whenSummoned(peers, NAME, loop, this::openMember);
     updateMember();
-  }
-
-  /** Says whether all this node's replicas are known to have caught up since it started. */
-  public void setReconciled(boolean all) {
-    reconciled = all;
   }
 
   /** Starts to follow the control group. */
   public void start() {
     peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
+    gossip.start();
     loop.execute(this::tick);
+    loop.execute(this::confirm);
+  }
+
+  /** Whether {@link #current} holds all that was committed before this node started. */
+  public boolean confirmed() {
+    return confirmed;
+  }
+
+  /** Runs the task once that is so, and after the loop's subscribers have been told of it. */
+  public void whenConfirmed(Loop taskLoop, Runnable task) {
+    loop.execute(
+        () -> {
+          awaitingConfirmation.add(() -> taskLoop.execute(task));
+          noticeConfirmation();
+        });
+  }
+
+  /** What this node awaits of the control group, for a person; empty if nothing. */
+  public List<String> awaited() {
+    List<String> awaited = new ArrayList<>();
+    if (!confirmed) {
+      awaited.add("it takes no evidence until the control group has confirmed its configuration");
+    }
+    if (current.placement().controlMembers().contains(peers.self())) {
+      member()
+          .map(Group::status)
+          .filter(status -> !status.serving())
+          .ifPresent(status -> awaited.add("its member of " + NAME + " " + status.waitingFor()));
+    }
+    return awaited;
   }
 
   @Override
@@ -125,17 +158,7 @@ public final class Control implements Administration {
    * no answer, so the caller must ask again.
    */
   public void askPlacementVersion(LongConsumer answer) {
-    loop.execute(
-        () -> {
-          // Random, so that an answer to an earlier run of this node matches nothing.
-          long id = host.newRandom().nextLong();
-          questions.put(id, answer);
-          if (questions.size() > MAX_OPEN_QUESTIONS) {
-            questions.pollFirstEntry();
-          }
-          byte[] question = message(Kind.VERSION_QUESTION).int64(id).toBytes();
-          current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
-        });
+    loop.execute(() -> ask((_, _, placementVersion) -> answer.accept(placementVersion)));
   }
 
   /** This node's member of the control group, for its status and the gate's override. */
@@ -143,33 +166,80 @@ public final class Control implements Administration {
     return Optional.ofNullable(member);
   }
 
+  private void ask(Answer answer) {
+    // Random, so that an answer to an earlier run of this node matches nothing.
+    long id = host.newRandom().nextLong();
+    questions.put(id, answer);
+    if (questions.size() > MAX_OPEN_QUESTIONS) {
+      questions.pollFirstEntry();
+    }
+    byte[] question = message(Kind.VERSION_QUESTION).int64(id).toBytes();
+    current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
+  }
+
+  private void confirm() {
+    if (confirmedByRevision == Long.MAX_VALUE) {
+      ask(
+          (leader, revision, _) -> {
+            confirmedByRevision = Math.min(confirmedByRevision, revision);
+            noticeConfirmation();
+            if (!confirmed) {
+              gossip.ask(leader);
+            }
+          });
+      loop.schedule(CONFIRM_RETRY_MICROS, this::confirm);
+    }
+  }
+
+  private void noticeConfirmation() {
+    if (current.revision() >= confirmedByRevision) {
+      confirmed = true;
+      awaitingConfirmation.forEach(Runnable::run);
+      awaitingConfirmation.clear();
+    }
+  }
+
   private void tick() {
     updateMember();
     Placement placement = current.placement();
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
-    byte[] alive = alive();
+    byte[] alive = message(Kind.ALIVE).toBytes();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
-        .forEach(node -> peers.send(node, NAME, alive));
+        .forEach(
+            node -> {
+              peers.send(node, NAME, alive);
+              gossip.ask(node);
+            });
 
     Group group = member;
     liveness.tick(group != null && group.leading());
     if (group != null && group.leading()) {
+      commitWhatTheLogLacks();
       Steward.next(current, liveness).ifPresent(this::take);
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
-  }
-
-  private byte[] alive() {
-    return message(Kind.ALIVE).varint(current.revision()).bool(reconciled).toBytes();
   }
 
   /** Should this not commit, the next tick proposes it again. */
   private void take(Steward.Step step) {
     LOG.warn("{}: {}", step.order().action(), step.order().reason());
     Outcome outcome = step.outcome();
-    propose(outcome.next().audited(loop.wallMs(), step.order(), outcome.changes()).changes());
+    propose(
+        ConfigurationDelta.between(
+            current, outcome.next().audited(loop.wallMs(), step.order(), outcome.changes())));
+  }
+
+  /**
+   * After a restore from backups, nodes may follow a later revision than the group's log has. No
+   * order that they work out from it could count.
+   */
+  private void commitWhatTheLogLacks() {
+    Configuration committed = Objects.requireNonNull(machine).committed();
+    if (committed.revision() < current.revision()) {
+      propose(ConfigurationDelta.between(committed, current));
+    }
   }
 
   /** Gets the entry to the leader, whichever member that is. */
@@ -180,7 +250,9 @@ public final class Control implements Administration {
 
   private void propose(byte[] entry) {
     Group group = member;
-    if (group != null && group.leading()) {
+    if (entry.length > Group.MAX_ENTRY_BYTES) {
+      LOG.error("A change of {} bytes is too large for the control group's log", entry.length);
+    } else if (group != null && group.leading()) {
       group.loop().execute(() -> group.propose(entry, _ -> {}));
     }
   }
@@ -189,23 +261,13 @@ public final class Control implements Administration {
     in.version(FORMAT, "a control message");
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
-      case ALIVE -> {
-        long revision = in.varint();
-        liveness.setReconciled(node, in.bool());
-        if (revision < current.revision()) {
-          sendCurrent(node);
-        } else if (revision > current.revision()) {
-          // A new node may know of no node that still runs, so it asks whoever calls.
-          peers.send(node, NAME, alive());
-        }
-      }
-      case CONFIGURATION -> learn(current.orLater(in));
+      case ALIVE -> {}
       case PROPOSAL -> propose(in.blob());
       case VERSION_QUESTION -> answerIfLeading(node, in.int64());
       case VERSION_ANSWER -> {
-        LongConsumer answer = questions.remove(in.int64());
+        Answer answer = questions.remove(in.int64());
         if (answer != null) {
-          answer.accept(in.varint());
+          answer.take(node, in.varint(), in.varint());
         }
       }
     }
@@ -226,37 +288,48 @@ public final class Control implements Administration {
   }
 
   private void sendVersion(int node, long id) {
-    long version = current.placement().version();
-    peers.send(node, NAME, message(Kind.VERSION_ANSWER).int64(id).varint(version).toBytes());
+    ByteWriter answer = message(Kind.VERSION_ANSWER).int64(id).varint(current.revision());
+    peers.send(node, NAME, answer.varint(current.placement().version()).toBytes());
   }
 
-  private void onCommitted(Configuration committed) {
-    if (learn(committed)) {
-      IntStream.range(0, committed.placement().nodes().size()).forEach(this::sendCurrent);
+  private void onCommitted(Configuration committed, byte[] delta) {
+    if (committed.revision() > current.revision()) {
+      // Made from the current one, it shares all that has not changed, and is quickly compared.
+      learn(
+          ConfigurationDelta.read(List.of(current), new ByteReader(delta))
+              .filter(made -> Stamp.of(made).equals(Stamp.of(committed)))
+              .orElse(committed));
+      IntStream.range(0, committed.placement().nodes().size()).forEach(gossip::push);
     }
   }
 
-  private boolean learn(Configuration next) {
+  private void learn(Configuration next) {
     if (next.revision() <= current.revision()) {
-      return false;
+      return;
     }
-    disk.replace(FILE, Checksummed.append(new ByteWriter(), next::writeChanges).toBytes());
+    file.store(next);
     current = next;
+    gossip.follow(next);
     LOG.info(
         "Following mission version {} and placement {}",
         next.mission().version(),
         next.placement().version());
     notices.forEach(Runnable::run);
+    noticeConfirmation();
+    updateMember();
     commitments.forEach(Commitment::advance);
-    return true;
   }
 
   private synchronized void openMember() {
     if (member == null) {
       Group group =
           Group.open(host, peers, NAME, first.placement().controlMembers(), settings.group());
-      group.moveTo(current.placement().version(), current.placement().controlMembers());
-      group.start(new ControlMachine(first, next -> loop.execute(() -> onCommitted(next))));
+      Placement placement = current.placement();
+      group.moveTo(placement.version(), placement.controlMembers(), NodeChanges.revoked(placement));
+      ControlMachine started =
+          new ControlMachine(first, (next, delta) -> loop.execute(() -> onCommitted(next, delta)));
+      machine = started;
+      group.start(started);
       member = group;
     }
   }
@@ -272,15 +345,11 @@ public final class Control implements Administration {
     if (group == null) {
       return;
     }
-    group.moveTo(placement.version(), placement.controlMembers());
+    group.moveTo(placement.version(), placement.controlMembers(), NodeChanges.revoked(placement));
     if (!placed && !group.status().voters().contains(peers.self())) {
       group.close();
       member = null;
     }
-  }
-
-  private void sendCurrent(int node) {
-    peers.send(node, NAME, message(Kind.CONFIGURATION).raw(current.changes()).toBytes());
   }
 
   private static ByteWriter message(Kind kind) {

@@ -1,37 +1,49 @@
 package jigsaw.mission.control;
 
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
 import jigsaw.consensus.StateMachine;
 import jigsaw.core.bytes.ByteReader;
 
-/** The control group's state. Of two entries with one revision, the first counts. */
+/**
+ * The control group's state. An entry counts only if it was worked out from the state before it.
+ */
 final class ControlMachine implements StateMachine {
-  private final Consumer<Configuration> onCommitted;
-  private Configuration committed;
+  private final BiConsumer<Configuration, byte[]> onCommitted;
+  private final Configuration first;
+  private volatile Configuration committed;
 
-  ControlMachine(Configuration first, Consumer<Configuration> onCommitted) {
+  /** {@code onCommitted} gets each state, and the delta that led to it. */
+  ControlMachine(Configuration first, BiConsumer<Configuration, byte[]> onCommitted) {
     this.onCommitted = onCommitted;
+    this.first = first;
     committed = first;
+  }
+
+  /** Any thread may call this. */
+  Configuration committed() {
+    return committed;
   }
 
   @Override
   public void apply(long index, byte[] entry) {
-    take(entry);
+    take(committed, entry);
   }
 
   @Override
   public Image snapshot() {
-    return committed::changes;
+    Configuration captured = committed;
+    return () -> ConfigurationDelta.between(first, captured);
   }
 
   @Override
   public void restore(byte[] snapshot, Runnable complete) {
-    take(snapshot);
+    take(first, snapshot);
     complete.run();
   }
 
-  private void take(byte[] changes) {
-    committed = committed.orLater(new ByteReader(changes));
-    onCommitted.accept(committed);
+  private void take(Configuration base, byte[] delta) {
+    committed = ConfigurationDelta.read(List.of(base), new ByteReader(delta)).orElse(base);
+    onCommitted.accept(committed, delta);
   }
 }

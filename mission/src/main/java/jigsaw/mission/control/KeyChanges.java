@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import jigsaw.core.change.Theft;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.wire.keys.KeyRing;
@@ -33,19 +34,34 @@ public final class KeyChanges {
     };
   }
 
-  /** The agent's earlier keys open no more links, and vouch for nothing after the theft. */
+  /**
+   * The agent's earlier keys open no more links, and vouch for nothing after the theft. It is a new
+   * version of the mission, so that each shard stops believing them at one entry of its log.
+   */
   public static Administration.Change revoke(String agent, String newKey, long stolenMs) {
     return (current, nowMs) -> {
       if (stolenMs > nowMs) {
         throw new RefusedChangeException("the time of the theft lies in the future");
       }
-      return replace(
-          current,
-          Map.of(agent, newKey),
-          0,
-          stolenMs,
-          "the earlier ones are revoked from " + Instant.ofEpochMilli(stolenMs));
+      String note = "the earlier ones are revoked from " + Instant.ofEpochMilli(stolenMs);
+      Outcome replaced = replace(current, Map.of(agent, newKey), 0, stolenMs, note);
+      Mission mission = current.mission();
+      Theft theft = new Theft(new Roster(mission).agentNamed(agent), stolenMs);
+      Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(replaced.next().keys().changed());
+      for (int log : theft.logsIn(mission)) {
+        if (log != theft.agent()) {
+          changed.put(log, limited(current.keys().of(mission, log), 0, stolenMs));
+        }
+      }
+      Outcome amended =
+          MissionChanges.amending((known, _) -> theft.amend(known))
+              .applyTo(current.withKeys(new KeyRing(changed)), nowMs);
+      return new Outcome(amended.next(), replaced.changes());
     };
+  }
+
+  private static List<KeyRing.Key> limited(List<KeyRing.Key> keys, long linksMs, long markersMs) {
+    return keys.stream().map(key -> key.limitedTo(linksMs, markersMs)).toList();
   }
 
   private static Outcome replace(
@@ -53,9 +69,9 @@ public final class KeyChanges {
     Mission mission = current.mission();
     Roster roster = new Roster(mission);
     KeyRing ring = current.keys();
-    Set<String> used = new HashSet<>();
+    Set<String> unused = new HashSet<>(keys.values());
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      ring.of(mission, agent).forEach(key -> used.add(key.base64()));
+      ring.of(mission, agent).forEach(key -> unused.remove(key.base64()));
     }
     Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(ring.changed());
     List<String> changes = new ArrayList<>();
@@ -64,11 +80,11 @@ public final class KeyChanges {
           int agent = roster.agentNamed(name);
           if (agent < 0) {
             throw new RefusedChangeException("the roster has no agent named " + name);
-          } else if (!used.add(key)) {
+          } else if (!unused.remove(key)) {
             throw new RefusedChangeException("the key for " + name + " has been used");
           }
           List<KeyRing.Key> all = new ArrayList<>(List.of(KeyRing.Key.unlimited(key)));
-          ring.of(mission, agent).forEach(old -> all.add(old.limitedTo(linksMs, markersMs)));
+          all.addAll(limited(ring.of(mission, agent), linksMs, markersMs));
           changed.put(agent, List.copyOf(all));
           changes.add("~ agent " + name + ": key " + key + "; " + note);
         });

@@ -19,7 +19,6 @@ final class Liveness {
   private final long tickMs;
   private final long ticksToDeath;
   private final Map<Integer, Long> heardAtTick = new TreeMap<>();
-  private final Set<Integer> reconciled = new TreeSet<>();
   private long tick;
   private long leadingSinceTick;
 
@@ -47,21 +46,6 @@ final class Liveness {
     Set<Integer> live = new TreeSet<>(heardAtTick.keySet());
     live.removeIf(node -> tick - heardAtTick.getOrDefault(node, 0L) > LIVE_WITHIN_TICKS);
     return live;
-  }
-
-  void setReconciled(int node, boolean all) {
-    if (all) {
-      reconciled.add(node);
-    } else {
-      reconciled.remove(node);
-    }
-  }
-
-  /** The live nodes that a planned move may rely on: their disks are known to be filled. */
-  Set<Integer> sound() {
-    Set<Integer> sound = live();
-    sound.retainAll(reconciled);
-    return sound;
   }
 
   List<Integer> dead(int nodeCount) {

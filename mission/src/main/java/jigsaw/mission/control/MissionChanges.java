@@ -41,7 +41,7 @@ public final class MissionChanges {
         : Math.max(nowMs + LEAD_MS + mission.windowMs() / 2, mission.history().latestFromMs());
   }
 
-  private static Administration.Change amending(BiFunction<Mission, Long, Amendment> amend) {
+  static Administration.Change amending(BiFunction<Mission, Long, Amendment> amend) {
     return (current, nowMs) -> {
       try {
         Amendment amendment = amend.apply(current.mission(), nowMs);

@@ -145,6 +145,13 @@ public final class NodeChanges {
         .toList();
   }
 
+  public static Set<Integer> revoked(Placement placement) {
+    return IntStream.range(0, placement.nodes().size())
+        .filter(node -> placement.nodes().get(node).isRevoked())
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   private static boolean isDrained(Configuration configuration, Placement.Node node) {
     return configuration.settings().containsKey(DRAINED + node.name());
   }

@@ -1,9 +1,16 @@
 package jigsaw.mission.shard;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.MissionDelta;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.wire.Placement;
 
 /**
@@ -12,30 +19,56 @@ import jigsaw.wire.Placement;
  * @param placement says which shard has each of the mission's places
  */
 public record Edition(long revision, Rulebook rules, Placement placement) {
-  /**
-   * Writes it for a reader that has the earlier one, and so without the mission if that is alike.
-   */
+  /** In place of a whole mission, as releases up to 0.2.0 wrote it. No mission begins so. */
+  private static final byte[] DELTA = {0};
+
+  /** Writes it for a reader that has the earlier one. Of the placement, only places concern it. */
   void writeAfter(Edition earlier, ByteWriter out) {
-    out.varint(revision).varint(rules.mission().edition());
-    boolean amended = rules.mission().edition() != earlier.rules.mission().edition();
-    out.blob(amended ? MissionCodec.encode(rules.mission()) : new byte[0]);
-    if (amended) {
-      placement.write(out);
+    Mission mission = rules.mission();
+    out.varint(revision).varint(mission.edition());
+    if (mission.edition() == earlier.rules.mission().edition()) {
+      out.blob(new byte[0]);
+      return;
+    }
+    MissionDelta.write(earlier.rules.mission(), mission, out.blob(DELTA));
+    for (int rule = 0; rule < mission.rules().size(); rule++) {
+      List<Integer> shards = shardsOf(rule);
+      out.list(
+          shards.subList(earlier.shardsOf(rule).size(), shards.size()),
+          (shard, to) -> to.varint(shard));
     }
   }
 
   /** Reads one that follows this. {@code known} spares compiling a mission twice. */
   Edition readNext(ByteReader in, Edition known) {
     long nextRevision = in.varint();
-    int edition = in.index();
-    byte[] mission = in.blob();
-    if (mission.length == 0) {
+    boolean compiled = in.index() == known.rules.mission().edition();
+    byte[] whole = in.blob();
+    if (whole.length == 0) {
       return new Edition(nextRevision, rules, placement);
     }
-    boolean compiled = edition == known.rules.mission().edition();
+    boolean delta = Arrays.equals(whole, DELTA);
+    Mission mission = delta ? MissionDelta.read(rules.mission(), in) : MissionCodec.decode(whole);
     return new Edition(
         nextRevision,
-        compiled ? known.rules : new Rulebook(MissionCodec.decode(mission)),
-        Placement.read(in));
+        compiled ? known.rules : new Rulebook(mission),
+        delta ? readAddedPlaces(mission, in) : Placement.read(in));
+  }
+
+  private Placement readAddedPlaces(Mission next, ByteReader in) {
+    List<List<Integer>> shardOfPlace = new ArrayList<>();
+    for (int rule = 0; rule < next.rules().size(); rule++) {
+      shardOfPlace.add(
+          Stream.concat(shardsOf(rule).stream(), in.list(ByteReader::index).stream()).toList());
+    }
+    return placement.withPlaces(shardOfPlace);
+  }
+
+  /** The placement may be later than the mission, and differ from member to member. */
+  private List<Integer> shardsOf(int rule) {
+    List<RuleSpec> specs = rules.mission().rules();
+    return rule < specs.size()
+        ? placement.shardOfPlace().get(rule).subList(0, specs.get(rule).places().size())
+        : List.of();
   }
 }

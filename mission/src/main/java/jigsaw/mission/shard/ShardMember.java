@@ -13,6 +13,7 @@ import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.ledger.LedgerRepair;
 import jigsaw.mission.query.Fencing;
@@ -95,7 +96,7 @@ public final class ShardMember implements StateMachine {
         group.loop(),
         (node, incarnation, message) -> receive(node, ToShard.read(message)));
     group.loop().execute(this::beat);
-    group.moveTo(first.version(), first.shardMembers().get(shard));
+    group.moveTo(first.version(), first.shardMembers().get(shard), NodeChanges.revoked(first));
     group.start(this);
   }
 

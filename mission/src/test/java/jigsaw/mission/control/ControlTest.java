@@ -130,6 +130,19 @@ class ControlTest {
   }
 
   @Test
+  void onlyTheLeaderConfirmsWhatANodeStartedFrom() {
+    assertThat(controls.values()).allMatch(Control::confirmed);
+    world.network().dropIf((_, _, topic, _) -> topic.startsWith("raft"));
+    world.machine(4).restart();
+    world.runFor(10_000);
+    assertThat(on(4).confirmed()).isFalse();
+    assertThat(on(3).confirmed()).isTrue();
+
+    world.network().dropIf((_, _, _, _) -> false);
+    assertThat(world.runUntil(on(4)::confirmed, 1000)).isTrue();
+  }
+
+  @Test
   void everyFounderCanBeReplacedInTurn() {
     for (int dead = 0; dead < 3; dead++) {
       world.machine(dead).disk().wipe();

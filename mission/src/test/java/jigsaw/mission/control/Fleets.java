@@ -17,13 +17,7 @@ final class Fleets {
 
   /** Squads of two agents, and 120 sites on a grid, 12 wide. */
   static Mission mission(int squads) {
-    List<AgentSpec> agents =
-        IntStream.range(0, 2 * squads)
-            .mapToObj(
-                i ->
-                    new AgentSpec(
-                        "a" + i, "s" + i / 2, "r", null, 1, List.of(), 0, 1, AgentSpec.NO_AREA, ""))
-            .toList();
+    List<AgentSpec> agents = IntStream.range(0, 2 * squads).mapToObj(i -> agent(i, i / 2)).toList();
     GeometryFactory shapes = new GeometryFactory();
     List<PlaceSpec> sites =
         IntStream.range(0, 120)
@@ -35,6 +29,11 @@ final class Fleets {
     RuleSpec rule =
         new RuleSpec("jigsaw", "collection", RuleSpec.Scope.REACH, sites, 10_000, List.of("k"));
     return new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, agents, List.of(), List.of(rule));
+  }
+
+  static AgentSpec agent(int index, int squad) {
+    return new AgentSpec(
+        "a" + index, "s" + squad, "r", null, 1, List.of(), 0, 1, AgentSpec.NO_AREA, "");
   }
 
   static List<Placement.Node> nodes(int count, int sites) {

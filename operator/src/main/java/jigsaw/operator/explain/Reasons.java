@@ -24,6 +24,8 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";
       case STRAYED -> "its unsealed events break its limits, so it could be anywhere";
       case WRONG_DIGEST -> "its marker does not match its events, and " + reach(coverage);
+      case REVOKED_KEY ->
+          "only a revoked key has sealed it since " + since + ", and " + reach(coverage);
       case TWO_ACCOUNTS -> "it gave two accounts of its log, and " + reach(coverage);
       case SILENT, REPLAYING -> "it is sealed only through " + since + ", and " + reach(coverage);
     };

@@ -86,7 +86,6 @@ final class ScriptedNode implements MissionQueries, Administration {
             now.revision() + 1,
             now.mission(),
             now.placement(),
-            now.unfilled(),
             now.settings(),
             now.keys(),
             now.audit());

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -23,7 +24,7 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
   /**
    * A public key, and what it is good for.
    *
-   * @param linksUntilMs by the node's clock
+   * @param linksUntilMs by the cluster's clock; 0 once it is revoked
    * @param markersUntilMs it may sign for windows that end by then, however late they arrive
    */
   public record Key(String base64, long linksUntilMs, long markersUntilMs) {
@@ -50,12 +51,26 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
         .toList();
   }
 
+  /** Whether a key that has not been revoked has signed it, so that it is good for later times. */
+  public boolean signedByUnrevoked(
+      Mission mission, Marker marker, Function<String, Optional<VerifyingKey>> decode) {
+    return signed(mission, marker, key -> key.linksUntilMs > 0, decode);
+  }
+
   /** Whether a key that is good for the marker's window has signed it. */
   public boolean signed(
       Mission mission, Marker marker, Function<String, Optional<VerifyingKey>> decode) {
+    return signed(mission, marker, _ -> true, decode);
+  }
+
+  private boolean signed(
+      Mission mission,
+      Marker marker,
+      Predicate<Key> tried,
+      Function<String, Optional<VerifyingKey>> decode) {
     String agent = mission.agents().get(marker.agent()).name();
     return of(mission, marker.agent()).stream()
-        .filter(key -> mission.endOf(marker.window()) <= key.markersUntilMs)
+        .filter(key -> tried.test(key) && mission.endOf(marker.window()) <= key.markersUntilMs)
         .flatMap(key -> decode.apply(key.base64).stream())
         .anyMatch(key -> key.signed(mission.name(), agent, marker));
   }

@@ -1,0 +1,25 @@
+package jigsaw.core.spec;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * That keys of one agent were stolen. What it sealed after the theft counts again only once a key
+ * that is not revoked has sealed the same log.
+ *
+ * @param edition the edition of the mission that last revoked any of them
+ * @param stolenMs the earliest theft
+ */
+public record Revocation(int edition, long stolenMs) {
+  public Revocation and(Revocation other) {
+    return new Revocation(Math.max(edition, other.edition), Math.min(stolenMs, other.stolenMs));
+  }
+
+  void write(ByteWriter out) {
+    out.varint(edition).varint(stolenMs);
+  }
+
+  static Revocation read(ByteReader in) {
+    return new Revocation(in.index(), in.varint());
+  }
+}

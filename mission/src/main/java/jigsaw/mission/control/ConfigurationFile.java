@@ -1,0 +1,58 @@
+package jigsaw.mission.control;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import jigsaw.consensus.Checksummed;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Disk;
+import jigsaw.host.DiskFile;
+
+/** A node's own copy of the latest configuration that it has seen: deltas, each after the last. */
+final class ConfigurationFile {
+  private static final String NAME = "configuration";
+
+  /** Each costs a copy of some lists at a start, so this many are merged into one. */
+  private static final int MOST_DELTAS = 2000;
+
+  private final Disk disk;
+  private final Configuration first;
+  private Configuration stored;
+
+  /** The file may end in a torn delta, so the first write after a start replaces it. */
+  private int deltas = MOST_DELTAS;
+
+  /** Reads as far as the file is sound. */
+  ConfigurationFile(Disk disk, Configuration first) {
+    this.disk = disk;
+    this.first = first;
+    stored = first;
+    for (ByteReader delta : Checksummed.readAll(disk.readAll(NAME))) {
+      stored = ConfigurationDelta.read(List.of(stored), delta).orElse(stored);
+    }
+  }
+
+  Configuration stored() {
+    return stored;
+  }
+
+  /** It is durable on return. */
+  void store(Configuration next) {
+    if (deltas == MOST_DELTAS) {
+      disk.replace(NAME, record(first, next));
+      deltas = 0;
+    } else {
+      try (DiskFile file = disk.open(NAME)) {
+        file.write(file.size(), ByteBuffer.wrap(record(stored, next)));
+        file.sync();
+      }
+    }
+    deltas++;
+    stored = next;
+  }
+
+  private static byte[] record(Configuration base, Configuration next) {
+    byte[] delta = ConfigurationDelta.between(base, next);
+    return Checksummed.append(new ByteWriter(), out -> out.raw(delta)).toBytes();
+  }
+}

@@ -2,6 +2,7 @@ package jigsaw.judge.engine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,18 +13,24 @@ import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
+import jigsaw.core.retain.AgedLog;
+import jigsaw.core.retain.Cutter;
+import jigsaw.core.retain.Needs;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.sample.Field;
+import org.jspecify.annotations.Nullable;
 
 /** One shard and one replica of each squad on {@link Field}, which a test moves step by step. */
 final class ScriptedShard implements EventSource {
@@ -34,14 +41,21 @@ final class ScriptedShard implements EventSource {
   private final Outbox outbox = new Outbox();
   private final Map<Integer, List<Event>> logs = new HashMap<>();
   private final List<Verdict> feed = new ArrayList<>();
+  private final List<byte[]> pages = new ArrayList<>();
+  private final Map<Integer, List<Marker>> markers = new HashMap<>();
+  private final Map<Integer, Base> bases = new HashMap<>();
   private Rulebook rulebook;
   private List<SquadFold> folds;
   private Decider decider;
 
   ScriptedShard(AgentSpec... agents) {
-    rulebook = new Rulebook(Field.mission(agents).endingAt(Mission.NO_END));
+    this(Field.mission(agents).endingAt(Mission.NO_END));
+  }
+
+  ScriptedShard(Mission mission) {
+    rulebook = new Rulebook(mission);
     folds = newFolds();
-    decider = new Decider(rulebook, Ownership.ALL);
+    decider = newDecider();
   }
 
   static long at(long seconds) {
@@ -56,18 +70,70 @@ final class ScriptedShard implements EventSource {
     return feed;
   }
 
+  Decider decider() {
+    return decider;
+  }
+
   void follow(Amendment change) {
+    rulebook = new Rulebook(change.mission());
+    restart();
+    decider.fence(Mission.NO_END);
+    folds.forEach(SquadFold::reportAllCoverage);
+  }
+
+  /** Goes on from the saved state of the shard and the squads, and returns its size. */
+  int restart() {
     ByteWriter saved = new ByteWriter();
     decider.write(saved);
     folds.forEach(fold -> fold.write(saved));
-    rulebook = new Rulebook(change.mission());
     folds = newFolds();
-    decider = new Decider(rulebook, Ownership.ALL);
+    decider = newDecider();
     ByteReader in = new ByteReader(saved.toBytes());
     decider.restore(in);
-    decider.fence(Mission.NO_END);
     folds.forEach(fold -> fold.restore(in));
-    folds.forEach(SquadFold::reportAllCoverage);
+    return saved.size();
+  }
+
+  /** Lets all expire that neither the shard needs nor the feed names. */
+  void expire() {
+    Needs needs = decider.needs();
+    feed.forEach(record -> record.events().forEach(needs::keep));
+    for (int agent = 0; agent < mission().agents().size(); agent++) {
+      Base next =
+          Cutter.next(mission(), foldOf(agent).coverage(agent), base(agent), aged(agent), needs);
+      if (next != null) {
+        bases.put(agent, next);
+      }
+    }
+  }
+
+  /** Every squad loses its state, and starts again from what is stored. */
+  void refill() {
+    folds = newFolds();
+    for (int agent = 0; agent < mission().agents().size(); agent++) {
+      Base base = base(agent);
+      if (base != null) {
+        foldOf(agent).skipTo(base);
+      }
+      for (Event event :
+          log(agent).subList(base == null ? 0 : (int) base.lastSeq(), log(agent).size())) {
+        foldOf(agent).fold(new EventBatch(agent, List.of(event)));
+      }
+      markers.getOrDefault(agent, List.of()).forEach(foldOf(agent)::fold);
+    }
+  }
+
+  RangeSet expired(int agent) {
+    Base base = base(agent);
+    return base == null ? new RangeSet() : base.expiredEvents();
+  }
+
+  /** The agents seal each window in turn, from the one that ends at the first time. */
+  void run(long fromSeconds, long throughSeconds, int... agents) {
+    for (long seconds = fromSeconds; seconds <= throughSeconds; seconds += 10) {
+      seal(seconds, agents);
+      decide(seconds + 3);
+    }
   }
 
   void record(int agent, Event event) {
@@ -78,20 +144,32 @@ final class ScriptedShard implements EventSource {
 
   /** The agents send their markers for the window that ends then. */
   void seal(long seconds, int... agents) {
+    sealWindow(mission().windowOf(at(seconds) - 1), agents);
+  }
+
+  void sealWindow(long window, int... agents) {
     for (int agent : agents) {
       DigestChain chain = new DigestChain(mission().windowMs());
       log(agent).forEach(chain::add);
-      long window = mission().windowOf(at(seconds) - 1);
-      foldOf(agent)
-          .fold(new Marker(agent, window, log(agent).size(), chain.close(), true, new byte[64]));
+      Marker marker =
+          new Marker(agent, window, log(agent).size(), chain.close(), true, new byte[64]);
+      markers.computeIfAbsent(agent, _ -> new ArrayList<>()).add(marker);
+      foldOf(agent).fold(marker);
     }
   }
 
-  /** Delivers all reports and answers all inquiries. */
   void decide(long seconds) {
-    long nowMs = at(seconds);
+    decideAt(at(seconds));
+  }
+
+  /** Delivers all reports, and answers all inquiries and recalls. */
+  void decideAt(long nowMs) {
     folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
-    for (int round = 0; round == 0 || (round < 1000 && !decider.inquiries().isEmpty()); round++) {
+    for (int round = 0; round == 0 || (round < 1000 && isAsking()); round++) {
+      decider
+          .recalls()
+          .toList()
+          .forEach(recall -> recall.read(this::page).forEach(decider::accept));
       for (Inquiry inquiry : decider.inquiries()) {
         inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
       }
@@ -118,7 +196,58 @@ final class ScriptedShard implements EventSource {
 
   @Override
   public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
-    log(agent).forEach(event -> batches.accept(new EventBatch(agent, List.of(event))));
+    RangeSet expired = expired(agent);
+    log(agent).stream()
+        .filter(event -> fromMs <= event.timeMs() && event.timeMs() < toMs)
+        .filter(event -> !expired.contains(event.seq()))
+        .forEach(event -> batches.accept(new EventBatch(agent, List.of(event))));
+  }
+
+  @Override
+  public @Nullable Base base(int agent) {
+    return bases.get(agent);
+  }
+
+  private AgedLog aged(int agent) {
+    Base base = base(agent);
+    Iterator<Marker> later =
+        markers.getOrDefault(agent, List.of()).stream()
+            .filter(marker -> base == null || marker.window() > base.marker().window())
+            .iterator();
+    return new AgedLog() {
+      @Override
+      public long agedThroughSeq() {
+        return log(agent).size();
+      }
+
+      @Override
+      public @Nullable Marker nextAgedMarker() {
+        return later.hasNext() ? later.next() : null;
+      }
+
+      @Override
+      public @Nullable Event event(long seq) {
+        return seq <= log(agent).size() ? log(agent).get((int) seq - 1) : null;
+      }
+    };
+  }
+
+  private boolean isAsking() {
+    return !decider.inquiries().isEmpty() || decider.recalls().findAny().isPresent();
+  }
+
+  private byte[] page(long address) {
+    return pages.get((int) address);
+  }
+
+  private Decider newDecider() {
+    return new Decider(
+        rulebook,
+        Ownership.ALL,
+        page -> {
+          pages.add(page);
+          return pages.size() - 1L;
+        });
   }
 
   private List<Event> log(int agent) {

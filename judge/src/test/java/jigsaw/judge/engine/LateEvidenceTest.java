@@ -221,7 +221,7 @@ class LateEvidenceTest {
   private static ScriptedShard afterAnEmissionHasExpired(AgentSpec other) {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), other);
     shard.record(OTHER, emit(11, 60));
-    shard.record(OTHER, position(12, 30));
+    shard.record(OTHER, position(15, 30));
     shard.run(20, 600, LATE, OTHER);
     shard.record(OTHER, emit(601, 1));
     shard.run(610, 1200, LATE, OTHER);

@@ -2,6 +2,7 @@ package jigsaw.simulation;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class Cluster {
 
   private final Stage stage;
   private final @Nullable Node[] nodes;
+  private final Set<Integer> off = new HashSet<>();
   private int size;
 
   Cluster(Stage stage) {
@@ -52,13 +54,20 @@ final class Cluster {
     machine(size++).restart();
   }
 
+  /** Its machine runs nothing from now on, and nothing is awaited of it. */
+  void switchOff(int index) {
+    if (off.add(index)) {
+      machine(index).restart();
+    }
+  }
+
   Machine machine(int index) {
     return stage.world().machine(index);
   }
 
   /** The node's process, or null if it is down. */
   @Nullable Node node(int index) {
-    return machine(index).up() ? nodes[index] : null;
+    return machine(index).up() && !off.contains(index) ? nodes[index] : null;
   }
 
   /** A node that is running, for an operator who is refused by the others at once. */
@@ -108,7 +117,7 @@ final class Cluster {
   String awaited() {
     Placement placement = placement();
     for (int index = 0; index < size; index++) {
-      String awaited = awaitedAt(index, placement);
+      String awaited = off.contains(index) ? "" : awaitedAt(index, placement);
       if (!awaited.isEmpty()) {
         return "node " + index + " " + awaited;
       }
@@ -122,7 +131,7 @@ final class Cluster {
       return;
     }
     CompletableFuture<Boolean> reconciled = CompletableFuture.completedFuture(true);
-    for (int index = 0; index < size; index++) {
+    for (int index : IntStream.range(0, size).filter(node -> !off.contains(node)).toArray()) {
       reconciled =
           reconciled.thenCombine(
               Objects.requireNonNull(node(index)).squads().status(),
@@ -177,7 +186,7 @@ final class Cluster {
   }
 
   private void boot(SimHost host, JournalTap tap) {
-    if (host.machine().node() >= size) {
+    if (host.machine().node() >= size || off.contains(host.machine().node())) {
       return;
     }
     Setup setup = stage.setup();

@@ -44,6 +44,8 @@ public enum Invariant {
   SECOND_ACCOUNT_IS_REFUSED,
   /** No node takes a link that is signed with a key which it knows to be revoked. */
   REVOKED_KEY_OPENS_NOTHING,
+  /** Once a revocation has listed the Clears that rest on the key, no more come to rest on it. */
+  STOLEN_KEY_CLEARS_NOTHING,
   /** A query shows each verdict or says that it is unavailable, and rolls up no false Clear. */
   UNAVAILABLE_IS_NOT_ABSENT,
   /** Evidence expires only when it is old enough, and never if a verdict names or awaits it. */

@@ -64,7 +64,7 @@ final class MoveRun {
     return new Simulation.Result(world.fingerprint(), stage.elapsedMs(), stage.referee().counts());
   }
 
-  private static Setup severe(Random random) {
+  static Setup severe(Random random) {
     Setup drawn = Setup.draw(random);
     return new Setup(
         drawn.rulebook(),

@@ -68,7 +68,8 @@ final class NodeOrders {
     Roster roster = new Roster(known.mission());
     for (int squad : known.placement().memberships().keySet()) {
       for (int node = 0; node < cluster.size(); node++) {
-        if (known.placement().membership(squad).releases(node)) {
+        if (known.placement().membership(squad).releases(node)
+            && !known.placement().nodes().get(node).isRevoked()) {
           EvidenceStore store =
               JournalTap.storeOf(cluster.machine(node), known.placement().stripeOf(squad));
           for (int agent : roster.members(squad)) {

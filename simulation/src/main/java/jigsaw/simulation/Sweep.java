@@ -28,6 +28,8 @@ public final class Sweep {
           0L,
           "--retention",
           0L,
+          "--revocations",
+          0L,
           "--moves",
           0L);
 
@@ -72,11 +74,13 @@ public final class Sweep {
     System.setProperty("java.util.concurrent.ForkJoinPool.common.parallelism", "0");
     Sweep sweep =
         new Sweep(
-            option.applyAsLong("--moves") > 0
-                ? MoveRun::run
-                : option.applyAsLong("--retention") > 0
-                    ? ChangeRun::runExpiring
-                    : option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
+            option.applyAsLong("--revocations") > 0
+                ? RevocationRun::run
+                : option.applyAsLong("--moves") > 0
+                    ? MoveRun::run
+                    : option.applyAsLong("--retention") > 0
+                        ? ChangeRun::runExpiring
+                        : option.applyAsLong("--changes") > 0 ? ChangeRun::run : Simulation::run,
             option.applyAsLong("--from"),
             count,
             option.applyAsLong("--failures"));

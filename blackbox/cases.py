@@ -54,7 +54,7 @@ class Cases(unittest.TestCase):
         rows = [f"{a.name},s,r,1.0005,0.99999,20,x y,100,{a.public_key()}\n" for a in self.agents]
         place = {"type": "Feature", "id": "p", "properties": {}, "geometry": SQUARE}
         (fleet := folder / "fleet").mkdir()
-        (fleet / "mission.yaml").write_text(f"name: m\nstarts: {self.starts}{RULES}")
+        (fleet / "mission.yaml").write_text(f"name: m\nstarts: {self.starts}\ntolerance: none{RULES}")
         columns = "agent,squad,region,lat,lon,max_speed,kinds,sensor_range,key\n"
         (fleet / "roster.csv").write_text(columns + "".join(rows))
         places = {"type": "FeatureCollection", "features": [place]}

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,7 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
     fleet = history / "fleet"
     subprocess.run([JIGSAW, "generate", fleet, "--preset", "standard", *workload], check=True)
     live_from = epoch_ms(json.loads((fleet / "workload.json").read_text())["live_from"])
+    _drop_tolerance(fleet, known=script != "upgrade")
     if script == "retention":
         _shorten_lookback(fleet)
     run: Json = {"script": script, "live_from": live_from, "faults": cluster.faults, "errors": []}
@@ -48,6 +50,13 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
     finally:
         (history / "run.json").write_text(json.dumps(run))
         cluster.down()
+
+
+def _drop_tolerance(fleet: Path, known: bool) -> None:
+    """The checker takes the log as recorded. So does an old release, which refuses the key."""
+    mission = fleet / "mission.yaml"
+    line = "tolerance: none\n" if known else ""
+    mission.write_text(re.sub(r"tolerance:\n(  .*\n)+", line, mission.read_text()))
 
 
 def _shorten_lookback(fleet: Path) -> None:

@@ -380,7 +380,7 @@ components:
         first: {type: integer}
         last: {type: [integer, "null"]}
         since: {type: string, format: date-time}
-        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key]}
+        cause: {enum: [silent, replaying, strayed, wrong_digest, two_accounts, blind, no_fix, declared_lost, folding, expired, revoked_key, too_close]}
     Expired:
       type: object
       required: [agent, expired, first, last]

@@ -73,6 +73,8 @@ public final class VerdictText {
       case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;
       case EXPIRED ->
           "lost: the evidence of " + agent + " up to #" + missing.last() + " has expired";
+      case TOO_CLOSE ->
+          "too close: " + agent + " " + numbers(missing.first(), missing.last()) + " from " + since;
       case NO_FIX -> "lost: " + agent + " had no fix from " + since;
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };

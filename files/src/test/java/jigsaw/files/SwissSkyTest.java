@@ -8,6 +8,7 @@ import java.util.List;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -16,7 +17,8 @@ class SwissSkyTest {
   @Test
   void givesEveryExpectedVerdict() {
     Path folder = Samples.realData("swiss-sky");
-    Mission mission = MissionFiles.read(folder.resolve("mission.yaml"));
+    Mission mission =
+        MissionFiles.read(folder.resolve("mission.yaml")).withTolerance(Tolerance.NONE);
     VerdictJson json = new VerdictJson(mission);
     List<JsonNode> records = new ArrayList<>();
     Checker checker = new Checker(mission, verdict -> records.add(json.toJson(verdict, null)));

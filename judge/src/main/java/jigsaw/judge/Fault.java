@@ -25,6 +25,8 @@ public enum Fault {
   LATE_VIOLATION,
   /** A Clear for a broken window, unless it is rightly marked contradicted. */
   FALSE_CLEAR,
+  /** A Clear for a window that a history within the tolerance breaks. */
+  DOUBTFUL_CLEAR,
   /** Promise 2: a Clear before its window ended or while an agent blocked it. */
   EARLY_CLEAR,
   /** A contradiction that is false, or that no limits Violation explains. */

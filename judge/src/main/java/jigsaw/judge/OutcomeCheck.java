@@ -11,6 +11,7 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Blockers;
+import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Loss;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,8 @@ final class OutcomeCheck {
         setOf(blockers.mayAwait(place, window, subject.earliest(), subject.latest()));
     Set<Integer> mustDoubt = setOf(blockers.mustDoubt(place, window).mapToInt(Loss::agent));
     Set<Integer> mayDoubt = setOf(blockers.mayDoubt(place, window).mapToInt(Loss::agent));
+    Closeness closeness = subject.oracle().closeness(subject.rule());
+    mayDoubt.addAll(setOf(closeness.suspects(place, window)));
     Evidence evidence = verdict.evidence();
     if (evidence == Evidence.INCOMPLETE
         ? mayAwait.isEmpty()

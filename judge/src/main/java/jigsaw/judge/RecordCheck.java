@@ -76,6 +76,9 @@ final class RecordCheck {
       subject.report(Fault.EARLY_CLEAR, window, "seen at " + atMs + ", before the window's end");
       return;
     }
+    if (oracle.closeness(subject.rule()).surely(subject.place(), window)) {
+      subject.report(Fault.DOUBTFUL_CLEAR, window, "a history within the tolerance breaks it");
+    }
     Blockers blockers = oracle.blockers(subject.rule());
     blockers
         .mustAwait(subject.place(), window, subject.earliest(), atMs)

@@ -89,7 +89,13 @@ final class Stopwatch {
   /** Returns {@code promptMs} if an ideal monitor has the Clear by then. */
   private long timeClear(long window, long promptMs, double seenMs) {
     int place = subject.place();
-    if (blockers.mustDoubt(place, window).findAny().isPresent()) {
+    if (blockers.mustDoubt(place, window).findAny().isPresent()
+        || subject
+            .oracle()
+            .closeness(subject.rule())
+            .suspects(place, window)
+            .findAny()
+            .isPresent()) {
       return Arrivals.NEVER;
     }
     if (blockers.ideallyAwaited(place, window, subject.earliest(), promptMs).findAny().isEmpty()) {

@@ -64,7 +64,8 @@ final class ChangeRun {
     extraMs = expiring ? EXPIRING_EXTRA_MS : 0;
     world = new World(seed);
     random = new Random(world.random().nextLong());
-    stage = Stage.of(world, lengthened(Setup.draw(random), random, LENGTH_MS + extraMs));
+    stage =
+        Stage.of(world, lengthened(Setup.draw(random).forSeed(seed), random, LENGTH_MS + extraMs));
     latest = stage.mission();
     cluster = new Cluster(stage, Cluster.MOST_SPARES);
     orders = new Orders(stage, cluster, this::learn);

@@ -40,6 +40,9 @@ record Setup(
   private static final List<SigningKey> KEYS =
       IntStream.range(0, 16).mapToObj(Setup::newKey).toList();
 
+  /** Lower seeds judge the log exactly as recorded. */
+  static final long TOLERANT_FROM_SEED = 1_000_000_000;
+
   static final SigningKey REPLACEMENT_KEY = KEYS.get(KEYS.size() - 2);
   static final SigningKey NEW_LOG_KEY = KEYS.getLast();
 
@@ -60,6 +63,16 @@ record Setup(
         new ControlSettings(oneOf(random, 1000, 2000, 60_000), group),
         new StoreSettings(oneOf(random, 512, 2048, 32_768), oneOf(random, 300_000, 10_000_000)),
         severity == 0 ? Severity.NONE : severity < 4 ? Severity.ONE_MACHINE : Severity.ANYTHING);
+  }
+
+  /** The same with a tolerance, for the seeds that have one. */
+  Setup forSeed(long seed) {
+    if (seed < TOLERANT_FROM_SEED) {
+      return this;
+    }
+    Mission mission =
+        mission().withTolerance(RandomMission.tolerance(new Random(seed * 0x9E3779B97F4A7C15L)));
+    return with(mission, actions, placement);
   }
 
   Setup with(Mission mission, Trace otherActions, Placement otherPlacement) {

@@ -17,7 +17,7 @@ record Stage(World world, Setup setup, Referee referee, Copies copies, List<Sent
   static Stage of(long seed) {
 
     World world = new World(seed);
-    return of(world, Setup.draw(new Random(world.random().nextLong())));
+    return of(world, Setup.draw(new Random(world.random().nextLong())).forSeed(seed));
   }
 
   static Stage of(World world, Setup setup) {

@@ -58,6 +58,18 @@ class SimulationTest {
   }
 
   @Test
+  void theSameHoldsUnderATolerance() throws InterruptedException {
+    Sweep plain = new Sweep(Setup.TOLERANT_FROM_SEED, 8, 3);
+    Sweep changing = new Sweep(ChangeRun::run, Setup.TOLERANT_FROM_SEED, 3, 3);
+    plain.run(2);
+    changing.run(2);
+
+    assertThat(plain.failures()).isEmpty();
+    assertThat(changing.failures()).isEmpty();
+    assertThat(plain.reached()).contains("ends clear complete", "ends unknown lost");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     Simulation.Result first = Simulation.run(7);
 

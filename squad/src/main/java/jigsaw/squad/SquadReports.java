@@ -8,6 +8,7 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.Near;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
@@ -118,7 +119,8 @@ final class SquadReports implements FoldSink {
 
   @Override
   public void fact(Fact fact) {
-    (speaking || reports.isUrgent(fact) ? reports : held).fact(fact);
+    boolean leaves = !(fact instanceof Near) && (speaking || reports.isUrgent(fact));
+    (leaves ? reports : held).fact(fact);
   }
 
   @Override

@@ -21,6 +21,7 @@ class ClusterCommandsTest {
       name: yard
       starts: 2020-01-01T00:00:00Z
       ends: 2020-01-01T00:00:30Z
+      tolerance: none
       roster: roster.csv
       rules:
         - {name: crowding, type: occupancy, places: cells.geojson, at_most: 1}

@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.files.Json;
+import jigsaw.files.MissionFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 /** An hour of real air traffic, whose verdicts other programs have worked out. */
 class SwissSkyTest {
   private static final Path DATA = Path.of("../../shared/data/swiss-sky").toAbsolutePath();
-  private static final Path MISSION = DATA.resolve("mission.yaml");
+
   private static final Path TRACE = DATA.resolve("trace.jsonl.gz");
   private static final Duration WINDOW = Duration.ofSeconds(10);
 
@@ -40,9 +43,15 @@ class SwissSkyTest {
     assertThat(expected).hasSize(6_480);
   }
 
+  /** The expected verdicts take the log exactly as recorded. */
+  private Path mission() {
+    Mission stated = MissionFiles.read(DATA.resolve("mission.yaml"));
+    return MissionFiles.write(stated.withTolerance(Tolerance.NONE), temp.resolve("mission"));
+  }
+
   @Test
   void theClusterGivesEveryVerdictAndKeepsThemThroughARestart() throws Exception {
-    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), MISSION)) {
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission())) {
       cluster.up();
       Jigsaw.succeed("swarm", TRACE, "--cluster", cluster.dir());
       String lines = cluster.verdictsOnce(now -> Windows.answers(now, WINDOW).equals(expected));
@@ -79,7 +88,7 @@ class SwissSkyTest {
         record ->
             Set.copyOf(record.path("missing").findValuesAsString("agent")).equals(Set.of(aircraft));
 
-    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), MISSION)) {
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission())) {
       cluster.up();
       Jigsaw.succeed("swarm", jammed, "--cluster", cluster.dir());
       String lines =

@@ -72,6 +72,7 @@ record Week(long startsMs) {
         name: week
         starts: %d
         window: 60s
+        tolerance: none
         roster: roster.csv
         rules:
           - {name: jigsaw, type: collection, places: sites.geojson, kinds: [imagery, radio], within: 6h}

@@ -41,7 +41,7 @@ record Blocking(Rulebook rulebook) {
   Losses ofLost(Coverage coverage, Rule rule, int place, long window) {
     Mission mission = rulebook.mission();
     long leavesMs = mission.service(coverage.agent()).leavesMs();
-    long to = mission.windowOf(rule.lastAffectedMs(leavesMs - 1)) + 1;
+    long to = mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
     long from = window >= to ? to : first(coverage, rule, place, to);
     if (from >= to) {
       return Losses.NONE;

@@ -157,7 +157,7 @@ final class Docket {
 
   void accept(Doubt doubt) {
     boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
-    long to = mission.windowOf(rule.lastAffectedMs(doubt.throughMs())) + 1;
+    long to = mission.windowOf(rule.lastDoubtedMs(doubt.throughMs())) + 1;
     // Every agent raises this one, so a few are named and the rest must be cheap.
     if (expired
         && ((to <= settledTo && findings.reserved().isEmpty())
@@ -274,6 +274,9 @@ final class Docket {
         violations.extend(new Proof(Math.max(proof.from(), settledTo), proof.to(), proof.events()));
       }
     }
+    if (recalled != null) {
+      noteTooClose(recalled.slice().judged());
+    }
     if (mayBeUnblocked || findings.firstUnproved() > unprovedBefore || unblockedTo > settledTo) {
       settle(now, out);
     }
@@ -295,7 +298,9 @@ final class Docket {
     }
     Calendar now = calendar.before(endWindow);
     long savedBefore = pager.savedTo();
-    pager.pageOut(pager.horizon(calendar), wasRecalled);
+    long horizon = pager.horizon(calendar);
+    noteTooCloseInMemory(0, horizon);
+    pager.pageOut(horizon, wasRecalled);
     if (pager.savedTo() > Math.max(settledTo, savedBefore)) {
       violations.join(
           settledTo, savedBefore, pager.savedTo(), agent -> coverage.of(agent).sealedSeq());
@@ -473,6 +478,7 @@ final class Docket {
       if (to == from) {
         return;
       }
+      noteTooCloseInMemory(from, to);
       Losses losses = coverage.losses(rule, place, from);
       to = Math.min(to, Math.min(losses.to(), nextChange(from)));
       // A window whose total is reached waits for its proof, and is settled when that comes.
@@ -510,6 +516,7 @@ final class Docket {
     }
     unblockedTo = block.window();
     long to = Math.min(unblockedTo, readyTo(settledTo));
+    noteTooCloseInMemory(settledTo, to);
     while (settledTo < to) {
       long from = settledTo;
       Losses losses = coverage.losses(rule, place, from);
@@ -518,11 +525,35 @@ final class Docket {
     }
   }
 
+  /** Is called as windows are settled, or leave memory. Facts that come later recall them. */
+  private void noteTooCloseInMemory(long from, long to) {
+    long first = Math.max(from, findings.residentFrom());
+    if (first < to && !mission.tolerance().isNone()) {
+      noteTooClose(RangeSet.of(first, to - 1));
+    }
+  }
+
+  private void noteTooClose(RangeSet windows) {
+    RangeSet closed = RangeSet.of(0, settledTo - 1).minus(findings.reserved());
+    RangeSet open = findings.withoutBroken(windows).minus(closed).within(0, endWindow - 1);
+    for (int i = 0; i < open.rangeCount(); i++) {
+      findings.state().tooClose(open.first(i), open.last(i) + 1, lost::add);
+    }
+  }
+
+  /** A window that the log breaks is no longer too close to call. */
+  private List<Missing> lostAt(long window, @Nullable Proof proof) {
+    List<Missing> missing = lost.at(window);
+    return proof == null || missing.isEmpty()
+        ? missing
+        : missing.stream().filter(gap -> gap.cause() != Missing.Cause.TOO_CLOSE).toList();
+  }
+
   /** Gives the settled record of windows that nobody blocks and that are all alike. */
   private void conclude(long from, long to, Losses losses, List<Verdict> out) {
     Verdict.Subject about = subject(from, to);
     Proof proof = violations.at(from);
-    List<Missing> missing = lost.at(from);
+    List<Missing> missing = lostAt(from, proof);
     if (losses.missing().isEmpty()) {
       findings.reserved().remove(from, to - 1);
     } else {
@@ -589,7 +620,7 @@ final class Docket {
         List<Missing> missing = blockers.missing();
         missing.addAll(coverage.folding(rule, place));
         missing.addAll(coverage.losses(rule, place, last).missing());
-        missing.addAll(lost.at(last));
+        missing.addAll(lostAt(last, proof));
         out.accept(
             proof != null
                 ? Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), missing)
@@ -606,7 +637,8 @@ final class Docket {
     for (Missing range : missing) {
       if (range.cause() == Missing.Cause.STRAYED
           || range.cause() == Missing.Cause.FOLDING
-          || range.cause() == Missing.Cause.EXPIRED) {
+          || range.cause() == Missing.Cause.EXPIRED
+          || range.cause() == Missing.Cause.TOO_CLOSE) {
         return true;
       }
       suspects.merge(

@@ -318,7 +318,7 @@ final class Findings {
 
   /** Adds the evidence of every window that may still be judged. */
   void addNeeds(Needs needs) {
-    long lookbackMs = rule.spec().withinMs();
+    long lookbackMs = rule.lookbackMs();
     for (int i = 0; i < reserved.rangeCount(); i++) {
       needs.keep(
           mission.startOf(reserved.first(i) - 1) - lookbackMs, mission.endOf(reserved.last(i) + 1));

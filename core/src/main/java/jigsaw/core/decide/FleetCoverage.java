@@ -185,7 +185,7 @@ final class FleetCoverage {
     for (int squad = 0; span.edition() > 0 && squad < squads.length; squad++) {
       Coverage late = squads[squad].folding(rule, place);
       if (late != null) {
-        long sinceMs = Math.max(0, span.fromMs() - rule.spec().withinMs());
+        long sinceMs = Math.max(0, span.fromMs() - rule.lookbackMs());
         return List.of(new Missing(late.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
       }
     }

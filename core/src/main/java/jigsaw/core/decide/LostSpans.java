@@ -27,13 +27,7 @@ final class LostSpans {
           && earlier.cause() == missing.cause()
           && from <= held.to()
           && held.from() <= to) {
-        Missing both =
-            new Missing(
-                missing.agent(),
-                Math.min(earlier.first(), missing.first()),
-                Math.max(earlier.last(), missing.last()),
-                Math.min(earlier.sinceMs(), missing.sinceMs()),
-                missing.cause());
+        Missing both = earlier.joined(missing);
         spans.set(i, new Span(Math.min(from, held.from()), Math.max(to, held.to()), both));
         return;
       }

@@ -99,8 +99,8 @@ final class Past {
     }
     List<Recall.Search> searches = new ArrayList<>();
     if (!asked.judged().isEmpty()) {
-      // A window more on each side allows for clocks that differ.
-      long lookback = Math.ceilDiv(rule.spec().withinMs(), mission.windowMs());
+      // A window more on each side holds the name that stands for a window's small emissions.
+      long lookback = Math.ceilDiv(rule.lookbackMs(), mission.windowMs());
       searches.add(new Recall.Search(facts.entries(), asked.from() - lookback - 1, asked.to() + 1));
     }
     searches.add(new Recall.Search(results.entries(), asked.from(), asked.to()));

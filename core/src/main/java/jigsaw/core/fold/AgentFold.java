@@ -53,6 +53,7 @@ final class AgentFold {
   private final Whereabouts whereabouts;
   private final Sealer sealer;
   private final LatePieces late;
+  private final FlightPath path;
   private final long countsFromMs;
   private final long leavesMs;
   private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
@@ -77,6 +78,7 @@ final class AgentFold {
     this.sink = sink;
     this.limits = new LimitsCheck(rulebook, agent, this::breached);
     this.whereabouts = new Whereabouts(rulebook, agent, sink);
+    this.path = new FlightPath(mission, agent, folders);
     this.sealer = new Sealer(mission, agent, whereabouts);
   }
 
@@ -292,6 +294,7 @@ final class AgentFold {
       }
     }
     foldCounted(batch, before, after);
+    path.fold(batch, before, after);
     for (Marker marker : waitingMarkers.descendingMap().values()) {
       if (marker.lastSeq() <= batch.lastSeq()) {
         stayed(
@@ -399,7 +402,9 @@ final class AgentFold {
   private void reportSealedStay() {
     long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
     stayed(sealer.sealed().last(), untilMs);
+    path.sealed(sealer.sealed().last(), Math.min(untilMs, leavesMs));
     whereabouts.reportUnplacedUntil(untilMs);
+    whereabouts.reportSilenceUntil(sealer.markedEndMs(), false);
   }
 
   private void stayed(@Nullable Event last, long untilMs) {

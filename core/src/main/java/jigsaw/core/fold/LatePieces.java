@@ -14,6 +14,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Near;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
@@ -156,11 +157,13 @@ final class LatePieces {
     suspects.addAll(in.list(Doubt::read));
   }
 
-  /** A folder gives nothing but facts. */
+  /** Takes what a folder proves. */
   private record FactsOnly(Consumer<Fact> facts) implements FoldSink {
     @Override
     public void fact(Fact fact) {
-      facts.accept(fact);
+      if (!(fact instanceof Near)) {
+        facts.accept(fact);
+      }
     }
 
     @Override

@@ -13,6 +13,7 @@ import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,10 @@ final class Whereabouts {
 
   void accept(Event event) {
     boolean blind = event.type() == EventType.BLIND;
+    // A log that is read from the middle has gaps that were no silence.
+    if (event.seq() == (lastFix == null ? 1 : lastFix.seq() + 1)) {
+      reportSilenceUntil(event.timeMs(), event.hasFix());
+    }
     if (event.hasFix()) {
       if (unplacedSince != null) {
         reportUnplacedUntil(event.timeMs());
@@ -129,11 +134,41 @@ final class Whereabouts {
 
   /** If the position is unknown now, it was unknown up to this time. */
   void reportUnplacedUntil(long untilMs) {
+
     for (Rule rule : rulebook.rules()) {
       if (unplacedSince != null && rule.countsPresence()) {
         Missing.Cause cause =
             unplacedSince.hidesPosition() ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
         doubt(rule, unplacedSince, cause, untilMs);
+      }
+    }
+  }
+
+  /** Under a tolerance, an agent that is not off has no fix once it has been silent too long. */
+  void reportSilenceUntil(long untilMs, boolean fixed) {
+    Mission mission = rulebook.mission();
+    if (mission.tolerance().isNone() || unplacedSince != null) {
+      return;
+    }
+    Event last =
+        lastFix != null && lastFix.timeMs() >= countsFromMs
+            ? lastFix
+            : FlightPath.opening(mission, agent, lastFix);
+    long fromMs = mission.silentFromMs(last.timeMs(), untilMs);
+    if (!last.hasFix()) {
+      // It could be anywhere, unless a prompt first fix in the same window says where it came from.
+      boolean prompt =
+          fixed
+              && fromMs == Mission.NO_END
+              && mission.windowOf(untilMs) == mission.windowOf(countsFromMs);
+      fromMs = prompt ? Mission.NO_END : countsFromMs;
+    }
+    if (fromMs < untilMs && last.type() != EventType.OFF) {
+      Event since = last.stamped(Math.max(1, last.seq()), fromMs);
+      for (Rule rule : rulebook.rules()) {
+        if (rule.countsPresence()) {
+          doubt(rule, since, Missing.Cause.NO_FIX, untilMs);
+        }
       }
     }
   }

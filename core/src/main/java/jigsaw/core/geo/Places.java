@@ -1,7 +1,6 @@
 package jigsaw.core.geo;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,22 +96,49 @@ public final class Places {
     if (!event.hasFix()) {
       return NONE;
     }
-    Box box = Box.around(event.latE7(), event.lonE7(), rangeM);
+    return within(event, rangeM, true);
+  }
+
+  /** Those of them that do not hold it. */
+  public int[] beside(Event event, double rangeM) {
+    return event.hasFix() ? within(event, rangeM, false) : NONE;
+  }
+
+  private int[] within(Event event, double rangeM, boolean orInside) {
+    int[] found = NONE;
+    for (int place : touching(Box.around(event.latE7(), event.lonE7(), rangeM), event.timeMs())) {
+      if ((orInside || !shapes[place].contains(event.latE7(), event.lonE7()))
+          && shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM) {
+        found = with(found, place);
+      }
+    }
+    return found;
+  }
+
+  /** The places whose bounds meet the box and that have not ended by that time, ascending. */
+  public int[] touching(Box box, long timeMs) {
     boolean wraps = Math.max(-box.west(), box.east()) >= Geo.FULL_TURN / 2;
-    BitSet candidates = new BitSet();
-    for (int row = row(box.south()); row <= row(box.north()); row++) {
-      int lastColumn = wraps ? side - 1 : column(box.east());
+    int lastRow = row(box.north());
+    int lastColumn = wraps ? side - 1 : column(box.east());
+    int[] found = NONE;
+    for (int row = row(box.south()); row <= lastRow; row++) {
       for (int column = wraps ? 0 : column(box.west()); column <= lastColumn; column++) {
         int[] square = grid[row * side + column];
         for (int at = 0; at < square.length; at += BOXED) {
-          candidates.set(square[at]);
+          int place = square[at];
+          if (box.north() >= square[at + 1]
+              && box.south() <= square[at + 2]
+              && (wraps || (box.east() >= square[at + 3] && box.west() <= square[at + 4]))
+              && timeMs < endsMs[place]
+              && Arrays.binarySearch(found, place) < 0
+              && (!wraps || box.intersects(shapes[place].box()))) {
+            found = with(found, place);
+            Arrays.sort(found);
+          }
         }
       }
     }
-    return candidates.stream()
-        .filter(place -> event.timeMs() < endsMs[place] && box.intersects(shapes[place].box()))
-        .filter(place -> shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM)
-        .toArray();
+    return found;
   }
 
   private static int[] withBoxed(int[] square, int place, Box box) {

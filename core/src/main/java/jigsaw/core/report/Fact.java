@@ -32,5 +32,7 @@ public interface Fact {
   /** Reads what {@link Fact#write} wrote. */
   interface Reader {
     Fact readFact(int rule, int place, Columns columns, ByteReader in);
+
+    Near readNear(int rule, int place, Columns columns, ByteReader in);
   }
 }

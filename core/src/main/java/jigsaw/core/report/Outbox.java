@@ -11,7 +11,9 @@ import java.util.Map;
 public final class Outbox implements FoldSink {
   /** Like items are neighbours in this order, which makes a report short. */
   private static final Comparator<Fact> FACT_ORDER =
-      Comparator.comparingInt(Fact::rule).thenComparingInt(Fact::place);
+      Comparator.comparing((Fact fact) -> fact instanceof Near)
+          .thenComparingInt(Fact::rule)
+          .thenComparingInt(Fact::place);
 
   private record BreachKey(int agent, long window) {}
 

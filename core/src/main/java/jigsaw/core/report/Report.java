@@ -20,6 +20,8 @@ public record Report(
   private static final int COVERAGE = 8;
   private static final int OUTLINES = 16;
 
+  private static final int NEAR = 32;
+
   public Report(
       List<Fact> facts, List<Doubt> doubts, List<Breach> breaches, List<Coverage> coverage) {
     this(facts, doubts, breaches, coverage, List.of());
@@ -49,9 +51,16 @@ public record Report(
   /** Returns how many of the bytes are coverage. */
   public int write(ByteWriter out) {
     Columns columns = new Columns();
-    out.u8(parts());
+    List<Fact> near = facts.stream().filter(Near.class::isInstance).toList();
+    out.u8(parts() | (near.isEmpty() ? 0 : NEAR));
     if (!facts.isEmpty()) {
-      writeFacts(columns, out);
+      writeFacts(
+          near.isEmpty() ? facts : facts.stream().filter(fact -> !(fact instanceof Near)).toList(),
+          columns,
+          out);
+    }
+    if (!near.isEmpty()) {
+      writeFacts(near, columns, out);
     }
     writeIfAny(doubts, Doubt::write, out);
     writeIfAny(breaches, Breach::write, out);
@@ -71,7 +80,7 @@ public record Report(
   /**
    * Each fact starts with the step from the last one's place, and names its rule if that differs.
    */
-  private void writeFacts(Columns columns, ByteWriter out) {
+  private static void writeFacts(List<Fact> facts, Columns columns, ByteWriter out) {
     int rule = 0;
     int place = 0;
     out.varint(facts.size());
@@ -99,18 +108,24 @@ public record Report(
 
   private static Report read(int parts, Fact.Reader rulebook, ByteReader in) {
     Columns columns = new Columns();
+    List<Fact> facts = new ArrayList<>();
+    if ((parts & FACTS) != 0) {
+      readFacts(in, (rule, place) -> facts.add(rulebook.readFact(rule, place, columns, in)));
+    }
+    if ((parts & NEAR) != 0) {
+      readFacts(in, (rule, place) -> facts.add(rulebook.readNear(rule, place, columns, in)));
+    }
     return new Report(
-        (parts & FACTS) == 0 ? List.of() : readFacts(rulebook, columns, in),
+        facts,
         (parts & DOUBTS) == 0 ? List.of() : in.list(Doubt::read),
         (parts & BREACHES) == 0 ? List.of() : in.list(Breach::read),
         (parts & COVERAGE) == 0 ? List.of() : in.list(from -> Coverage.read(columns, from)),
         (parts & OUTLINES) == 0 ? List.of() : in.list(Outline::read));
   }
 
-  private static List<Fact> readFacts(Fact.Reader rulebook, Columns columns, ByteReader in) {
+  private static void readFacts(ByteReader in, BiConsumer<Integer, Integer> readOne) {
     int rule = 0;
     int place = 0;
-    List<Fact> facts = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       int step = in.index();
       if (step % 2 == 1) {
@@ -118,8 +133,7 @@ public record Report(
         place = 0;
       }
       place += step / 2;
-      facts.add(rulebook.readFact(rule, place, columns, in));
+      readOne.accept(rule, place);
     }
-    return facts;
   }
 }

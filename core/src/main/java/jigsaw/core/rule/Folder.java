@@ -30,6 +30,14 @@ public interface Folder {
   /** Folds events, which it has seen before, for places that have been added since. */
   default void foldPast(int agent, List<Event> events, IntPredicate added) {}
 
+  /**
+   * Under a tolerance, takes consecutive events as a path that the agent may have strayed from.
+   *
+   * @param untilMs the agent has no further event before this, or 0 if that is not known
+   * @param opens whether the first only says where the agent was when it began to count
+   */
+  default void moved(int agent, List<Event> path, long untilMs, boolean opens) {}
+
   /** A marker proves that the agent had no event after this one and before the given time. */
   default void stayed(int agent, Event last, long untilMs) {}
 

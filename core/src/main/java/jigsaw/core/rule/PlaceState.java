@@ -8,6 +8,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /** All squads' partial state for one rule and place, and what it proves. */
@@ -28,6 +29,12 @@ public interface PlaceState {
 
   /** What proves the rule broken in the window, or null if nothing does. */
   @Nullable Finding judge(long window);
+
+  /**
+   * Gives the windows in {@code [fromWindow, toWindow)} that some history within the mission's
+   * tolerance could break, once for each agent that would take part.
+   */
+  default void tooClose(long fromWindow, long toWindow, CloseWindows found) {}
 
   /**
    * False only if the suspects, within their limits, cannot break the rule in {@code [fromMs,
@@ -82,6 +89,11 @@ public interface PlaceState {
    */
   interface EarlierPieces {
     void accept(EventRange events, boolean lasting);
+  }
+
+  /** Takes the windows {@code [from, to)}, and events that are too close to breaking them. */
+  interface CloseWindows {
+    void accept(long from, long to, Missing events);
   }
 
   /** Takes a span of time, both ends included. */

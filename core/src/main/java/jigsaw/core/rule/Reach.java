@@ -9,6 +9,7 @@ import jigsaw.core.geo.Shape;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /** Where an agent can have been, by its limits. Distances are rounded outwards. Thread-safe. */
@@ -40,7 +41,7 @@ public final class Reach {
 
   /** The same for all agents that were in the box so long before, and have these limits at most. */
   public Box box(Box anchors, double speedMps, double rangeM, long sinceMs) {
-    double radiusM = speedMps * (double) Math.max(0, sinceMs) / 1000 + mission.positionErrorM();
+    double radiusM = speedMps * (double) Math.max(0, sinceMs) / 1000 + errorM(speedMps);
     return anchors.grown((radiusM + rangeM) * OUTWARD_FACTOR + OUTWARD_M);
   }
 
@@ -71,7 +72,8 @@ public final class Reach {
       double directM = rule.places().shape(place).distanceM(anchor.latE7(), anchor.lonE7());
       distanceM = Math.max(distanceM, directM - rule.rangeM(agent) * OUTWARD_FACTOR);
     }
-    double travelM = (distanceM - OUTWARD_M) / OUTWARD_FACTOR - mission.positionErrorM() - rangeM;
+    double travelM =
+        (distanceM - OUTWARD_M) / OUTWARD_FACTOR - errorM(agent.maxSpeedMps()) - rangeM;
     if (travelM <= 0) {
       return 0;
     }
@@ -92,8 +94,21 @@ public final class Reach {
     return agent.maxSpeedMps() * (double) apartMs / 1000 + mission.positionErrorM();
   }
 
+  /** How far from its anchor the agent can be so much later. */
+  public double radiusM(AgentSpec agent, long sinceMs) {
+    return agent.maxSpeedMps() * (double) Math.max(0, sinceMs) / 1000 + errorM(agent.maxSpeedMps());
+  }
+
+  /** The anchor may be off in place and time, and a piece may be later than its stamp. */
+  private double errorM(double speedMps) {
+    Tolerance tolerance = mission.tolerance();
+    return Math.max(
+        mission.positionErrorM(),
+        tolerance.fixM() + speedMps * 2 * (double) tolerance.clockMs() / 1000);
+  }
+
   private Box box(AgentSpec agent, Fix anchor, double rangeM, long byMs) {
-    double radiusM = allowanceM(agent, Math.max(0, byMs - anchor.timeMs())) + rangeM;
+    double radiusM = radiusM(agent, byMs - anchor.timeMs()) + rangeM;
     return Box.around(anchor.latE7(), anchor.lonE7(), radiusM * OUTWARD_FACTOR + OUTWARD_M);
   }
 

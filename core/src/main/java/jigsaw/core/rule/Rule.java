@@ -35,7 +35,7 @@ public abstract class Rule {
     for (PlaceSpec place : spec.places()) {
       for (int before = 0; before < place.span().edition(); before++) {
         sinceMsAfterEdition[before] =
-            Math.min(sinceMsAfterEdition[before], place.span().fromMs() - spec.withinMs());
+            Math.min(sinceMsAfterEdition[before], place.span().fromMs() - lookbackMs());
       }
     }
   }
@@ -69,6 +69,17 @@ public abstract class Rule {
    */
   public final long sinceMsOfPlacesAfter(int edition) {
     return sinceMsAfterEdition[edition];
+  }
+
+  /** How far before a window its pieces can be stamped, given that clocks differ. */
+  public final long lookbackMs() {
+    return spec.withinMs() == 0 ? 0 : spec.withinMs() + 2000 * mission.tolerance().clockSeconds();
+  }
+
+  /** The last instant whose window a piece can change, if it may be hidden at that time. */
+  public final long lastDoubtedMs(long pieceMs) {
+    // Where an agent was in between, the fixes on either side say.
+    return lastAffectedMs(pieceMs + (countsPresence() ? 0 : mission.tolerance().clockMs()));
   }
 
   /** Whether an agent with these limits can make a piece at all. */
@@ -117,4 +128,9 @@ public abstract class Rule {
   public abstract PlaceState newPlaceState(int place);
 
   public abstract Fact readFact(int place, Columns columns, ByteReader in);
+
+  /** Reads the fact that a {@link jigsaw.core.report.Near} holds. */
+  public Fact readNearFact(int place, Columns columns, ByteReader in) {
+    return readFact(place, columns, in);
+  }
 }

@@ -7,6 +7,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
 import jigsaw.core.rule.budget.BudgetRule;
 import jigsaw.core.rule.collection.CollectionRule;
 import jigsaw.core.rule.occupancy.OccupancyRule;
@@ -81,6 +82,15 @@ public final class Rulebook implements Fact.Reader {
   public Fact readFact(int rule, int place, Columns columns, ByteReader in) {
     requirePlace(rule, place);
     return rules.get(rule).readFact(place, columns, in);
+  }
+
+  @Override
+  public Near readNear(int rule, int place, Columns columns, ByteReader in) {
+    requirePlace(rule, place);
+    if (mission.tolerance().isNone()) {
+      throw new MalformedException("the mission has no tolerance");
+    }
+    return new Near(rules.get(rule).readNearFact(place, columns, in));
   }
 
   /** Throws {@link MalformedException} if there is no such place. */

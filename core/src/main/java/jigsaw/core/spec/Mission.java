@@ -139,6 +139,17 @@ public record Mission(
     return (window + 1) * windowMs;
   }
 
+  /**
+   * From when an agent has no fix, if it gave none after {@code fixMs} and before {@code untilMs};
+   * {@link #NO_END} if that is too short a silence. Windows that end before the silence is too long
+   * are not held up to see whether it will be.
+   */
+  public long silentFromMs(long fixMs, long untilMs) {
+    return tolerance.isNone() || untilMs - fixMs <= tolerance.silenceMs()
+        ? NO_END
+        : Math.max(fixMs, startOf(windowOf(fixMs + tolerance.silenceMs())));
+  }
+
   public long firstWindow() {
     return windowOf(startsMs);
   }

@@ -30,6 +30,16 @@ public record Tolerance(long clockMs, double fixM, long silenceMs) {
     }
   }
 
+  /** The clock error, rounded up to whole seconds. */
+  public long clockSeconds() {
+    return Math.ceilDiv(clockMs, 1000);
+  }
+
+  /** The error of a fix, rounded outwards by more than that of keeping and measuring it. */
+  public double outerFixM() {
+    return fixM * 1.0001 + 0.02;
+  }
+
   public boolean isNone() {
     return silenceMs == 0;
   }

@@ -30,7 +30,19 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     /** It was received and has since been deleted, and this place never saw it. */
     EXPIRED,
     /** Only a stolen key has sealed it since the theft. */
-    REVOKED_KEY
+    REVOKED_KEY,
+    /** The log breaks no rule, but these events are so close to it that the world may have. */
+    TOO_CLOSE
+  }
+
+  /** One entry for both, which are of the same agent and cause. */
+  public Missing joined(Missing other) {
+    return new Missing(
+        agent,
+        Math.min(first, other.first),
+        Math.max(last, other.last),
+        Math.min(sinceMs, other.sinceMs),
+        cause);
   }
 
   public void write(ByteWriter out) {

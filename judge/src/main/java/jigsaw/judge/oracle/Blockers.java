@@ -23,8 +23,12 @@ public final class Blockers {
     losses =
         IntStream.range(0, mission.agents().size())
             .parallel()
-            .mapToObj(agent -> Loss.of(oracle.trace(), agent, rule))
-            .flatMap(List::stream)
+            .boxed()
+            .flatMap(
+                agent ->
+                    Stream.concat(
+                        Loss.of(oracle.trace(), agent, rule).stream(),
+                        Silences.of(oracle.trace(), agent, rule).stream()))
             .toList();
   }
 
@@ -87,7 +91,8 @@ public final class Blockers {
             loss -> {
               long toMs = Math.max(loss.toMs(), loss.unsureUntilMs());
               boolean overlaps =
-                  loss.fromMs() < endMs && toMs + rule.spec().withinMs() >= mission.startOf(window);
+                  loss.fromMs() < endMs
+                      && toMs + lateMs() + rule.spec().withinMs() >= mission.startOf(window);
               return !oracle.breaches(loss.agent()).isEmpty()
                   || (overlaps
                       && reach.possibly(loss.agent(), loss.anchor(), Math.min(toMs, endMs), place));
@@ -96,10 +101,11 @@ public final class Blockers {
 
   private boolean surelyBlocks(Loss loss, int place, long window) {
     long lastMs = Math.min(loss.toMs(), mission.endOf(window)) - 1;
+    long trueMs = lastMs + lateMs();
     long countsThroughMs =
         rule.type() == Rule.Type.BUDGET
-            ? lastMs - lastMs % 1000 + rule.spec().withinMs() - 1
-            : lastMs + rule.spec().withinMs();
+            ? trueMs - trueMs % 1000 + rule.spec().withinMs() - 1
+            : trueMs + rule.spec().withinMs();
     int agent = loss.agent();
     if (lastMs < loss.fromMs()
         || countsThroughMs < mission.startOf(window)
@@ -112,7 +118,12 @@ public final class Blockers {
     return honestSoFar && alwaysReached(agent, window - 1, place, window);
   }
 
-  private boolean alwaysReached(int agent, long throughWindow, int place, long window) {
+  /** By how much a hidden action may be later than the agent's clock said. */
+  private long lateMs() {
+    return rule.type() == Rule.Type.OCCUPANCY ? 0 : mission.tolerance().clockMs();
+  }
+
+  boolean alwaysReached(int agent, long throughWindow, int place, long window) {
     for (long w = throughWindow; w >= markers.firstWindow() - 1; w--) {
       if (!reaches(agent, w, place, window)) {
         return false;

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -21,6 +22,7 @@ public final class Oracle {
   private final Map<Integer, List<Limits.Breach>> breaches = new ConcurrentHashMap<>();
   private final List<Pieces> pieces;
   private final List<Blockers> blockers;
+  private final List<Closeness> closeness;
 
   /** The trace must not grow afterwards. */
   public Oracle(Trace trace) {
@@ -30,6 +32,10 @@ public final class Oracle {
     areas = trace.mission().areas().stream().map(area -> new Shape(area.shape())).toList();
     pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
     blockers = rules.stream().map(rule -> new Blockers(this, rule)).toList();
+    closeness =
+        IntStream.range(0, rules.size())
+            .mapToObj(i -> new Closeness(this, rules.get(i), blockers.get(i)))
+            .toList();
   }
 
   public Trace trace() {
@@ -58,6 +64,10 @@ public final class Oracle {
 
   public Blockers blockers(int rule) {
     return blockers.get(rule);
+  }
+
+  public Closeness closeness(int rule) {
+    return closeness.get(rule);
   }
 
   /** The windows that the whole trace proves broken. Bit 0 is the mission's first window. */

@@ -3,6 +3,7 @@ package jigsaw.judge.oracle;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
@@ -86,7 +87,10 @@ final class Reach {
 
   private double radiusM(int agent, Fix anchor, long byMs) {
     double seconds = (double) Math.max(0, byMs - anchor.timeMs()) / 1000;
-    return oracle.mission().agents().get(agent).maxSpeedMps() * seconds + errorM;
+    double speedMps = oracle.mission().agents().get(agent).maxSpeedMps();
+    Tolerance tolerance = oracle.mission().tolerance();
+    double bothClocksS = (double) tolerance.clockMs() / 500;
+    return speedMps * seconds + Math.max(errorM, tolerance.fixM() + speedMps * bothClocksS);
   }
 
   private double rangeM(int agent) {

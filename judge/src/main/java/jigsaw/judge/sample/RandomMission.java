@@ -11,6 +11,7 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import org.locationtech.jts.geom.Geometry;
 
 /** Small, crowded missions with all three rule types, in which most things can go either way. */
@@ -63,6 +64,14 @@ public final class RandomMission {
     PlaceSpec area = new PlaceSpec("west", Field.square(FENCE_M - 2000, -1000, 2000), 0);
     return new Mission(
         "random", 1, startsMs, endsMs, windowMs, ERROR_M, agents, List.of(area), rules);
+  }
+
+  /** Small enough for these missions to have Clears, with clock errors beyond a window too. */
+  public static Tolerance tolerance(Random random) {
+    return new Tolerance(
+        List.of(0L, 100L, 250L, 250L, 1000L, 1500L).get(random.nextInt(6)),
+        List.of(0.0, 1.0, 2.0, 5.0).get(random.nextInt(4)),
+        List.of(400L, 1000L, 3000L, 3000L).get(random.nextInt(4)));
   }
 
   private static AgentSpec agent(String name, long startsMs, Random random) {

@@ -21,6 +21,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Findings;
 import jigsaw.judge.Judge;
@@ -40,12 +41,12 @@ import org.locationtech.jts.geom.Geometry;
  */
 class EnginePropertyTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("seeds", 150);
-  private static final List<Integer> SEEDS_THAT_FOUND_BUGS = List.of(300, 360, 1141, 6702);
+  static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final List<Integer> SEEDS_THAT_FOUND_BUGS = List.of(300, 360, 1141, 2532, 6702);
 
   @Test
   void honestAgentsGetRightVerdictsUnderAnyOrderRepeatsAndLoss() {
-    Set<String> seen = forEachSeed(random -> playAndJudge(random, true));
+    Set<String> seen = forEachSeed(random -> playAndJudge(RandomMission.of(random), random, true));
     assertThat(seen)
         .contains("CLEAR COMPLETE", "UNKNOWN INCOMPLETE", "UNKNOWN LOST")
         .contains("VIOLATION COMPLETE", "VIOLATION INCOMPLETE", "VIOLATION LOST")
@@ -54,7 +55,7 @@ class EnginePropertyTest {
 
   @Test
   void whateverAgentsDoAWrongClearIsContradictedAndExplained() {
-    Set<String> seen = forEachSeed(random -> playAndJudge(random, false));
+    Set<String> seen = forEachSeed(random -> playAndJudge(RandomMission.of(random), random, false));
     assertThat(seen)
         .contains("contradicted", "limits SPEED", "limits AREA", "limits KIND", "limits OFF")
         .contains("limits SENSOR_RANGE", "limits MAX_EMIT", "limits CLOCK");
@@ -62,7 +63,7 @@ class EnginePropertyTest {
 
   @Test
   void checkAgreesWithTheOracle() {
-    assertThat(forEachSeed(EnginePropertyTest::checkAndJudge))
+    assertThat(forEachSeed(random -> checkAndJudge(RandomMission.of(random), random)))
         .contains("CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN LOST", "limits SPEED");
   }
 
@@ -71,16 +72,35 @@ class EnginePropertyTest {
     assertThat(forEachSeed(EnginePropertyTest::fillGaps)).contains("a filling broke an Unknown");
   }
 
-  private static Stream<String> playAndJudge(Random random, boolean allHonest) {
-    Oracle oracle = new Oracle(RandomLog.trace(RandomMission.of(random), random, allHonest));
+  @Test
+  void underAToleranceTheVerdictsAreRightUnderAnyOrderRepeatsAndLoss() {
+    assertThat(
+            forEachSeed(
+                SEEDS / 3, random -> playAndJudge(tolerant(random), random, random.nextBoolean())))
+        .contains(
+            "CLEAR COMPLETE", "VIOLATION COMPLETE", "too close 0", "too close 1", "too close 2");
+  }
+
+  @Test
+  void underAToleranceCheckAgreesWithTheOracle() {
+    assertThat(forEachSeed(random -> checkAndJudge(tolerant(random), random)))
+        .contains(
+            "CLEAR COMPLETE", "VIOLATION COMPLETE", "too close 0", "too close 1", "too close 2");
+  }
+
+  private static Mission tolerant(Random random) {
+    return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
+  }
+
+  private static Stream<String> playAndJudge(Mission mission, Random random, boolean allHonest) {
+    Oracle oracle = new Oracle(RandomLog.trace(mission, random, allHonest));
     Deliveries.Losses losses = Deliveries.Losses.values()[random.nextInt(3)];
     return judge(
         oracle, EngineRun.play(oracle.mission(), new Deliveries(oracle, random, losses), random));
   }
 
-  private static Stream<String> checkAndJudge(Random random) {
-    Trace trace = RandomLog.trace(RandomMission.of(random), random, random.nextBoolean());
-    Mission mission = trace.mission();
+  private static Stream<String> checkAndJudge(Mission mission, Random random) {
+    Trace trace = RandomLog.trace(mission, random, random.nextBoolean());
     List<Map.Entry<Integer, Event>> lines = new ArrayList<>();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       for (Event event : trace.log(agent).events()) {
@@ -135,12 +155,16 @@ class EnginePropertyTest {
     if (!findings.passed()) {
       throw new AssertionError(findings);
     }
-    return run.finalVerdicts().stream()
-        .map(
-            v ->
-                v.contradicted()
-                    ? "contradicted"
-                    : v.broke() != null ? "limits " + v.broke() : v.answer() + " " + v.evidence());
+    return run.finalVerdicts().stream().map(EnginePropertyTest::outcomeOf);
+  }
+
+  private static String outcomeOf(Verdict v) {
+    if (v.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)) {
+      return "too close " + v.rule();
+    }
+    return v.contradicted()
+        ? "contradicted"
+        : v.broke() != null ? "limits " + v.broke() : v.answer() + " " + v.evidence();
   }
 
   private static void printIfAlone(Oracle oracle, Arrivals arrivals) {
@@ -155,11 +179,15 @@ class EnginePropertyTest {
     }
   }
 
-  private static Set<String> forEachSeed(Function<Random, Stream<String>> property) {
+  static Set<String> forEachSeed(Function<Random, Stream<String>> property) {
+    return forEachSeed(SEEDS, property);
+  }
+
+  static Set<String> forEachSeed(int seeds, Function<Random, Stream<String>> property) {
     Set<String> outcomes = ConcurrentHashMap.newKeySet();
     Map<Integer, Throwable> failures = Collections.synchronizedMap(new TreeMap<>());
     Stream.concat(
-            IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS).boxed(),
+            IntStream.range(FIRST_SEED, FIRST_SEED + Math.max(1, seeds)).boxed(),
             SEEDS == 1 ? Stream.empty() : SEEDS_THAT_FOUND_BUGS.stream())
         .parallel()
         .forEach(

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.files.Json;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.Names;
@@ -25,7 +26,7 @@ class SwissSkyTest {
   @Test
   void givesEveryExpectedVerdict() throws IOException {
     assumeTrue(Files.isDirectory(DATA), "the shared data is absent");
-    Mission mission = MissionFiles.read(DATA.resolve("mission.yaml"));
+    Mission mission = MissionFiles.read(DATA.resolve("mission.yaml")).withTolerance(Tolerance.NONE);
     Trace trace = new Trace(mission);
     try (TraceReader reader = TraceReader.open(DATA.resolve("trace.jsonl.gz"), mission)) {
       while (reader.next() instanceof TraceLine.Recorded line) {

@@ -106,12 +106,21 @@ public final class Explainer {
               verdict.contradicted()
                   ? addContradiction(verdict, page, document)
                   : addAgents(verdict, situation, page, document);
-          case UNKNOWN -> 0;
+          case UNKNOWN -> addMargin(verdict, document);
         };
     long next = page.offset() + page.limit();
     return document
         .put("total", total)
         .put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
+  private long addMargin(Verdict unknown, ObjectNode document) {
+    if (unknown.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)) {
+      new Margin(rulebook, unknown)
+          .measure(cluster)
+          .ifPresent(found -> document.set("measure", found.toJson()));
+    }
+    return 0;
   }
 
   private long addProof(Verdict violation, Page page, ObjectNode document) {

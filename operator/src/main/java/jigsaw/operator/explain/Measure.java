@@ -201,7 +201,7 @@ final class Measure {
         line -> events.accept(Json.MAPPER.readTree(line)));
   }
 
-  private static Optional<Fix> fixOf(JsonNode event) {
+  static Optional<Fix> fixOf(JsonNode event) {
     return event.has("lat")
         ? Optional.of(
             new Fix(

@@ -18,6 +18,7 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
     String since = Times.format(missing.sinceMs());
     return switch (missing.cause()) {
       case BLIND -> "it was blind within reach from " + since;
+      case TOO_CLOSE -> "within the tolerance, its events from " + since + " could break the rule";
       case NO_FIX -> "it had no fix within reach from " + since;
       case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
@@ -63,8 +64,7 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       return "it has no sealed fix";
     }
     double reachM =
-        rulebook.reach().allowanceM(agent, Math.max(0, verdict.toMs() - anchor.timeMs()))
-            + rule.rangeM(agent);
+        rulebook.reach().radiusM(agent, verdict.toMs() - anchor.timeMs()) + rule.rangeM(agent);
     double distanceM =
         rule.places().shape(verdict.place()).distanceM(anchor.latE7(), anchor.lonE7());
     return String.format(

@@ -47,22 +47,23 @@ final class MissionMaker {
     }
     RuleSpec.Scope reach = RuleSpec.Scope.REACH;
     return new Mission(
-        workload.preset().label() + "-" + workload.seed(),
-        1,
-        startsMs,
-        workload.endsMs(),
-        Workload.WINDOW_MS,
-        POSITION_ERROR_M,
-        fleet.members.stream()
-            .map(member -> agent(member, routes.get(member.index), startsMs))
-            .toList(),
-        List.of(),
-        List.of(
-            new RuleSpec(
-                "jigsaw", "collection", reach, List.copyOf(sites), Site.WITHIN_MS, Site.KINDS),
-            new RuleSpec(
-                "radio-budget", "budget", reach, List.copyOf(zones), Zone.WITHIN_MS, List.of()),
-            new RuleSpec("crowding", "occupancy", reach, List.copyOf(cells), 0, List.of())));
+            workload.preset().label() + "-" + workload.seed(),
+            1,
+            startsMs,
+            workload.endsMs(),
+            Workload.WINDOW_MS,
+            POSITION_ERROR_M,
+            fleet.members.stream()
+                .map(member -> agent(member, routes.get(member.index), startsMs))
+                .toList(),
+            List.of(),
+            List.of(
+                new RuleSpec(
+                    "jigsaw", "collection", reach, List.copyOf(sites), Site.WITHIN_MS, Site.KINDS),
+                new RuleSpec(
+                    "radio-budget", "budget", reach, List.copyOf(zones), Zone.WITHIN_MS, List.of()),
+                new RuleSpec("crowding", "occupancy", reach, List.copyOf(cells), 0, List.of())))
+        .withTolerance(workload.tolerance());
   }
 
   private AgentSpec agent(Member member, Route route, long startsMs) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.files.Durations;
 import jigsaw.files.InputException;
 import jigsaw.files.Json;
@@ -48,6 +49,13 @@ public record Workload(
    */
   public int burstMs() {
     return eventsPerS >= DENSE_EVENTS_PER_S ? DENSE_BURST_MS : 1;
+  }
+
+  /** The default, but that a slow fleet may be silent for as long as its events are apart. */
+  Tolerance tolerance() {
+    Tolerance usual = Tolerance.DEFAULT;
+    long longestGapMs = 1000 * (long) Math.ceil(1.5 / eventsPerS);
+    return new Tolerance(usual.clockMs(), usual.fixM(), Math.max(usual.silenceMs(), longestGapMs));
   }
 
   public long endsMs() {

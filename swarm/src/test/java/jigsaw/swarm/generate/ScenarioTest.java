@@ -17,6 +17,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.TraceLine;
@@ -74,7 +75,16 @@ class ScenarioTest {
       }
     }
     checker.finish();
+
     open.removeIf(verdict -> verdict.answer() == Answer.CLEAR);
+    // A near miss, or a pass beside a full cell, may be too close to call. Nothing else is in
+    // doubt.
+
+    open.removeIf(
+        verdict ->
+            verdict.answer() == Answer.UNKNOWN
+                && verdict.missing().stream()
+                    .allMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE));
 
     assertThat(scenario.planted()).extracting(Planted::rule).contains(0, 1, 2);
     for (Planted task : scenario.planted()) {

@@ -68,14 +68,29 @@ public final class BudgetRule extends Rule {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return new ZoneState(this, place);
+    return mission().tolerance().isNone()
+        ? new ZoneState(this, place)
+        : new TolerantZone(this, place);
   }
 
   @Override
   public Fact readFact(int place, Columns columns, ByteReader in) {
     int squad = columns.source.readIndex(in);
     long second = columns.second.read(in);
+    return readTotal(place, squad, second, in.varint(), in);
+  }
+
+  @Override
+  public Fact readNearFact(int place, Columns columns, ByteReader in) {
+    int source = columns.source.readIndex(in);
+    long second = columns.second.read(in);
     long flagged = in.varint();
+    return flagged == Emitter.NO_TOTAL
+        ? Emitter.readRest(index(), place, source, second, columns, in)
+        : readTotal(place, source, second, flagged, in);
+  }
+
+  private Fact readTotal(int place, int squad, long second, long flagged, ByteReader in) {
     long total = flagged >>> 1;
     return new SquadTotal(
         index(),
@@ -105,6 +120,13 @@ public final class BudgetRule extends Rule {
 
   int[] zonesOf(Event event) {
     return emits(event) ? places().holding(event) : Places.NONE;
+  }
+
+  /** The zones that the emit is inside only if its fix is off. */
+  int[] zonesBeside(Event event) {
+    return emits(event) && !mission().tolerance().isNone()
+        ? places().beside(event, mission().tolerance().outerFixM())
+        : Places.NONE;
   }
 
   private static boolean emits(Event event) {

@@ -34,6 +34,7 @@ final class EmissionFolder implements Folder {
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
   private final List<Tallies.Tally> raised = new ArrayList<>();
+  private final @Nullable NearEmissions near;
   private long latestSecond;
 
   /** The totals of earlier seconds have been dropped, or were never counted here. */
@@ -43,6 +44,7 @@ final class EmissionFolder implements Folder {
     this.rule = rule;
     this.squad = squad;
     this.sink = sink;
+    this.near = rule.mission().tolerance().isNone() ? null : new NearEmissions(rule, squad, sink);
   }
 
   @Override
@@ -51,6 +53,7 @@ final class EmissionFolder implements Folder {
       for (int zone : rule.zonesOf(event)) {
         count(batch.agent(), event, zone);
       }
+      countNear(batch.agent(), event, _ -> true);
     }
     reportRaised();
   }
@@ -67,17 +70,34 @@ final class EmissionFolder implements Folder {
   @Override
   public void foldPast(int agent, List<Event> events, IntPredicate added) {
     for (Event event : events) {
+      IntPredicate owed =
+          zone ->
+              added.test(zone)
+                  && event.timeMs() / 1000 * 1000 + rule.lookbackMs() > rule.span(zone).fromMs();
       for (int zone : rule.zonesOf(event)) {
-        if (added.test(zone) && rule.lastAffectedMs(event.timeMs()) >= rule.span(zone).fromMs()) {
+        if (owed.test(zone)) {
           count(agent, event, zone);
         }
       }
+      countNear(agent, event, owed);
     }
     reportRaised();
   }
 
+  private void countNear(int agent, Event event, IntPredicate wanted) {
+    for (int zone : rule.zonesBeside(event)) {
+      if (near != null && wanted.test(zone)) {
+        near.count(agent, event, zone);
+        latestSecond = Math.max(latestSecond, event.timeMs() / 1000);
+      }
+    }
+  }
+
   private void count(int agent, Event emit, int zone) {
     Tallies.Tally tally = tallies.add(zone, agent, emit);
+    if (near != null) {
+      near.counted(agent, emit, tally);
+    }
     if (rule.isLarge(emit, zone)) {
       tally.large = Amounts.plus(tally.large, emit.value());
     }
@@ -121,7 +141,7 @@ final class EmissionFolder implements Folder {
     for (Event event : batch.events()) {
       if (event.timeMs() < wholeFromSecond * 1000
           && event.type() == EventType.EMIT
-          && rule.zonesOf(event).length > 0) {
+          && rule.zonesOf(event).length + rule.zonesBeside(event).length > 0) {
         seconds.add(event.timeMs() / 1000, event.timeMs() / 1000);
       }
     }
@@ -135,14 +155,23 @@ final class EmissionFolder implements Folder {
     long openSecond = Math.clamp(timeMs / 1000, latestSecond - MOST_BACKLOG_SECONDS, latestSecond);
     tallies.forgetEventsBefore(openSecond - keptSeconds);
     long overSecond = Math.max(timeMs / 1000, tallies.startOfLatest(MOST_TALLIES));
+    if (near != null) {
+      overSecond = Math.max(overSecond, near.startOfLatest(MOST_TALLIES));
+    }
     wholeFromSecond = Math.max(wholeFromSecond, Math.min(overSecond, tallies.eventsFromSecond()));
     tallies.forgetBefore(wholeFromSecond);
+    if (near != null) {
+      near.forgetBefore(wholeFromSecond);
+    }
   }
 
   @Override
   public void write(ByteWriter out) {
     tallies.write(out.varint(latestSecond));
     out.varint(wholeFromSecond);
+    if (near != null) {
+      near.write(out);
+    }
   }
 
   @Override
@@ -158,5 +187,8 @@ final class EmissionFolder implements Folder {
       tallies.restoreEvents(in);
     }
     wholeFromSecond = version < 3 ? tallies.eventsFromSecond() : in.varint();
+    if (near != null) {
+      near.restore(in);
+    }
   }
 }

@@ -45,6 +45,11 @@ final class Tallies {
       zone = (int) (key & ((1 << ZONE_BITS) - 1));
     }
 
+    /** How many agents have added to it, if its events are known. */
+    int agents() {
+      return used / 3;
+    }
+
     private void include(int agent, long seq) {
       int at = used - 3;
       while (at >= 0 && extents[at] != agent) {

@@ -213,7 +213,19 @@ final class ZoneState implements PlaceState {
     return Math.max(0, sum(second, second + 1) - (minute == null ? 0 : minute.sum(from, from + 1)));
   }
 
-  private long sum(long from, long to) {
+  /** The first second after that one with emissions, or {@link Long#MAX_VALUE}. */
+  long nextSecond(long after) {
+    for (Map.Entry<Long, MinuteTotals> entry : minutes.tailMap(minuteOf(after)).entrySet()) {
+      for (long second = Math.max(0, after + 1 - entry.getKey()); second < MINUTE; second++) {
+        if (entry.getValue().sum(second, second + 1) > 0) {
+          return entry.getKey() + second;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  long sum(long from, long to) {
     long sum = 0;
     for (Map.Entry<Long, MinuteTotals> entry : minutes.subMap(minuteOf(from), to).entrySet()) {
       sum = Amounts.plus(sum, entry.getValue().sum(from - entry.getKey(), to - entry.getKey()));

@@ -96,7 +96,7 @@ public final class CollectionRule extends Rule {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return new SiteState(this);
+    return mission().tolerance().isNone() ? new SiteState(this) : new TolerantSite(this);
   }
 
   @Override
@@ -112,6 +112,10 @@ public final class CollectionRule extends Rule {
   }
 
   int[] sitesOf(Event event, AgentSpec agent) {
+    return sitesOf(event, agent.sensorRangeM());
+  }
+
+  int[] sitesOf(Event event, double rangeM) {
     if (kindOf(event) < 0) {
       return Places.NONE;
     }
@@ -121,7 +125,7 @@ public final class CollectionRule extends Rule {
     }
     // Only nearness ties a collect to a site that comes later, since only that was checked.
     IntStream near =
-        Arrays.stream(places().near(event, agent.sensorRangeM()))
+        Arrays.stream(places().near(event, rangeM))
             .filter(
                 site ->
                     bearsName(site, event) || (named.length == 0 && !namesAnother(event, site)));

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.collection;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Near;
 import jigsaw.core.rule.Folder;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +36,38 @@ final class SightingFolder implements Folder {
   public void foldPast(int agent, List<Event> events, IntPredicate added) {
     for (Event event : events) {
       if (event.type() == EventType.COLLECT) {
-        for (int site : rule.sitesOf(event, rule.mission().career(agent).at(event.timeMs()))) {
+        double rangeM = rule.mission().career(agent).at(event.timeMs()).sensorRangeM();
+        int[] sites = rule.sitesOf(event, rangeM);
+        if (!rule.mission().tolerance().isNone()) {
+          reportNear(agent, event, rangeM, sites, added);
+        }
+        for (int site : sites) {
           if (added.test(site)) {
             report(site, rule.kindOf(event), new Sighting(event.timeMs(), agent, event.seq()));
           }
         }
       }
     }
+  }
+
+  /** Reports the sites that are in range only if the fix is off. */
+  private void reportNear(
+      int agent, Event collect, double rangeM, int[] sites, IntPredicate added) {
+    for (int site : rule.sitesOf(collect, rangeM + rule.mission().tolerance().outerFixM())) {
+      if (added.test(site) && Arrays.stream(sites).noneMatch(shown -> shown == site)) {
+        sink.fact(
+            new Near(
+                fact(
+                    site,
+                    rule.kindOf(collect),
+                    new Sighting(collect.timeMs(), agent, collect.seq()))));
+      }
+    }
+  }
+
+  private Fact fact(int site, int kind, Sighting seen) {
+    return new Sightings(
+        rule.index(), site, kind, rule.mission().windowOf(seen.timeMs()), seen, seen);
   }
 
   @Override
@@ -68,8 +95,7 @@ final class SightingFolder implements Folder {
 
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();
-    Fact fact =
-        new Sightings(rule.index(), site, kind, rule.mission().windowOf(timeMs), seen, seen);
+    Fact fact = fact(site, kind, seen);
     if (isRepeat(site, kind, timeMs)) {
       sink.continuation(fact);
     } else {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -155,6 +156,17 @@ final class SiteState implements PlaceState {
     for (NavigableMap<Long, Sighting> held : kinds) {
       in.list(from -> Sighting.read(columns, from)).forEach(seen -> held.put(seen.timeMs(), seen));
     }
+  }
+
+  /** The kind's last sighting at or before that time. */
+  @Nullable Sighting latest(int kind, long timeMs) {
+    Map.Entry<Long, Sighting> entry = kinds.get(kind).floorEntry(timeMs);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** The time of the kind's first sighting after that one, or {@link Long#MAX_VALUE}. */
+  long nextMs(int kind, long afterMs) {
+    return Objects.requireNonNullElse(kinds.get(kind).higherKey(afterMs), Long.MAX_VALUE);
   }
 
   private void add(NavigableMap<Long, Sighting> held, Sighting seen, Span changed) {

@@ -27,7 +27,7 @@ final class CellState implements PlaceState {
   /** Each agent's stays, in order of their ends. */
   private final NavigableMap<Integer, List<Stay>> agents = new TreeMap<>();
 
-  private record Visit(int agent, Stay stay) {}
+  record Visit(int agent, Stay stay) {}
 
   CellState(Mission mission, long atMost) {
     this.mission = mission;
@@ -238,7 +238,7 @@ final class CellState implements PlaceState {
     return agents.size() <= room ? List.of() : firstCrowd(room, visits(fromMs, toMs, ignored));
   }
 
-  private List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
+  List<Visit> visits(long fromMs, long toMs, Set<Integer> ignored) {
     List<Visit> visits = new ArrayList<>();
     agents.forEach(
         (agent, stays) -> {

@@ -67,7 +67,9 @@ public final class OccupancyRule extends Rule {
 
   @Override
   public PlaceState newPlaceState(int place) {
-    return new CellState(mission(), limit(place));
+    return mission().tolerance().isNone()
+        ? new CellState(mission(), limit(place))
+        : new TolerantCell(this, limit(place));
   }
 
   @Override

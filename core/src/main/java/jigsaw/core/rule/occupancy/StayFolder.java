@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class StayFolder implements Folder {
   private final OccupancyRule rule;
   private final FoldSink sink;
+  private final NearStays near;
 
   StayFolder(OccupancyRule rule, FoldSink sink) {
     this.rule = rule;
     this.sink = sink;
+    this.near = new NearStays(rule, sink);
   }
 
   @Override
@@ -61,6 +63,11 @@ final class StayFolder implements Folder {
     int[] cells = rule.places().holding(before);
     return batch.events().stream()
         .anyMatch(event -> !Arrays.equals(cells, rule.places().holding(event)));
+  }
+
+  @Override
+  public void moved(int agent, List<Event> path, long untilMs, boolean opens) {
+    near.fold(agent, path, untilMs, opens);
   }
 
   @Override

@@ -1,0 +1,49 @@
+package jigsaw.core.report;
+
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * A fact that the log does not prove, but that may be true within the mission's tolerance. It can
+ * prevent a Clear and never makes a Violation, so it may wait for the coverage that needs it.
+ */
+public record Near(Fact fact) implements Fact {
+  @Override
+  public int rule() {
+    return fact.rule();
+  }
+
+  @Override
+  public int place() {
+    return fact.place();
+  }
+
+  @Override
+  public long fromMs() {
+    return fact.fromMs();
+  }
+
+  @Override
+  public long throughMs() {
+    return fact.throughMs();
+  }
+
+  @Override
+  public long firstThroughMs() {
+    return fact.firstThroughMs();
+  }
+
+  @Override
+  public long key() {
+    return ~fact.key();
+  }
+
+  @Override
+  public Fact merge(Fact other) {
+    return new Near(fact.merge(((Near) other).fact));
+  }
+
+  @Override
+  public void write(Columns columns, ByteWriter out) {
+    fact.write(columns, out);
+  }
+}

@@ -1,0 +1,153 @@
+package jigsaw.core.rule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place's state under a tolerance: what the log shows, which alone proves Violations, and beside
+ * it the {@link Near} facts. Each rule type says what the two together could amount to.
+ */
+public abstract class TolerantState<S extends PlaceState> implements PlaceState {
+  protected final S logged;
+  protected final S near;
+  protected final Mission mission;
+  private final Rule rule;
+
+  protected TolerantState(Rule rule, S logged, S near) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.logged = logged;
+    this.near = near;
+  }
+
+  @Override
+  public abstract void tooClose(long fromWindow, long toWindow, CloseWindows found);
+
+  /**
+   * Names the pieces for those windows of {@code [fromWindow, toWindow)} that hold an instant from
+   * {@code fromMs} through {@code throughMs}.
+   */
+  protected final void name(
+      Collection<Missing> pieces,
+      long fromMs,
+      long throughMs,
+      long fromWindow,
+      long toWindow,
+      CloseWindows found) {
+    long from = Math.max(fromWindow, mission.windowOf(fromMs));
+    long to = Math.min(toWindow, mission.windowOf(throughMs) + 1);
+    if (from < to) {
+      Map<Integer, Missing> byAgent = new TreeMap<>();
+      pieces.forEach(piece -> byAgent.merge(piece.agent(), piece, Missing::joined));
+      byAgent.values().forEach(missing -> found.accept(from, to, missing));
+    }
+  }
+
+  protected static Missing piece(int agent, long firstSeq, long lastSeq, long timeMs) {
+    return new Missing(agent, firstSeq, lastSeq, timeMs, Missing.Cause.TOO_CLOSE);
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    Span widened = (fromMs, throughMs) -> changed.accept(fromMs, throughMs + slackMs());
+    if (fact instanceof Near(Fact possible)) {
+      near.merge(possible, widened);
+    } else {
+      logged.merge(fact, widened);
+    }
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    return fact instanceof Near(Fact possible) ? near.knows(possible) : logged.knows(fact);
+  }
+
+  @Override
+  public boolean endServices() {
+    boolean shortened = near.endServices();
+    return logged.endServices() || shortened;
+  }
+
+  @Override
+  public @Nullable Finding judge(long window) {
+    return logged.judge(window);
+  }
+
+  @Override
+  public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
+    return logged.atRisk(fromMs, toMs, suspects);
+  }
+
+  @Override
+  public boolean nearLimit(long nowMs) {
+    return logged.nearLimit(nowMs);
+  }
+
+  @Override
+  public long longestHeldMs() {
+    return logged.longestHeldMs();
+  }
+
+  @Override
+  public IntStream activeSquads(long nowMs) {
+    return logged.activeSquads(nowMs);
+  }
+
+  @Override
+  public Usage usage(long nowMs) {
+    return logged.usage(nowMs);
+  }
+
+  @Override
+  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+    List<Fact> proved = unmerged.stream().filter(fact -> !(fact instanceof Near)).toList();
+    return !proved.isEmpty() && logged.isPressedBy(proved, nowMs);
+  }
+
+  @Override
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    List<Fact> facts = new ArrayList<>(logged.facts(ruleIndex, place, fromMs, toMs));
+    near.facts(ruleIndex, place, fromMs, toMs).forEach(fact -> facts.add(new Near(fact)));
+    return facts;
+  }
+
+  @Override
+  public void forget(long fromMs, long toMs) {
+    if (toMs - slackMs() > fromMs) {
+      logged.forget(fromMs, toMs - slackMs());
+      near.forget(fromMs, toMs - slackMs());
+    }
+  }
+
+  @Override
+  public void forEachEarlierPiece(long timeMs, EarlierPieces pieces) {
+    logged.forEachEarlierPiece(timeMs, pieces);
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    logged.write(out);
+    near.write(out);
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    logged.restore(in);
+    near.restore(in);
+  }
+
+  private long slackMs() {
+    return rule.lookbackMs() - rule.spec().withinMs();
+  }
+}

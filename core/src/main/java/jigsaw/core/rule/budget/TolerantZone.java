@@ -1,0 +1,153 @@
+package jigsaw.core.rule.budget;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.Columns;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.TolerantState;
+import jigsaw.core.verdict.Missing;
+
+/**
+ * A zone is too close when what was emitted in it and just outside it reaches the budget in a
+ * lookback that is longer, at each end, by the clock error in whole seconds.
+ */
+final class TolerantZone extends TolerantState<ZoneState> {
+  private final BudgetRule rule;
+  private final int zone;
+  private final long lookbackSeconds;
+
+  /** No true second lies this late in a stretch of stamps that reaches the budget. */
+  private final long overshootSeconds;
+
+  /** By {@link Emitter#key}, and so in time order. */
+  private final NavigableMap<Long, Emitter> emitters = new TreeMap<>();
+
+  TolerantZone(BudgetRule rule, int zone) {
+    super(rule, new ZoneState(rule, zone), new ZoneState(rule, zone));
+    this.rule = rule;
+    this.zone = zone;
+    lookbackSeconds = rule.lookbackMs() / 1000;
+    overshootSeconds = Math.min(mission.tolerance().clockSeconds(), mission.windowMs() / 1000 - 1);
+  }
+
+  @Override
+  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+    long first = mission.startOf(fromWindow) / 1000 - 1;
+    long end = mission.startOf(toWindow) / 1000;
+    if (!reaches(first + 1 - lookbackSeconds, end)) {
+      return;
+    }
+    // A lookback's total rises only with a second that has emissions, so each is tried as the last.
+    for (long last = first; last < end; ) {
+      long next = Math.min(logged.nextSecond(last), near.nextSecond(last));
+      if (reaches(last + 1 - lookbackSeconds, last + 1)) {
+        long lapses = lastReaching(last, Math.min(last + lookbackSeconds, end + overshootSeconds));
+        long throughMs = 1000 * Math.max(last, lapses - overshootSeconds);
+        name(
+            piecesIn(last + 1 - lookbackSeconds, last + 1),
+            1000 * last,
+            throughMs,
+            fromWindow,
+            toWindow,
+            found);
+        next = Math.max(next, mission.endOf(mission.windowOf(throughMs)) / 1000 - 1);
+      }
+      last = next;
+    }
+  }
+
+  /** The last second before {@code to} whose lookback holds enough of what was emitted by then. */
+  private long lastReaching(long emittedThrough, long to) {
+    long low = emittedThrough;
+    for (long high = to; high - low > 1; ) {
+      long middle = (low + high) >>> 1;
+      if (reaches(middle + 1 - lookbackSeconds, emittedThrough + 1)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean reaches(long from, long to) {
+    return Amounts.plus(logged.sum(from, to), near.sum(from, to)) >= rule.limit(zone);
+  }
+
+  private List<Missing> piecesIn(long from, long to) {
+    NavigableMap<Long, Emitter> named = during(from, to);
+    if (named.isEmpty()) {
+      // The emissions are all small, and one of them stands for its window.
+      long windowSeconds = mission.windowMs() / 1000;
+      named = during(from - from % windowSeconds, Math.ceilDiv(to, windowSeconds) * windowSeconds);
+    }
+    // Names come before coverage, so with none at all, no agent that a window awaits has emitted.
+    return named.values().stream()
+        .map(one -> piece(one.agent(), one.firstSeq(), one.lastSeq(), one.fromMs()))
+        .toList();
+  }
+
+  private NavigableMap<Long, Emitter> during(long from, long to) {
+    return emitters.subMap(
+        Emitter.keyOf(from, 0), true, Emitter.keyOf(Math.max(from, to), 0), false);
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    if (fact instanceof Near(Emitter emitter)) {
+      emitters.merge(emitter.key(), emitter, Emitter::merge);
+      long window = mission.windowOf(emitter.fromMs());
+      changed.accept(mission.startOf(window), mission.endOf(window) - 1 + rule.lookbackMs());
+    } else {
+      super.merge(fact, changed);
+    }
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    if (fact instanceof Near(Emitter emitter)) {
+      Emitter held = emitters.get(emitter.key());
+      return held != null && held.merge(emitter).equals(held);
+    }
+    return super.knows(fact);
+  }
+
+  @Override
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    List<Fact> facts = new ArrayList<>(super.facts(ruleIndex, place, fromMs, toMs));
+    during(fromMs / 1000, toMs / 1000).values().forEach(emitter -> facts.add(new Near(emitter)));
+    return facts;
+  }
+
+  @Override
+  public void forget(long fromMs, long toMs) {
+    super.forget(fromMs, toMs);
+    during(fromMs / 1000, (toMs - mission.windowMs()) / 1000 - lookbackSeconds).clear();
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    super.write(out);
+    Columns columns = new Columns();
+    out.list(emitters.values(), (emitter, to) -> emitter.write(columns, to));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    super.restore(in);
+    Columns columns = new Columns();
+    for (int left = in.count(); left > 0; left--) {
+      if (!(rule.readNearFact(zone, columns, in) instanceof Emitter emitter)) {
+        throw new MalformedException("a zone's emitters hold a total");
+      }
+      emitters.put(emitter.key(), emitter);
+    }
+  }
+}

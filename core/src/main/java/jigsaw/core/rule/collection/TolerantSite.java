@@ -1,0 +1,82 @@
+package jigsaw.core.rule.collection;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.rule.TolerantState;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site is too close when every kind may have been collected within the lookback. One piece may be
+ * later than its stamp and another earlier, so the stamps may lie two clock errors further apart.
+ */
+final class TolerantSite extends TolerantState<SiteState> {
+  private final int kindCount;
+  private final long lookbackMs;
+
+  /** No true instant lies this late in a stretch of stamps that has all kinds. */
+  private final long overshootMs;
+
+  TolerantSite(CollectionRule rule) {
+    super(rule, new SiteState(rule), new SiteState(rule));
+    long clockMs = mission.tolerance().clockMs();
+    kindCount = rule.spec().kinds().size();
+    lookbackMs = rule.spec().withinMs() + 2 * clockMs;
+    overshootMs = Math.min(clockMs, mission.windowMs() - 1);
+  }
+
+  @Override
+  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+    long toMs = mission.startOf(toWindow);
+    for (long atMs = mission.startOf(fromWindow) - 1; atMs < toMs; ) {
+      long lapsesMs = Long.MAX_VALUE;
+      long nextMs = atMs;
+      for (int kind = 0; kind < kindCount && nextMs < toMs; kind++) {
+        Sighting latest = latest(kind, atMs);
+        if (latest == null || latest.timeMs() + lookbackMs < atMs) {
+          nextMs = Math.max(nextMs, nextMs(kind, atMs));
+        } else {
+          lapsesMs = Math.min(lapsesMs, latest.timeMs() + lookbackMs);
+        }
+      }
+      if (nextMs > atMs) {
+        atMs = nextMs;
+        continue;
+      }
+      long throughMs = Math.max(atMs, lapsesMs - overshootMs);
+      name(piecesAt(atMs), atMs, throughMs, fromWindow, toWindow, found);
+      // Only a sighting that is later than these can add a window.
+      atMs = Math.max(nextSightingMs(atMs), mission.endOf(mission.windowOf(throughMs)) - 1);
+    }
+  }
+
+  private long nextSightingMs(long afterMs) {
+    return IntStream.range(0, kindCount)
+        .mapToLong(kind -> nextMs(kind, afterMs))
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private long nextMs(int kind, long afterMs) {
+    return Math.min(logged.nextMs(kind, afterMs), near.nextMs(kind, afterMs));
+  }
+
+  private List<Missing> piecesAt(long timeMs) {
+    List<Missing> pieces = new ArrayList<>();
+    for (int kind = 0; kind < kindCount; kind++) {
+      Sighting seen = latest(kind, timeMs);
+      if (seen != null) {
+        pieces.add(piece(seen.agent(), seen.seq(), seen.seq(), seen.timeMs()));
+      }
+    }
+    return pieces;
+  }
+
+  private @Nullable Sighting latest(int kind, long timeMs) {
+    Sighting shown = logged.latest(kind, timeMs);
+    Sighting possible = near.latest(kind, timeMs);
+    return shown == null || (possible != null && possible.timeMs() > shown.timeMs())
+        ? possible
+        : shown;
+  }
+}

@@ -1,0 +1,64 @@
+package jigsaw.core.rule.occupancy;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import jigsaw.core.rule.TolerantState;
+import jigsaw.core.rule.occupancy.CellState.Visit;
+import jigsaw.core.verdict.Missing;
+
+/**
+ * A cell is too close to its limit whenever more agents could have been inside than it may hold.
+ */
+final class TolerantCell extends TolerantState<CellState> {
+  private final long atMost;
+
+  TolerantCell(OccupancyRule rule, long atMost) {
+    super(rule, new CellState(rule.mission(), atMost), new CellState(rule.mission(), atMost));
+    this.atMost = atMost;
+  }
+
+  @Override
+  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+    List<Visit> visits =
+        near.visits(mission.startOf(fromWindow), mission.startOf(toWindow), Set.of());
+    if (visits.size() <= atMost) {
+      return;
+    }
+    visits.sort(Comparator.comparingLong(visit -> visit.stay().fromMs()));
+    List<Visit> inside = new ArrayList<>();
+    for (int next = 0; next < visits.size(); ) {
+      long atMs = visits.get(next).stay().fromMs();
+      for (; next < visits.size() && visits.get(next).stay().fromMs() == atMs; next++) {
+        inside.add(visits.get(next));
+      }
+      long arrivalMs = next < visits.size() ? visits.get(next).stay().fromMs() : Long.MAX_VALUE;
+      inside.removeIf(endsBy(atMs));
+      // Until the next arrival the crowd only shrinks.
+      while (atMs < arrivalMs && isCrowd(inside)) {
+        long departureMs =
+            inside.stream().mapToLong(visit -> visit.stay().toMs()).reduce(arrivalMs, Math::min);
+        List<Missing> pieces = inside.stream().map(TolerantCell::pieceOf).toList();
+        name(pieces, atMs, departureMs - 1, fromWindow, toWindow, found);
+        atMs = departureMs;
+        inside.removeIf(endsBy(atMs));
+      }
+    }
+  }
+
+  private boolean isCrowd(List<Visit> inside) {
+    return inside.size() > atMost
+        && inside.stream().mapToInt(Visit::agent).distinct().count() > atMost;
+  }
+
+  private static Predicate<Visit> endsBy(long timeMs) {
+    return visit -> visit.stay().toMs() <= timeMs;
+  }
+
+  private static Missing pieceOf(Visit visit) {
+    Stay stay = visit.stay();
+    return piece(visit.agent(), stay.firstSeq(), stay.lastSeq(), stay.fromMs());
+  }
+}

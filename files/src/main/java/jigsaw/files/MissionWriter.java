@@ -65,20 +65,19 @@ final class MissionWriter {
 
   private void writeRule(RuleSpec rule, ObjectNode json) throws IOException {
     RuleShape shape = RuleShape.named(rule.type());
-    long usualLimit = usualLimit(rule.places());
     json.put("name", rule.name())
         .put("type", rule.type())
         .put(
             "places",
-            save(rule.name(), ".geojson", features(rule.places(), shape.limitKey(), usualLimit)));
+            save(rule.name(), ".geojson", features(rule.places(), shape.limitKey(), rule.defaultLimit())));
     if (rule.scope() != RuleSpec.Scope.REACH) {
       json.put("scope", Json.word(rule.scope()));
     }
     if (shape.hasKinds()) {
       rule.kinds().forEach(json.putArray("kinds")::add);
     }
-    if (shape.hasLimit()) {
-      json.put(shape.limitKey(), usualLimit);
+    if (shape.hasLimit() && rule.defaultLimit() != RuleSpec.NO_LIMIT) {
+      json.put(shape.limitKey(), rule.defaultLimit());
     }
     if (shape.hasWithin()) {
       json.put("within", Durations.format(rule.withinMs()));
@@ -110,13 +109,13 @@ final class MissionWriter {
   }
 
   /** One feature a line, so that a line number in a message points at one. */
-  private static String features(List<PlaceSpec> places, String limitKey, long usualLimit) {
+  private static String features(List<PlaceSpec> places, String limitKey, long defaultLimit) {
     List<String> lines = new ArrayList<>();
     for (PlaceSpec place : places) {
       ObjectNode feature =
           Json.MAPPER.createObjectNode().put("type", "Feature").put("id", place.name());
       ObjectNode properties = feature.putObject("properties");
-      if (!limitKey.isEmpty() && place.limit() != usualLimit) {
+      if (!limitKey.isEmpty() && place.limit() != defaultLimit) {
         properties.put(limitKey, place.limit());
       }
       feature.set("geometry", GeoJson.of(place.shape()));
@@ -125,16 +124,6 @@ final class MissionWriter {
     return "{\"type\":\"FeatureCollection\",\"features\":[\n"
         + String.join(",\n", lines)
         + "\n]}\n";
-  }
-
-  private static long usualLimit(List<PlaceSpec> places) {
-    return places.stream()
-        .collect(Collectors.groupingBy(PlaceSpec::limit, TreeMap::new, Collectors.counting()))
-        .entrySet()
-        .stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .orElse(1L);
   }
 
   /** Saves the text under a safe name that is not yet taken, and returns that name. */

@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import jigsaw.core.spec.RuleSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads a mission's sites, zones, cells and areas. Every feature is used, or else named. */
 final class PlacesReader {
-  static final long NO_LIMIT = -1;
+  static final long NO_LIMIT = RuleSpec.NO_LIMIT;
 
   /** Places this far from the fleet, which would lie beside it if swapped, are taken as swapped. */
   private static final double FAR_E7 = 5.0 * Degrees.SCALE;

@@ -1,5 +1,6 @@
 package jigsaw.core.change;
 
+import java.util.LongSummaryStatistics;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ record RuleChanges(Draft draft, long fromMs) {
     for (RuleSpec rule : stated) {
       Integer held = takeOut(inForce, rule.name());
       if (held != null && sameTerms(draft.rules.get(held), rule)) {
+        changeDefaultLimit(held, rule.defaultLimit());
         changePlaces(held, rule.places());
       } else if (held != null || !rule.places().isEmpty()) {
         if (held != null) {
@@ -34,7 +36,7 @@ record RuleChanges(Draft draft, long fromMs) {
         draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
         draft.note(
             "%s rule %s, with %d places"
-                .formatted(held == null ? "+" : "~", rule.name(), rule.places().size()));
+                .formatted(held == null ? "+" : "~", rule.name(), rule.places().size()) + limitsOf(rule, rule.places()));
       }
     }
     inForce.forEach(
@@ -42,6 +44,26 @@ record RuleChanges(Draft draft, long fromMs) {
           end(rule);
           draft.note("- rule " + name);
         });
+  }
+
+  private void changeDefaultLimit(int index, long limit) {
+    RuleSpec rule = draft.rules.get(index);
+    if (rule.defaultLimit() != limit) {
+      draft.rules.set(index, rule.withDefaultLimit(limit));
+      draft.note("~ rule %s: default limit %s -> %s".formatted(rule.name(), inWords(rule.defaultLimit()), inWords(limit)));
+    }
+  }
+
+  private static String inWords(long limit) {
+    return limit == RuleSpec.NO_LIMIT ? "none" : Long.toString(limit);
+  }
+
+  private static String limitsOf(RuleSpec rule, List<PlaceSpec> places) {
+    if (!rule.kinds().isEmpty() || places.isEmpty()) {
+      return "";
+    }
+    LongSummaryStatistics limits = places.stream().mapToLong(PlaceSpec::limit).summaryStatistics();
+    return limits.getMin() == limits.getMax() ? ": limit " + limits.getMin() : ": limits " + limits.getMin() + " to " + limits.getMax();
   }
 
   private void changePlaces(int index, List<PlaceSpec> stated) {
@@ -58,7 +80,7 @@ record RuleChanges(Draft draft, long fromMs) {
       String about = " place " + place.name() + " of " + rule.name();
       if (held == null) {
         places.add(added(place));
-        draft.note("+" + about);
+        draft.note("+" + about + limitsOf(rule, List.of(place)));
         continue;
       }
       PlaceSpec before = places.get(held);

@@ -132,8 +132,9 @@ public final class ClusterFolder extends SettingsFolder {
       }
     }
     return Arrays.equals(
-            MissionCodec.encode(stated.withAgents(agents).withTolerance(mission().tolerance())),
-            MissionCodec.encode(mission()))
+            MissionCodec.encodeJudgedTerms(
+                stated.withAgents(agents).withTolerance(mission().tolerance())),
+            MissionCodec.encodeJudgedTerms(mission()))
         && mission().tolerance().isStatedBy(stated.tolerance());
   }
 

@@ -139,7 +139,9 @@ final class MissionReader {
                         + "' is missing, and the feature '"
                         + place.name()
                         + "' has none of its own"));
-    return Optional.of(new RuleSpec(name, shape.type(), scope, rulePlaces, withinMs, kinds, shape.hasLimit() ? limit : 0));
+    return Optional.of(
+        new RuleSpec(
+            name, shape.type(), scope, rulePlaces, withinMs, kinds, shape.hasLimit() ? limit : 0));
   }
 
   private List<String> kinds(YamlSection rule) {

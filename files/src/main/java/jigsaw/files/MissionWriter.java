@@ -7,10 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -69,7 +66,10 @@ final class MissionWriter {
         .put("type", rule.type())
         .put(
             "places",
-            save(rule.name(), ".geojson", features(rule.places(), shape.limitKey(), rule.defaultLimit())));
+            save(
+                rule.name(),
+                ".geojson",
+                features(rule.places(), shape.limitKey(), rule.defaultLimit())));
     if (rule.scope() != RuleSpec.Scope.REACH) {
       json.put("scope", Json.word(rule.scope()));
     }

@@ -1,6 +1,5 @@
 package jigsaw.files;
 
-import jigsaw.core.spec.RuleSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;

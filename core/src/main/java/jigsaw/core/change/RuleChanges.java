@@ -1,9 +1,9 @@
 package jigsaw.core.change;
 
-import java.util.LongSummaryStatistics;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -36,7 +36,8 @@ record RuleChanges(Draft draft, long fromMs) {
         draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
         draft.note(
             "%s rule %s, with %d places"
-                .formatted(held == null ? "+" : "~", rule.name(), rule.places().size()) + limitsOf(rule, rule.places()));
+                    .formatted(held == null ? "+" : "~", rule.name(), rule.places().size())
+                + limitsOf(rule, rule.places()));
       }
     }
     inForce.forEach(
@@ -50,7 +51,9 @@ record RuleChanges(Draft draft, long fromMs) {
     RuleSpec rule = draft.rules.get(index);
     if (rule.defaultLimit() != limit) {
       draft.rules.set(index, rule.withDefaultLimit(limit));
-      draft.note("~ rule %s: default limit %s -> %s".formatted(rule.name(), inWords(rule.defaultLimit()), inWords(limit)));
+      draft.note(
+          "~ rule %s: default limit %s -> %s"
+              .formatted(rule.name(), inWords(rule.defaultLimit()), inWords(limit)));
     }
   }
 
@@ -63,7 +66,9 @@ record RuleChanges(Draft draft, long fromMs) {
       return "";
     }
     LongSummaryStatistics limits = places.stream().mapToLong(PlaceSpec::limit).summaryStatistics();
-    return limits.getMin() == limits.getMax() ? ": limit " + limits.getMin() : ": limits " + limits.getMin() + " to " + limits.getMax();
+    return limits.getMin() == limits.getMax()
+        ? ": limit " + limits.getMin()
+        : ": limits " + limits.getMin() + " to " + limits.getMax();
   }
 
   private void changePlaces(int index, List<PlaceSpec> stated) {

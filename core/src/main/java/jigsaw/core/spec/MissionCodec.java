@@ -1,6 +1,8 @@
 package jigsaw.core.spec;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -11,9 +13,10 @@ import org.locationtech.jts.io.WKBReader;
 import org.locationtech.jts.io.WKBWriter;
 
 /**
- * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance and
- * the revocations come last, and only if there are any: missions that were stored without them keep
- * their bytes, and so their digests, and agents that know nothing of them can read the rest.
+ * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance, the
+ * revocations and the rules' default limits come last, and only if they add anything: missions that
+ * were stored without them keep their bytes, and so their digests, and agents that know nothing of
+ * them can read the rest.
  */
 public final class MissionCodec {
   private static final int VERSION = 1;
@@ -38,15 +41,30 @@ public final class MissionCodec {
             (entry, to) -> writeService(entry.getValue(), to.varint(entry.getKey())));
     Tolerance tolerance = mission.tolerance();
     Map<Integer, Revocation> revocations = mission.history().revocations();
-    if (!tolerance.isNone() || !revocations.isEmpty()) {
+    boolean defaults =
+        mission.rules().stream()
+            .anyMatch(rule -> rule.defaultLimit() != RuleSpec.sharedLimit(rule.places()));
+    if (!tolerance.isNone() || !revocations.isEmpty() || defaults) {
       out.varint(tolerance.clockMs()).float64(tolerance.fixM()).varint(tolerance.silenceMs());
     }
-    if (!revocations.isEmpty()) {
+    if (!revocations.isEmpty() || defaults) {
       out.list(
           new TreeMap<>(revocations).entrySet(),
           (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
     }
+    if (defaults) {
+      mission.rules().forEach(rule -> out.signed(rule.defaultLimit()));
+    }
     return out.toBytes();
+  }
+
+  /**
+   * To compare missions by: without the default limits, which judge nothing and older ones lack.
+   */
+  public static byte[] encodeJudgedTerms(Mission mission) {
+    List<RuleSpec> rules =
+        mission.rules().stream().map(rule -> rule.withDefaultLimit(RuleSpec.NO_LIMIT)).toList();
+    return encode(mission.withContent(mission.agents(), mission.areas(), rules, mission.history()));
   }
 
   public static Mission decode(byte[] bytes) {
@@ -65,7 +83,15 @@ public final class MissionCodec {
             in.list(MissionCodec::readRule),
             new History(in.list(ByteReader::varint), readServices(in), Map.of()),
             in.remaining() == 0 ? Tolerance.NONE : readTolerance(in));
-    return in.remaining() == 0 ? mission : withRevocations(mission, in);
+    mission = in.remaining() == 0 ? mission : withRevocations(mission, in);
+    return in.remaining() == 0 ? mission : withDefaultLimits(mission, in);
+  }
+
+  private static Mission withDefaultLimits(Mission mission, ByteReader in) {
+    List<RuleSpec> rules = new ArrayList<>();
+    mission.rules().forEach(rule -> rules.add(rule.withDefaultLimit(in.signed())));
+    return mission.withContent(
+        mission.agents(), mission.areas(), List.copyOf(rules), mission.history());
   }
 
   private static Mission withRevocations(Mission mission, ByteReader in) {

@@ -16,11 +16,18 @@ public record RuleSpec(
     Scope scope,
     List<PlaceSpec> places,
     long withinMs,
-    List<String> kinds, long defaultLimit) {
+    List<String> kinds,
+    long defaultLimit) {
   public static final long NO_LIMIT = -1;
 
   /** A rule whose default limit is the one that all its places have, if there is one. */
-  public RuleSpec(String name, String type, Scope scope, List<PlaceSpec> places, long withinMs, List<String> kinds) {
+  public RuleSpec(
+      String name,
+      String type,
+      Scope scope,
+      List<PlaceSpec> places,
+      long withinMs,
+      List<String> kinds) {
     this(name, type, scope, places, withinMs, kinds, sharedLimit(places));
   }
 
@@ -39,7 +46,9 @@ public record RuleSpec(
   }
 
   public static long sharedLimit(List<PlaceSpec> places) {
-    boolean shared = !places.isEmpty() && places.stream().allMatch(place -> place.limit() == places.getFirst().limit());
+    boolean shared =
+        !places.isEmpty()
+            && places.stream().allMatch(place -> place.limit() == places.getFirst().limit());
     return shared ? places.getFirst().limit() : NO_LIMIT;
   }
 }

@@ -93,7 +93,8 @@ export class Board {
       return "";
     if (latest?.answer === "unknown") return latest.at_risk ? "risk" : "unknown";
     if (latest?.answer !== "clear" || Date.parse(latest.to) < dueMs) return "unknown";
-    return latest.contradicted ? "contradicted" : "clear";
+    if (latest.contradicted) return "contradicted";
+    return latest.evidence === "lost" ? "unknown" : "clear";
   }
 
   /** @param {Verdict} verdict */

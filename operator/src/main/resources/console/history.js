@@ -17,7 +17,13 @@ const CELLS = 24;
 const SCALES = [1, 15, 180];
 
 /** @type {Record<string, string>} */
-const LETTERS = { violation: "V", contradicted: "!", unavailable: "–", unknown: "?" };
+const LETTERS = {
+  violation: "V",
+  contradicted: "!",
+  unavailable: "–",
+  unknown: "?",
+  questioned: "?",
+};
 
 /** @param {number} ms */
 function at(ms) {

@@ -82,6 +82,8 @@ function evidenceWords({ verdict: { answer, evidence, contradicted, broke }, los
   if (broke) return `It broke its limit: ${broke.replaceAll("_", " ")}.`;
   if (answer === "violation") return "";
   if (contradicted) return "It was published as Clear, and later events proved that wrong.";
+  if (answer === "clear" && evidence === "lost")
+    return "It was published as Clear. A late event may break it, and the evidence that would tell has expired.";
   if (answer === "clear") return "No relevant evidence is missing.";
   if (evidence !== "lost") return "It is decided once the missing evidence arrives.";
   return lost.every(({ cause }) => cause === "too_close")

@@ -9,6 +9,7 @@ export const STATES = {
   unavailable: "Unavailable",
   risk: "Unknown, at risk",
   unknown: "Unknown",
+  questioned: "Clear, in question",
   clear: "Clear",
 };
 
@@ -31,6 +32,7 @@ export function causeWords(cause) {
 /** @param {Verdict} verdict */
 export function stateOf(verdict) {
   if (verdict.contradicted && verdict.answer !== "violation") return "contradicted";
+  if (verdict.answer === "clear" && verdict.evidence === "lost") return "questioned";
   return verdict.answer === "unknown" && verdict.at_risk ? "risk" : verdict.answer;
 }
 

@@ -1,7 +1,7 @@
 // The present state of every place, kept up with the feed.
 
 import { Failure, ask, records, stream } from "./api.js";
-import { outdateBy } from "./poll.js";
+import { outdateBy, pause } from "./poll.js";
 import { redrawSoon } from "./redraw.js";
 import { msSince, nowMs } from "./time.js";
 
@@ -10,7 +10,11 @@ import { msSince, nowMs } from "./time.js";
 /** A verdict is due this long after its window's end; the feed has named it Unknown by then. */
 const DUE_MS = 2500;
 const STALE_MS = 3000;
-const RETRY_MS = 1000;
+const FIRST_RETRY_MS = 500;
+const LAST_RETRY_MS = 8000;
+
+/** With a fleet dark, every place has hundreds of blockers, and listing them burdens the shards. */
+const MOST_NAMED = 1000;
 
 /** After a longer silence, reading the present is less work than catching up. */
 const RESUME_MS = 60_000;
@@ -109,19 +113,22 @@ export class Board {
   /** Follows the feed until it is stopped, resuming from its cursor after any failure. */
   async follow() {
     let cursor = "";
+    let retryMs = FIRST_RETRY_MS;
     while (!this.stopped) {
       try {
         cursor ||= await this.load();
         for await (const line of stream("feed", { cursor })) {
           if (this.stopped) return;
           cursor = line.heartbeat?.cursor ?? line.cursor ?? cursor;
+          retryMs = FIRST_RETRY_MS;
           this.hear(line);
         }
       } catch (thrown) {
         this.failure = /** @type {Error} */ (thrown).message;
         const refused = thrown instanceof Failure && thrown.status === 400;
         if (refused || msSince(this.heardAt) > RESUME_MS) cursor = "";
-        await new Promise((resume) => setTimeout(resume, RETRY_MS));
+        await pause(retryMs);
+        retryMs = Math.min(2 * retryMs, LAST_RETRY_MS);
       }
     }
   }
@@ -145,13 +152,34 @@ export class Board {
     const { cursor } = await ask("cursor", { at: "now" });
     const dueMs = this.dueBy(nowMs());
     /** @type {Verdict[]} */
-    const due = await records("verdicts", { from: dueMs - 1, to: dueMs });
-    /** @type {Verdict[]} */
-    const later = await records("verdicts", { from: dueMs, missing: false });
-    if ([...due, ...later].some(({ answer }) => answer === "unavailable"))
-      throw new Failure(SHARD_AWAY);
-    for (const verdict of [...due, ...later.filter(({ answer }) => answer !== "unknown")])
-      this.accept(verdict);
+    const found = await records("verdicts", { from: dueMs - 1, missing: false });
+    if (found.some(({ answer }) => answer === "unavailable")) throw new Failure(SHARD_AWAY);
+    const isUnknown = (/** @type {Verdict} */ { answer }) => answer === "unknown";
+    for (const verdict of found) {
+      if (!isUnknown(verdict)) this.accept(verdict);
+      else if (Date.parse(verdict.from) < dueMs)
+        this.accept({
+          ...verdict,
+          to: new Date(Math.min(dueMs, Date.parse(verdict.to))).toISOString(),
+        });
+    }
+    const unknown = [...this.places.values()]
+      .flatMap(({ latest }) => latest ?? [])
+      .filter(isUnknown);
+    // Without names, these Unknowns stand as at risk until the feed repeats them.
+    if (unknown.length && unknown.length <= MOST_NAMED)
+      this.nameBlockers(new Set(unknown), dueMs).catch(() => {});
     return cursor;
+  }
+
+  /** Replaces those of the records that are still the latest. */
+  async nameBlockers(
+    /** @type {Set<Verdict | undefined>} */ nameless,
+    /** @type {number} */ dueMs,
+  ) {
+    for (const verdict of await records("verdicts", { from: dueMs - 1, to: dueMs })) {
+      const place = this.places.get(keyOf(verdict.rule, verdict.place));
+      if (verdict.answer === "unknown" && nameless.has(place?.latest)) this.accept(verdict);
+    }
   }
 }

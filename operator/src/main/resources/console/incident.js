@@ -25,7 +25,7 @@ export function incidentPage(now, id, chosenMs) {
   const incident = found.value;
   const about = incident?.explain;
   const atMs = chosenMs ?? new Date(about?.at ?? 0).getTime();
-  const evidence = about && verdictAt(now, about.rule, about.place, atMs);
+  const evidence = about && verdictAt(now, about.rule, about.place, atMs, !chosenMs);
   const agents = incident?.missing?.map(({ agent }) => ({ agent, ...now.agent(agent) }));
   return {
     content: [

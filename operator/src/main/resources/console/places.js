@@ -24,7 +24,9 @@ export function placeRow(now, { rule, place, latest, toMs }) {
   const names = someOf(latest?.missing.map(({ agent }) => agent) ?? []);
   let text = latest ? `through ${clock(latest.to)}` : "";
   if (state === "risk" || state === "unknown") {
-    if (!latest || latest.answer === "violation" || !names) text = "its verdict has not come yet";
+    if (!latest || latest.answer === "violation" || !names)
+      text =
+        latest?.answer === "unknown" ? "open it for its blockers" : "its verdict has not come yet";
     else if (latest.evidence !== "lost") text = `waits for ${names}`;
     else text = `${someOf(latest.missing.map(({ cause }) => causeWords(cause)))}: ${names}`;
   } else if (state === "contradicted") {

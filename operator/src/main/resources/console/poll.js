@@ -115,7 +115,19 @@ export function outdateBy(record) {
   for (const held of polls.values()) held.outdated ||= held.question.changedBy?.(record) ?? false;
 }
 
+const retries = new EventTarget();
+
+/** Waits that long, or until the operator asks to try again. @param {number} ms */
+export function pause(ms) {
+  const signal = AbortSignal.timeout(ms);
+  return new Promise((resume) => {
+    signal.addEventListener("abort", resume);
+    retries.addEventListener("retry", resume, { signal });
+  });
+}
+
 export function askAgain() {
+  retries.dispatchEvent(new Event("retry"));
   for (const held of polls.values()) held.outdated = true;
   for (const held of polls.values()) held.ask();
 }

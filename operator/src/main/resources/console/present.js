@@ -62,11 +62,11 @@ function situation(board) {
       /** @type {Situation} */
       const { now_ms, agents, warnings } = await ask("situation");
       const dueMs = board.dueBy(now_ms);
-      return {
-        agents: new Map(agents.map((agent) => [agent.agent, agent])),
-        late: agents.filter((agent) => agent.sealed_ms < dueMs),
-        warnings,
-      };
+      const inService = new Map(agents.map((agent) => [agent.agent, agent]));
+      for (const { agent, lost_ms = Infinity } of board.mission.agents)
+        if (lost_ms < dueMs) inService.delete(agent);
+      const late = [...inService.values()].filter((agent) => agent.sealed_ms < dueMs);
+      return { agents: inService, late, warnings };
     },
     pauseMs: ({ agents }) => 2000 + agents.size / 2,
   });

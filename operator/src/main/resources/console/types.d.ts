@@ -35,7 +35,7 @@ export interface Mission {
   >[];
   former_places: { rule: string; place: string; to_ms: number }[];
   rules: { rule: string; type: string; within_ms: number; kinds: string[] }[];
-  agents: { agent: string; squad: string; region: string }[];
+  agents: { agent: string; squad: string; region: string; lost_ms?: number }[];
 }
 export interface Cluster {
   now_ms: number;

@@ -19,6 +19,7 @@ const CAUSES = {
   replaying: "sending its backlog",
   strayed: "beyond its limits",
   folding: "its past is being read",
+  revoked_key: "awaits its new key",
   too_close: "too close to call",
   future_dated: "clock ahead",
   other_mission: "another mission",

@@ -14,6 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.Set;
+import jigsaw.client.AdminClient;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
+import tools.jackson.databind.node.ObjectNode;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.log.Event;
 import org.junit.jupiter.api.AfterAll;
@@ -37,7 +42,7 @@ class ConsoleTest {
   private static Shift shift;
   private static long thenMs;
 
-  /** Long ago, posts 1 and 2 got three kinds and a3 was blind. Nobody has heard d1. */
+  /** Long ago, posts 1 and 2 got three kinds, a3 was blind and c3 was lost. Nobody has heard d1. */
   @BeforeAll
   static void begin() {
     chromium = new Chromium();
@@ -52,7 +57,10 @@ class ConsoleTest {
         blind.record(Event.blind(thenMs, Posts.outsideLatE7(3), Posts.LON_E7, thenMs + 1000)));
     shift.store(
         blind, blind.record(Event.position(thenMs + 2000, Posts.outsideLatE7(3), Posts.LON_E7)));
-    shift.agents().stream().filter(agent -> !agent.name.equals("d1")).forEach(shift::seal);
+    ObjectNode loss = Json.MAPPER.createObjectNode().put("agent", "c3");
+    loss.put("from", Times.format(shift.mission.startOf(shift.lastEnded - 1)));
+    new AdminClient(shift.folder()).commit("agent-lose", loss, "day shift", "It crashed");
+    shift.agents().stream().filter(one -> !Set.of("d1", "c3").contains(one.name)).forEach(shift::seal);
   }
 
   @AfterEach
@@ -266,7 +274,7 @@ class ConsoleTest {
     List<String> requested = new ArrayList<>();
     page.onRequestFinished(request -> requested.add(request.url()));
     Jigsaw.succeed(
-        "agent", "retire", "c3", "--cluster", shift.folder().path(), "--reason", "a worn rotor");
+        "agent", "retire", "c2", "--cluster", shift.folder().path(), "--reason", "a worn rotor");
     page.waitForCondition(() -> requested.stream().anyMatch(url -> url.contains("/v1/map")));
     assertThat(page.locator("#feed")).containsText("Live");
     page.keyboard().type("ught");

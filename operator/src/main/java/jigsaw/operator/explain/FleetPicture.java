@@ -64,8 +64,12 @@ public final class FleetPicture {
   /** An agent that was enrolled again is listed once. */
   private static ArrayNode roster(Mission mission) {
     Map<String, ObjectNode> agents = new LinkedHashMap<>();
-    for (AgentSpec agent : mission.agents()) {
+    for (int index = 0; index < mission.agents().size(); index++) {
+      AgentSpec agent = mission.agents().get(index);
       ObjectNode row = Json.MAPPER.createObjectNode().put("agent", agent.name());
+      if (mission.service(index).lost()) {
+        row.put("lost_ms", mission.service(index).leavesMs());
+      }
       agents.put(agent.name(), row.put("squad", agent.squad()).put("region", agent.region()));
     }
     return Json.MAPPER.createArrayNode().addAll(agents.values());

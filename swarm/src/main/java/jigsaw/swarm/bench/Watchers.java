@@ -100,7 +100,7 @@ final class Watchers implements AutoCloseable {
     long dueMs = mission.startOf(mission.windowOf(System.currentTimeMillis() - DUE_MS));
     read(node, "map");
     read(node, "verdicts", "from", Long.toString(dueMs - 1), "to", Long.toString(dueMs));
-    read(node, "verdicts", "from", Long.toString(dueMs), "missing", "false");
+    read(node, "verdicts", "from", Long.toString(dueMs - 1), "missing", "false");
   }
 
   private void read(int node, String path, String... parameters) throws IOException {

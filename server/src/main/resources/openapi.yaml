@@ -259,11 +259,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/map:
     get:
-      summary: The places in force, as GeoJSON
+      summary: The places in force as GeoJSON, the rules, the roster and the places that were removed
       responses:
         "200":
           description: A FeatureCollection
-          content: {application/json: {schema: {type: object, required: [type, features, mission, version, window_ms, starts_ms, ends_ms]}}}
+          content: {application/json: {schema: {type: object, required: [type, features, mission, version, window_ms, starts_ms, ends_ms, rules, agents, former_places]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/situation:
     get:

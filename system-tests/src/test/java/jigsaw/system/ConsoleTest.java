@@ -13,14 +13,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.regex.Pattern;
 import jigsaw.client.AdminClient;
-import jigsaw.files.Json;
-import jigsaw.files.Times;
-import tools.jackson.databind.node.ObjectNode;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.log.Event;
+import jigsaw.files.Json;
+import jigsaw.files.Times;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One shift in a real browser, in order. No test relies on a slow one. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -60,7 +60,9 @@ class ConsoleTest {
     ObjectNode loss = Json.MAPPER.createObjectNode().put("agent", "c3");
     loss.put("from", Times.format(shift.mission.startOf(shift.lastEnded - 1)));
     new AdminClient(shift.folder()).commit("agent-lose", loss, "day shift", "It crashed");
-    shift.agents().stream().filter(one -> !Set.of("d1", "c3").contains(one.name)).forEach(shift::seal);
+    shift.agents().stream()
+        .filter(one -> !Set.of("d1", "c3").contains(one.name))
+        .forEach(shift::seal);
   }
 
   @AfterEach

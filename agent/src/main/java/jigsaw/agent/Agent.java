@@ -166,12 +166,14 @@ public final class Agent {
 
   /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
   public void markEndedWindows() {
+    if (group.robotClock() != null && group.robotClock().wantsSample()) {
+      uplink.askTime();
+    }
     if (clockIsSure()) {
       feeds.release();
       recorder.markEndedWindows();
       scheduleMarker();
     } else {
-      uplink.askTime();
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
     notary.sign();

@@ -37,6 +37,7 @@ final class Feeds {
   private final Set<String> stuck = new HashSet<>();
   private long startMs;
   private boolean heard;
+  private boolean hungUp;
   private long waitingSinceMs;
 
   Feeds(GroupParts group, AgentLog log, Recorder recorder) {
@@ -64,9 +65,13 @@ final class Feeds {
   }
 
   Receipt take(Line line) {
+    if (!line.isNumbered() && line.kind() == Line.Kind.END) {
+      hungUp = true;
+      return Receipt.NOTED;
+    }
     if (!recorder.hasRoomFor(line.event())) {
       // A numbered feed shows by its next number whether it has given up on this line.
-      if (!line.isNumbered() && line.kind() != Line.Kind.ALIVE && line.kind() != Line.Kind.VOUCH) {
+      if (!line.isNumbered() && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
         recorder.refuse(
             line.kind() == Line.Kind.LOST ? Concerns.ALL : Concerns.of(line.event()),
             line.timeMs());
@@ -184,6 +189,11 @@ final class Feeds {
 
   private Receipt takeUnnumbered(Line line) {
     staging.setUnnumbered(true);
+    // Its program may have died, so this silence is no mere pause.
+    if (hungUp && !log.isOff() && line.timeMs() - recorder.vouchedMs() > silenceMs) {
+      blindUntil(line.timeMs());
+    }
+    hungUp = false;
     if (line.kind() != Line.Kind.EVENT && staging.feeds().isEmpty()) {
       if (line.kind() == Line.Kind.ALIVE) {
         recorder.repeatFix(line.timeMs());

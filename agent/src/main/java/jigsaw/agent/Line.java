@@ -37,7 +37,7 @@ public record Line(
     ALIVE,
     /** The same, with nothing said about the position. */
     VOUCH,
-    /** The same, and markers need not wait for this feed again. */
+    /** Markers need not wait for this feed again. A feed with no numbers has only hung up. */
     END,
     /** Anything may have gone unrecorded up to this time. */
     LOST

@@ -107,7 +107,7 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
-      RobotClock robotClock = new RobotClock(loop);
+      RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance());
       clock = robotClock;
       Dialer dialer = new TlsDialer(enrolment.trust(), enrolment.placement().nodes());
       group =

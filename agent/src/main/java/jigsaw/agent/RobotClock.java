@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import jigsaw.agent.link.Alarm;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.host.Loop;
 
 /**
@@ -9,7 +10,7 @@ import jigsaw.host.Loop;
  * #steadyMs} and {@link #steadyMinusSystemMs}.
  */
 final class RobotClock {
-  /** A line may be moved by this much, and the offset corrected by as much, with no doubt. */
+  /** A line may be moved by this much with no doubt. */
   static final long SLACK_MS = 100;
 
   /** Two clocks that are read one after the other differ a little. */
@@ -22,6 +23,9 @@ final class RobotClock {
 
   /** A node's own clock may leap and come back, so a leap of the cluster's must last this long. */
   private static final long CONFIRM_MS = 4000;
+
+  /** A busy link needs no pings, so the time is asked for this often. */
+  private static final long FRESH_MS = 30_000;
 
   private static final long NEVER = Long.MIN_VALUE;
 
@@ -50,7 +54,9 @@ final class RobotClock {
 
   private final Loop loop;
   private final long originMs;
+  private final long toleranceMs;
   private long offsetMs;
+  private long freshUntilMs;
   private boolean sure;
   private int tries;
   private Sample quickest = new Sample(0, Long.MAX_VALUE);
@@ -58,7 +64,8 @@ final class RobotClock {
   private boolean systemLeapt;
   private long disputedSinceMs = NEVER;
 
-  RobotClock(Loop loop) {
+  RobotClock(Loop loop, Tolerance tolerance) {
+    toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
     this.loop = loop;
     originMs = loop.wallMs() - Alarm.nowMs(loop);
   }
@@ -70,6 +77,10 @@ final class RobotClock {
   long steadyMinusSystemMs() {
     long gapMs = steadyMs() - loop.wallMs();
     return Math.abs(gapMs) <= READING_MS ? 0 : gapMs;
+  }
+
+  boolean wantsSample() {
+    return !isSure() || steadyMs() >= freshUntilMs;
   }
 
   long offsetMs() {
@@ -105,8 +116,12 @@ final class RobotClock {
       tries = roundTripMs <= QUICK_MS ? FIRST_TRIES : tries + 1;
       return tries < FIRST_TRIES ? Reading.UNSURE : settle(quickest.bestMs(0), Reading.SURE);
     }
-    if (sample.missMs(offsetMs) <= SLACK_MS) {
-      return settle(Math.clamp(offsetMs, sample.leastMs, sample.mostMs), Reading.SURE);
+    if (sample.missMs(offsetMs) <= toleranceMs) {
+      // In small steps, so that no line falls behind the one before it.
+      long errorMs = Math.clamp(offsetMs, sample.leastMs, sample.mostMs) - offsetMs;
+      settle(offsetMs + Math.clamp(errorMs, -SLACK_MS / 2, SLACK_MS / 2), Reading.SURE);
+      freshUntilMs = sample.missMs(offsetMs) == 0 ? freshUntilMs : NEVER;
+      return Reading.SURE;
     }
     sure = false;
     long systemOffsetMs = -steadyMinusSystemMs();
@@ -122,6 +137,7 @@ final class RobotClock {
   private Reading settle(long newOffsetMs, Reading reading) {
     offsetMs = newOffsetMs;
     sure = true;
+    freshUntilMs = steadyMs() + FRESH_MS;
     systemGapMs = steadyMinusSystemMs();
     systemLeapt = false;
     disputedSinceMs = NEVER;

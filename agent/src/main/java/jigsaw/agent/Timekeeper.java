@@ -172,6 +172,9 @@ final class Timekeeper {
     List<Line> possible = new ArrayList<>();
     while (in.remaining() > 0) {
       Line line = Line.read(in).shifted(clock.offsetMs());
+      if (!line.isNumbered() && line.kind() == Line.Kind.END) {
+        continue;
+      }
       // Without numbers, nothing shows what happened between those runs either.
       unsure = unsure.and(line.isNumbered() ? Concerns.of(line.event()) : Concerns.ALL);
       if (line.timeMs() >= fromMs && line.timeMs() <= startMs) {

@@ -34,6 +34,19 @@ class FeedsTest {
   }
 
   @Test
+  void aSilenceAfterAFeedWithoutNumbersHungUpIsLoss() {
+    robot.work(8);
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival());
+    robot.work(2);
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival());
+    robot.world.runFor(5000);
+    robot.work(10);
+
+    assertSomethingLost();
+  }
+
+  @Test
   void aFeedThatCatchesUpKeepsItsOwnTimesAndLeavesNoDoubt() {
     robot.work(8);
     robot.world.runFor(6000);

@@ -74,7 +74,7 @@ final class Rig implements GroupListener {
         host -> {
           Loop agents = host.newLoop("agent");
           loop = agents;
-          RobotClock own = robotClock ? new RobotClock(agents) : null;
+          RobotClock own = robotClock ? new RobotClock(agents, mission.tolerance()) : null;
           clock = own;
           AgentGroup.Setup setup =
               new AgentGroup.Setup(

@@ -92,6 +92,20 @@ class RobotClockTest {
     assertPictureAt(actedMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-200, 200})
+  void aDifferenceWithinTheToleranceIsMadeUpWithNoDoubt(long driftMs) {
+    robot.work(5);
+    stepCluster(driftMs);
+    robot.work(30);
+    long actedMs = robot.world.wallMs() + driftMs;
+    robot.tell(robot.picture(0));
+    robot.work(2);
+
+    assertPictureAt(actedMs);
+    assertThat(robot.squad.blinds()).isEmpty();
+  }
+
   @Test
   void aBriefLeapOfTheClustersTimeIsNotFollowed() {
     robot.work(5);

@@ -74,6 +74,15 @@ public final class LineFeed {
     } while (next >= 0);
   }
 
+  /** A stream has ended, and others may follow. */
+  void hungUp() {
+    try {
+      var _ = agent.apply(Line.of(Line.Kind.END, 0).onArrival());
+    } catch (NotRecordedException _) {
+      // The agent has stopped, and its next start records the gap.
+    }
+  }
+
   private ObjectNode answer(byte[] text) {
     ObjectNode reply = Json.MAPPER.createObjectNode().put("recorded", true);
     try {

@@ -43,6 +43,7 @@ public final class LocalSocket {
               } catch (IOException e) {
                 notes.accept("A client left: " + e.getMessage());
               } finally {
+                feed.hungUp();
                 seats.release();
               }
             });

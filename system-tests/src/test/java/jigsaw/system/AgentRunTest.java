@@ -20,10 +20,12 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code agent run} as a process, beside a cluster that does not answer. */
+@Tag("slow")
 class AgentRunTest {
   private static final String POSITION = "{\"type\":\"position\",\"lat\":50,\"lon\":10}\n";
   private static final List<Process> STARTED = new ArrayList<>();

@@ -68,3 +68,6 @@ shard answers, and 0.2.0 sent nothing then. Only the heartbeat stops now.
 
 A cache of a second would let a poll see an older state than the feed had shown. Requests are batched instead: each joins
 the next run, and runs start at most twice a second.
+
+The state now first came from two scans of its own, beside the one for the status. That tripled the shard's work for each
+`status`, on the loop that Violations cross. The status's scan already passes every place's latest run, so it keeps those.

@@ -1,5 +1,7 @@
 package jigsaw.mission.query;
 
+import jigsaw.core.verdict.Verdict;
+
 import java.util.List;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
@@ -10,7 +12,17 @@ import jigsaw.core.verdict.Missing;
  * @param rules one for each rule, then one for limits
  * @param blockers those that block most places first
  */
-public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard> shards) {
+public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard> shards, Latest latest) {
+  /**
+   * The runs that reach the latest window to have ended, or a later one. A Violation names one
+   * range of each of its agents, and each agent's limits are Clear as far as it is sealed.
+   *
+   * @param endMs that window's end
+   */
+  public record Latest(long endMs, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
+    public static final Latest NONE = new Latest(0, List.of(), List.of());
+  }
+
   /**
    * A rule's roll-up over every window that has ended, and any Violation in the present one. Counts
    * are of place-windows; for limits, of agent-windows, which are Clear where sealed.

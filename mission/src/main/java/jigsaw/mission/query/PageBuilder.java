@@ -1,5 +1,8 @@
 package jigsaw.mission.query;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -81,11 +84,20 @@ final class PageBuilder {
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
-        page.add(isForStatus() ? run.over(run.fromMs(), run.toMs(), List.of()) : run);
-      }
+        page.add(isForStatus() ? forStatus(run, copies.get(i).span) : run); }
     }
     ScanPage.write(
         page, nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null, out);
+  }
+
+  /** The status needs only which agents have a part in a Violation that goes on. */
+  private Verdict forStatus(Verdict run, Verdict.Subject span) {
+    Set<Integer> agents = new HashSet<>();
+    boolean latest = run.toMs() >= Math.min(span.toMs(), scan.selection().blockersToMs());
+    return run.over(
+        run.fromMs(),
+        run.toMs(),
+        latest ? run.events().stream().filter(range -> agents.add(range.agent())).toList() : List.of());
   }
 
   private boolean isForStatus() {

@@ -45,7 +45,7 @@ sealed interface Question {
     FULL,
     /** Each agent's limits also get a Clear as far as it is sealed, and an Unknown after that. */
     WITH_SEALS,
-    /** With seals, and without events. */
+    /** With seals, and with few events. */
     FOR_STATUS
   }
 

@@ -171,7 +171,7 @@ public record Incident(
               "A Clear of %s at %s from %s was proved wrong".formatted(rule, place, since);
           case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
           case LOST ->
-              "Verdicts at risk from %s stay Unknown: %s lost evidence".formatted(since, place);
+              "Verdicts at risk from %s stay in doubt: %s lost evidence".formatted(since, place);
         };
     if (course.renewedMs != 0) {
       matter += ", and again at " + Times.format(course.renewedMs);

@@ -63,9 +63,9 @@ public final class IncidentBook {
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
           fresh.apply(Incident.Kind.BREACH), spec.kinds().isEmpty() ? List.of() : record.events());
-    } else if (record.answer() == Answer.CLEAR) {
+    } else if (record.isAllClear()) {
       breaches.cleared(rule, place, record, mission.endsMs(), decidedMs);
-    } else if (record.atRisk()) {
+    } else if (record.atRisk() || record.answer() == Answer.CLEAR) {
       acceptRisk(mission, names, record, decidedMs);
     }
     if (record.settled()) {
@@ -101,11 +101,12 @@ public final class IncidentBook {
         .toList();
   }
 
-  /** An open Unknown waits only for those who can still deliver; a settled one for nobody. */
+  /** An open Unknown waits only for those who can still deliver; a settled one, or a Clear in question, for nobody. */
   private void acceptRisk(Mission mission, Names names, Verdict unknown, long decidedMs) {
     Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
-      if (unknown.settled() ? Causes.isLoss(missing.cause()) : Causes.isAwaited(missing.cause())) {
+      boolean lost = unknown.answer() == Answer.CLEAR || Causes.isLoss(missing.cause());
+ if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
         bySquad
             .computeIfAbsent(mission.agents().get(missing.agent()).squad(), _ -> new ArrayList<>())
             .add(missing);

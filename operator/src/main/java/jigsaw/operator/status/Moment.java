@@ -1,5 +1,7 @@
 package jigsaw.operator.status;
 
+import jigsaw.core.verdict.Verdict;
+
 import jigsaw.core.spec.Mission;
 import jigsaw.mission.query.Selection;
 
@@ -20,12 +22,10 @@ public record Moment(Mission mission, long nowMs, long toMs) {
     return toMs - mission.windowMs();
   }
 
-  /** That window and the later ones that have begun, with the blockers of none. */
-  public Selection selection() {
-    return new Selection(Selection.EVERY_RULE, "", fromMs(), Mission.NO_END).withBlockersTo(0);
-  }
+  
 
-  boolean isIn(long spanFromMs, long spanToMs) {
-    return spanFromMs < toMs && fromMs() < spanToMs;
+  /** Whether the verdict covers that window. */
+  public boolean isIn(Verdict verdict) {
+    return verdict.fromMs() < toMs && fromMs() < verdict.toMs();
   }
 }

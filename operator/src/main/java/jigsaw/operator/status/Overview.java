@@ -36,16 +36,12 @@ import tools.jackson.databind.node.ObjectNode;
  * Answers "is everything all right now?": each rule's state in the latest window, what is open, and
  * whom to chase. Older windows count only through their open incidents.
  *
- * @param scan the pages of {@link Moment#selection}
- * @param limits the same windows, rolled up by agent
  * @param open null if this node's incidents are not current
  */
 public record Overview(
     Moment moment,
     Regions regions,
-    List<VerdictScan.Page> scan,
-    List<Rollup> limits,
-    List<MissionStatus.Blocker> blockers,
+    MissionStatus status,
     @Nullable List<Incident> open) {
 
   /** What a place, or for limits an agent, is in now. The first that applies counts. */
@@ -95,26 +91,22 @@ public record Overview(
     Mission mission = moment.mission();
     Map<String, Map<String, State>> byRule = new LinkedHashMap<>();
     mission.rules().forEach(rule -> byRule.put(rule.name(), new HashMap<>()));
+    byRule.put(Names.LIMITS, new HashMap<>());
+    Names names = new Names(mission);
     BiConsumer<Verdict.Subject, State> note =
-        (about, state) -> {
-          RuleSpec rule = mission.rules().get(about.rule());
-          Objects.requireNonNull(byRule.get(rule.name()))
-              .merge(rule.places().get(about.place()).name(), state, Overview::worse);
-        };
-    for (VerdictScan.Page page : scan) {
-      for (Verdict one : page.verdicts()) {
-        boolean counts = one.answer() == Answer.VIOLATION || moment.isIn(one.fromMs(), one.toMs());
-        if (one.rule() != Verdict.LIMITS && counts && regions.concerns(region, one)) {
-          note.accept(one.subject(), stateOf(one.answer(), one.evidence(), one.contradicted()));
-        }
+        (about, state) ->
+            Objects.requireNonNull(byRule.get(names.rule(about.rule())))
+                .merge(names.place(about.rule(), about.place()), state, Overview::worse);
+    for (Verdict one : status.latest().verdicts()) {
+      if ((one.answer() == Answer.VIOLATION || moment.isIn(one)) && regions.concerns(region, one)) {
+        note.accept(one.subject(), stateOf(one));
       }
-      // An agent of the region could have a part in any verdict that cannot be read.
-      page.unavailable().stream()
-          .filter(about -> about.rule() != Verdict.LIMITS)
-          .forEach(about -> note.accept(about, State.UNAVAILABLE));
     }
+    // An agent of the region could have a part in any place's verdict that cannot be read.
+    status.latest().unavailable().stream()
+        .filter(about -> about.rule() != Verdict.LIMITS || regions.holds(region, about))
+        .forEach(about -> note.accept(about, State.UNAVAILABLE));
     byRule.values().removeIf(places -> places.isEmpty() && hasWindow());
-    byRule.put(Names.LIMITS, agentStates(region));
     Map<String, Collection<State>> states = new LinkedHashMap<>();
     byRule.forEach((rule, places) -> states.put(rule, places.values()));
     return states;
@@ -124,25 +116,8 @@ public record Overview(
     return moment.toMs() > moment.mission().startsMs();
   }
 
-  private Map<String, State> agentStates(String region) {
-    Names names = new Names(moment.mission());
-    Map<String, State> agents = new HashMap<>();
-    for (Rollup run : limits) {
-      boolean broken = run.answer() == Answer.VIOLATION;
-      if ((broken || run.unavailable() || moment.isIn(run.fromMs(), run.toMs()))
-          && regions.holds(region, names.agentNamed(run.name()))) {
-        State state =
-            run.unavailable() && !broken
-                ? State.UNAVAILABLE
-                : stateOf(run.answer(), run.evidence(), false);
-        agents.merge(run.name(), state, Overview::worse);
-      }
-    }
-    return agents;
-  }
-
   private void addChase(String region, ArrayNode rows) {
-    for (MissionStatus.Blocker blocker : blockers) {
+    for (MissionStatus.Blocker blocker : status.blockers()) {
       if (regions.holds(region, blocker.agent())) {
         blocker.missing().stream()
             .filter(missing -> Causes.isAwaited(missing.cause()))
@@ -158,9 +133,8 @@ public record Overview(
   /** The agents whose lost evidence keeps places Unknown now. Nobody can be chased for it. */
   private void addLosses(String region, ArrayNode rows) {
     Map<Integer, List<Missing>> byAgent = new TreeMap<>();
-    scan.stream()
-        .flatMap(page -> page.verdicts().stream())
-        .filter(one -> one.answer() == Answer.UNKNOWN && moment.isIn(one.fromMs(), one.toMs()))
+    status.latest().verdicts().stream()
+        .filter(one -> one.answer() == Answer.UNKNOWN && moment.isIn(one))
         .filter(one -> one.rule() != Verdict.LIMITS && regions.concerns(region, one))
         .forEach(
             one ->
@@ -187,13 +161,14 @@ public record Overview(
         .put("cause", Json.word(missing.cause()));
   }
 
-  private static State stateOf(Answer answer, Evidence evidence, boolean contradicted) {
-    return switch (answer) {
-      case VIOLATION -> State.VIOLATION;
-      case CLEAR ->
-          contradicted ? State.CONTRADICTED : evidence == Evidence.LOST ? State.LOST : State.CLEAR;
-      case UNKNOWN -> evidence == Evidence.LOST ? State.LOST : State.UNKNOWN;
-    };
+  private static State stateOf(Verdict verdict) {
+    if (verdict.answer() == Answer.VIOLATION) {
+      return State.VIOLATION;
+    }
+    if (verdict.contradicted()) {
+      return State.CONTRADICTED;
+    }
+    return verdict.isAllClear() ? State.CLEAR : verdict.settled() ? State.LOST : State.UNKNOWN;
   }
 
   private static State worse(State one, State other) {

@@ -44,11 +44,12 @@ public final class Regions {
 
   /** Whether a verdict is the region's concern, by its place or by an agent that it names. */
   boolean concerns(String region, Verdict verdict) {
-    return IntStream.concat(
-                verdict.events().stream().mapToInt(EventRange::agent),
-                verdict.missing().stream().mapToInt(Missing::agent))
-            .anyMatch(agent -> holds(region, agent))
-        || holds(region, verdict.subject());
+    return holds(region, verdict.subject())
+        || (verdict.rule() != Verdict.LIMITS
+            && IntStream.concat(
+                    verdict.events().stream().mapToInt(EventRange::agent),
+                    verdict.missing().stream().mapToInt(Missing::agent))
+                .anyMatch(agent -> holds(region, agent)));
   }
 
   boolean holds(String region, int agent) {
@@ -57,6 +58,9 @@ public final class Regions {
 
   /** The empty name stands for the whole mission. With no roster position, all hold every place. */
   boolean holds(String region, Verdict.Subject about) {
+    if (about.rule() == Verdict.LIMITS) {
+      return holds(region, about.place());
+    }
     if (region.isEmpty() || starts.isEmpty()) {
       return true;
     }

@@ -84,6 +84,14 @@ class GroupingTest {
   }
 
   @Test
+  void aClearThatIsPutInQuestionIsAnIncident() {
+    List<Missing> missing = List.of(new Missing(2, 1, 9, 0, Missing.Cause.EXPIRED));
+    shift.hear(clear(1), Verdict.questionedClear(Shift.window(Shift.CELLS, 0, 1), missing));
+
+    assertThat(shift.only().summary()).endsWith("squad-1 lost evidence (a2)");
+  }
+
+  @Test
   void everyNoteStands() {
     shift.hear(crowded(0, 1));
     shift.acknowledge(shift.only().id(), "day");

@@ -1,5 +1,7 @@
 package jigsaw.operator.status;
 
+import jigsaw.mission.query.MissionStatus;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -47,8 +49,9 @@ class OverviewTest {
   }
 
   private static JsonNode overview(List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
-    List<VerdictScan.Page> scan = List.of(new VerdictScan.Page(verdicts, unavailable, true));
-    return new Overview(NOW, new Regions(Shift.MISSION), scan, List.of(), List.of(), null)
+    MissionStatus.Latest latest = new MissionStatus.Latest(NOW.toMs(), verdicts, unavailable);
+ MissionStatus status = new MissionStatus(List.of(), List.of(), List.of(), latest);
+ return new Overview(NOW, new Regions(Shift.MISSION), status, null)
         .describe("");
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.operator.status.Overview;
+
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,8 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AgentEndpoints {
   private static final int MOST_BLOCKS = 100;
 
-  /** With a whole fleet dark, every place names thousands of blockers. */
-  private static final int MOST_BLOCKERS_READ = 300_000;
+  
 
   private final NodeServices services;
   private final Supplier<Selections> selections;
@@ -86,7 +87,7 @@ final class AgentEndpoints {
       throw ApiException.badRequest("the parameter 'name' is needed");
     }
     int agent = selections.get().agentNamed(name);
-    CompletableFuture<Overviews.Whole> whole = overviews.get();
+    CompletableFuture<Overview> asked = overviews.get();
     RollCall roll = reply.awaitDocument(rollCall.get());
     RollCall.Row row =
         roll.rows().stream()
@@ -94,15 +95,15 @@ final class AgentEndpoints {
             .findFirst()
             .orElseThrow(() -> ApiException.unavailable("the shards do not know that agent yet"));
     ObjectNode document = roll.describe(row).put("now_ms", roll.moment().nowMs());
-    MissionStatus.Blocker blocker =
-        reply.awaitDocument(whole).soFar().blockers().stream()
+    Overview now = reply.awaitDocument(asked);
+ MissionStatus.Blocker blocker = now.status().blockers().stream()
             .filter(one -> one.agent() == agent)
             .findFirst()
             .orElse(new MissionStatus.Blocker(agent, List.of(), 0, false));
     document
         .putArray("missing")
         .addAll(blocker.missing().stream().map(json.get()::toJson).toList());
-    List<ObjectNode> blocks = blocks(agent, roll.moment(), !blocker.missing().isEmpty(), reply);
+    List<ObjectNode> blocks = blocks(agent, now);
     document.putArray("blocks").addAll(blocks.stream().limit(MOST_BLOCKS).toList());
     reply.document(
         document
@@ -129,27 +130,19 @@ final class AgentEndpoints {
   }
 
   /** The places whose latest verdict lacks the agent's evidence. */
-  private List<ObjectNode> blocks(int agent, Moment moment, boolean awaited, Reply reply)
-      throws IOException {
-    Selection latest = new Selection(Selection.EVERY_RULE, "", moment.fromMs(), moment.toMs());
-    VerdictScan scan = services.queries().verdicts(awaited ? latest : latest.withBlockersTo(0));
-    List<ObjectNode> blocks = new ArrayList<>();
-    long read = 0;
-    VerdictScan.Page page;
-    do {
-      page = reply.awaitDocument(scan.next());
-      if (!page.unavailable().isEmpty()) {
-        throw ApiException.unavailable("a shard cannot be reached");
-      }
-      for (Verdict verdict : page.verdicts()) {
-        read += verdict.missing().size();
-        verdict.missing().stream()
-            .filter(missing -> missing.agent() == agent)
-            .findFirst()
-            .ifPresent(missing -> blocks.add(block(verdict, missing)));
-      }
-    } while (!page.last() && read < MOST_BLOCKERS_READ);
-    return blocks;
+  private List<ObjectNode> blocks(int agent, Overview now) {
+    if (!now.status().latest().unavailable().isEmpty()) {
+      throw ApiException.unavailable("a shard cannot be reached");
+    }
+    return now.status().latest().verdicts().stream()
+        .filter(verdict -> verdict.rule() != Verdict.LIMITS && now.moment().isIn(verdict))
+        .flatMap(
+            verdict ->
+                verdict.missing().stream()
+                    .filter(missing -> missing.agent() == agent)
+                    .limit(1)
+                    .map(missing -> block(verdict, missing)))
+        .toList();
   }
 
   private ObjectNode block(Verdict verdict, Missing missing) {

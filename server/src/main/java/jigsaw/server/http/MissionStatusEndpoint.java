@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.operator.status.Overview;
+
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -37,15 +39,15 @@ final class MissionStatusEndpoint {
 
   void overview(Context request, Reply reply) throws IOException {
     String region = selections.region(new Parameters(request, "region"));
-    reply.document(reply.awaitDocument(overviews.get()).now().describe(region));
+    reply.document(reply.awaitDocument(overviews.get()).describe(region));
   }
 
   void status(Context request, Reply reply) throws IOException {
     String region = selections.region(new Parameters(request, "region"));
-    Overviews.Whole whole = reply.awaitDocument(overviews.get());
-    MissionStatus status = whole.soFar();
+    Overview now = reply.awaitDocument(overviews.get());
+    MissionStatus status = now.status();
     ObjectNode document = Json.MAPPER.createObjectNode().put("mission", mission.name());
-    document.set("now", whole.now().describe(region));
+    document.set("now", now.describe(region));
     document.put("answer", answerOf(status.rules()));
     document.putArray("rules").addAll(status.rules().stream().map(this::rule).toList());
     document.putArray("blockers").addAll(status.blockers().stream().map(this::blocker).toList());

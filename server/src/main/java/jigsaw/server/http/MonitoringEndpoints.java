@@ -101,8 +101,8 @@ final class MonitoringEndpoints {
 
   /** The whole mission, the same from every node. It asks every shard. */
   void mission(Context request, Reply reply) throws IOException {
-    Overviews.Whole whole = Reply.awaitSilently(overviews.get(), SCRAPE_PATIENCE_MS);
-    MissionStatus status = whole.soFar();
+    Overview now = Reply.awaitSilently(overviews.get(), SCRAPE_PATIENCE_MS);
+    MissionStatus status = now.status();
     Names names = new Names(services.administration().current().mission());
     Exposition out = new Exposition();
     Gauge windows =
@@ -120,7 +120,7 @@ final class MonitoringEndpoints {
     }
     Gauge places =
         out.gauge("places", "Places, or for limits agents, by their state now.", "rule", "answer");
-    for (JsonNode rule : whole.now().describe("").path("rules")) {
+    for (JsonNode rule : now.describe("").path("rules")) {
       for (Overview.State state : Overview.State.values()) {
         places
             .labelValues(rule.path("rule").asString(), Json.word(state))

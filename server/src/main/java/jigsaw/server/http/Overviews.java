@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.core.spec.Mission;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +21,9 @@ final class Overviews {
   private final NodeServices services;
   private final IncidentDesk desk;
   private final Supplier<Regions> regions;
-  private final Batched<Whole> batched = new Batched<>(this::gather);
+  private final Batched<Overview> batched = new Batched<>(this::gather);
 
-  /** The state now, and the mission so far. */
-  record Whole(Overview now, MissionStatus soFar) {}
+  
 
   Overviews(NodeServices services, IncidentDesk desk) {
     this.services = services;
@@ -30,29 +31,15 @@ final class Overviews {
     regions = Derived.ofMission(services.administration()::current, Regions::new);
   }
 
-  CompletableFuture<Whole> get() {
+  CompletableFuture<Overview> get() {
     return batched.get();
   }
 
-  private Whole gather() {
-    MissionQueries queries = services.queries();
-    Moment moment =
-        Moment.of(services.administration().current().mission(), services.clock().nowMs());
-    CompletableFuture<MissionStatus> status = queries.status();
-    CompletableFuture<List<Rollup>> limits =
-        queries.rollups(Rollup.Level.AGENT, moment.selection());
-    VerdictScan scan = queries.verdicts(moment.selection());
-    List<VerdictScan.Page> pages = new ArrayList<>();
-    do {
-      pages.add(scan.next().join());
-    } while (!pages.getLast().last());
-    MissionStatus soFar = status.join();
-    List<Rollup> agents = limits.join();
-    List<Incident> open = desk.isCurrent() ? desk.open() : null;
+  private Overview gather() {
+    MissionStatus status = services.queries().status().join();
     // The mission may have changed meanwhile, and the later one can name all that the earlier can.
-    Moment named =
-        new Moment(services.administration().current().mission(), moment.nowMs(), moment.toMs());
-    return new Whole(
-        new Overview(named, regions.get(), pages, agents, soFar.blockers(), open), soFar);
+    Mission mission = services.administration().current().mission();
+    Moment moment = new Moment(mission, services.clock().nowMs(), status.latest().endMs());
+    return new Overview(moment, regions.get(), status, desk.isCurrent() ? desk.open() : null);
   }
 }

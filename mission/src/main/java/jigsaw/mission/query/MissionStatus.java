@@ -1,10 +1,9 @@
 package jigsaw.mission.query;
 
-import jigsaw.core.verdict.Verdict;
-
 import java.util.List;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
 
 /**
  * The mission so far.
@@ -12,7 +11,8 @@ import jigsaw.core.verdict.Missing;
  * @param rules one for each rule, then one for limits
  * @param blockers those that block most places first
  */
-public record MissionStatus(List<Rule> rules, List<Blocker> blockers, List<Shard> shards, Latest latest) {
+public record MissionStatus(
+    List<Rule> rules, List<Blocker> blockers, List<Shard> shards, Latest latest) {
   /**
    * The runs that reach the latest window to have ended, or a later one. A Violation names one
    * range of each of its agents, and each agent's limits are Clear as far as it is sealed.

@@ -1,11 +1,10 @@
 package jigsaw.mission.query;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
@@ -84,7 +83,8 @@ final class PageBuilder {
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
-        page.add(isForStatus() ? forStatus(run, copies.get(i).span) : run); }
+        page.add(isForStatus() ? forStatus(run, copies.get(i).span) : run);
+      }
     }
     ScanPage.write(
         page, nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null, out);
@@ -97,7 +97,9 @@ final class PageBuilder {
     return run.over(
         run.fromMs(),
         run.toMs(),
-        latest ? run.events().stream().filter(range -> agents.add(range.agent())).toList() : List.of());
+        latest
+            ? run.events().stream().filter(range -> agents.add(range.agent())).toList()
+            : List.of());
   }
 
   private boolean isForStatus() {

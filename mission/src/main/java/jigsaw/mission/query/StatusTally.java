@@ -43,7 +43,7 @@ final class StatusTally implements Summary<MissionStatus> {
   private final Mission mission;
   private final List<MissionStatus.Shard> shards;
   private final long endedMs;
- private final MissionStatus.Latest latest;
+  private final MissionStatus.Latest latest;
   private final Map<Integer, Counts> counts = new HashMap<>();
   private final Map<Integer, Integer> firstNamed = new HashMap<>();
   private final Map<Integer, Blocking> blocking = new TreeMap<>();
@@ -64,7 +64,11 @@ final class StatusTally implements Summary<MissionStatus> {
             .orElse(wallMs);
     boolean over = wallMs - GRACE_MS >= mission.endOf(mission.windowOf(nowMs) - 1);
     this.endedMs = mission.startOf(mission.windowOf(over ? nowMs : nowMs - GRACE_MS));
- this.latest = new MissionStatus.Latest(Math.min(endedMs, mission.endOf(mission.lastWindow())), new ArrayList<>(), new ArrayList<>());
+    this.latest =
+        new MissionStatus.Latest(
+            Math.min(endedMs, mission.endOf(mission.lastWindow())),
+            new ArrayList<>(),
+            new ArrayList<>());
   }
 
   /** What to scan. */
@@ -75,8 +79,10 @@ final class StatusTally implements Summary<MissionStatus> {
   @Override
   public void add(VerdictScan.Page page) {
     page.verdicts().forEach(this::add);
- page.verdicts().stream().filter(run -> run.toMs() >= latest.endMs()).forEach(latest.verdicts()::add);
- latest.unavailable().addAll(page.unavailable());
+    page.verdicts().stream()
+        .filter(run -> run.toMs() >= latest.endMs())
+        .forEach(latest.verdicts()::add);
+    latest.unavailable().addAll(page.unavailable());
     for (Verdict.Subject about : page.unavailable()) {
       countsOf(about.rule()).unavailable += windows(about.fromMs(), about.toMs());
     }

@@ -101,12 +101,15 @@ public final class IncidentBook {
         .toList();
   }
 
-  /** An open Unknown waits only for those who can still deliver; a settled one, or a Clear in question, for nobody. */
+  /**
+   * An open Unknown waits only for those who can still deliver; a settled one, or a Clear in
+   * question, for nobody.
+   */
   private void acceptRisk(Mission mission, Names names, Verdict unknown, long decidedMs) {
     Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
       boolean lost = unknown.answer() == Answer.CLEAR || Causes.isLoss(missing.cause());
- if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
+      if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
         bySquad
             .computeIfAbsent(mission.agents().get(missing.agent()).squad(), _ -> new ArrayList<>())
             .add(missing);

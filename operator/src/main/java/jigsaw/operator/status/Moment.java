@@ -1,9 +1,7 @@
 package jigsaw.operator.status;
 
-import jigsaw.core.verdict.Verdict;
-
 import jigsaw.core.spec.Mission;
-import jigsaw.mission.query.Selection;
+import jigsaw.core.verdict.Verdict;
 
 /**
  * What "now" means for verdicts: the latest window whose markers should have come.
@@ -21,8 +19,6 @@ public record Moment(Mission mission, long nowMs, long toMs) {
   public long fromMs() {
     return toMs - mission.windowMs();
   }
-
-  
 
   /** Whether the verdict covers that window. */
   public boolean isIn(Verdict verdict) {

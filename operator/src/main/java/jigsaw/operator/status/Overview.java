@@ -15,17 +15,13 @@ import java.util.stream.Collectors;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.Names;
 import jigsaw.files.Times;
 import jigsaw.mission.query.MissionStatus;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.incident.Causes;
 import jigsaw.operator.incident.Incident;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param open null if this node's incidents are not current
  */
 public record Overview(
-    Moment moment,
-    Regions regions,
-    MissionStatus status,
-    @Nullable List<Incident> open) {
+    Moment moment, Regions regions, MissionStatus status, @Nullable List<Incident> open) {
 
   /** What a place, or for limits an agent, is in now. The first that applies counts. */
   public enum State {

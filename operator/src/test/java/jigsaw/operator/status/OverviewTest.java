@@ -1,14 +1,12 @@
 package jigsaw.operator.status;
 
-import jigsaw.mission.query.MissionStatus;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.mission.query.VerdictScan;
+import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.Shift;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -50,8 +48,7 @@ class OverviewTest {
 
   private static JsonNode overview(List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
     MissionStatus.Latest latest = new MissionStatus.Latest(NOW.toMs(), verdicts, unavailable);
- MissionStatus status = new MissionStatus(List.of(), List.of(), List.of(), latest);
- return new Overview(NOW, new Regions(Shift.MISSION), status, null)
-        .describe("");
+    MissionStatus status = new MissionStatus(List.of(), List.of(), List.of(), latest);
+    return new Overview(NOW, new Regions(Shift.MISSION), status, null).describe("");
   }
 }

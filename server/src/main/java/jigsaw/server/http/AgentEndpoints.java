@@ -1,10 +1,7 @@
 package jigsaw.server.http;
 
-import jigsaw.operator.status.Overview;
-
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -20,10 +17,9 @@ import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.mission.query.MissionStatus;
-import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.Situation;
-import jigsaw.mission.query.VerdictScan;
 import jigsaw.operator.status.Moment;
+import jigsaw.operator.status.Overview;
 import jigsaw.operator.status.RollCall;
 import jigsaw.squad.AgentStatus;
 import jigsaw.squad.TierStatus;
@@ -34,8 +30,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** The roll call, and one agent's page. */
 final class AgentEndpoints {
   private static final int MOST_BLOCKS = 100;
-
-  
 
   private final NodeServices services;
   private final Supplier<Selections> selections;
@@ -96,7 +90,8 @@ final class AgentEndpoints {
             .orElseThrow(() -> ApiException.unavailable("the shards do not know that agent yet"));
     ObjectNode document = roll.describe(row).put("now_ms", roll.moment().nowMs());
     Overview now = reply.awaitDocument(asked);
- MissionStatus.Blocker blocker = now.status().blockers().stream()
+    MissionStatus.Blocker blocker =
+        now.status().blockers().stream()
             .filter(one -> one.agent() == agent)
             .findFirst()
             .orElse(new MissionStatus.Blocker(agent, List.of(), 0, false));

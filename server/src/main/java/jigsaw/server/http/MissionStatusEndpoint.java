@@ -1,7 +1,5 @@
 package jigsaw.server.http;
 
-import jigsaw.operator.status.Overview;
-
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +11,7 @@ import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.files.VerdictJson;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.operator.status.Overview;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -1,16 +1,9 @@
 package jigsaw.server.http;
 
-import jigsaw.core.spec.Mission;
-
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import jigsaw.mission.query.MissionQueries;
+import jigsaw.core.spec.Mission;
 import jigsaw.mission.query.MissionStatus;
-import jigsaw.mission.query.Rollup;
-import jigsaw.mission.query.VerdictScan;
-import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentDesk;
 import jigsaw.operator.status.Moment;
 import jigsaw.operator.status.Overview;
@@ -22,8 +15,6 @@ final class Overviews {
   private final IncidentDesk desk;
   private final Supplier<Regions> regions;
   private final Batched<Overview> batched = new Batched<>(this::gather);
-
-  
 
   Overviews(NodeServices services, IncidentDesk desk) {
     this.services = services;

@@ -125,7 +125,8 @@ class ClusterClientTest {
             new MissionStatus(
                 List.of(new MissionStatus.Rule(0, Answer.UNKNOWN, 5, 0, 0, 0, 0, 1)),
                 List.of(),
-                List.of(new MissionStatus.Shard(0, false, -1, 0, 0)), MissionStatus.Latest.NONE);
+                List.of(new MissionStatus.Shard(0, false, -1, 0, 0)),
+                MissionStatus.Latest.NONE);
         node.tier =
             new TierStatus(List.of(), List.of(new SquadStatus(0, true, 3)), false, Map.of());
       }

@@ -45,7 +45,8 @@ final class ScriptedNode implements MissionQueries, Administration {
   volatile boolean failsAfterOnePage;
   volatile List<GroupStatus> groups = List.of();
   volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
-  volatile MissionStatus status = new MissionStatus(List.of(), List.of(), List.of(), MissionStatus.Latest.NONE);
+  volatile MissionStatus status =
+      new MissionStatus(List.of(), List.of(), List.of(), MissionStatus.Latest.NONE);
   private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
   private CompletableFuture<Boolean> published = new CompletableFuture<>();
 

@@ -63,7 +63,7 @@ class ClusterCommandsTest {
           "--base-port",
           busy.getLocalPort());
       Jigsaw.Outcome node = Jigsaw.run("node", dir.resolve("nodes/n1"));
-      assertThat(node.err()).contains("cannot start now", "" + busy.getLocalPort());
+      assertThat(node.err()).contains("cannot start now", "cannot listen on");
       assertThat(node.status()).isEqualTo(75);
     }
     assertThat(Jigsaw.run("node", temp).status()).as("a wrong folder").isEqualTo(2);

@@ -16,7 +16,7 @@ simulation, the judge, the generator and the benchmark. Changes that only follow
 | `ChangeHearing`, `ChangeRun` | of a wiped spool, only the acknowledged part can demand a Violation or an end to `declared_lost` | Right. Clears are still held against all of it |
 | `ExpiryWatch` | demands expiry only up to markers that arrived whole | Right: nothing else can be sealed |
 | `RandomChange` | one robot for one added name | A narrower draw. The oracle cannot judge a sensor that changes, so no run covers that |
-| `Storm` | a third staged schedule shares one slot | The older two run a third less often. Accepted, as every sabotage is still caught |
+| `Storm` | a third staged schedule shares one slot | The older two run a third less often. Accepted then. Each now has one severe run in 16 again |
 | `Cluster.replacements` | counts audited replacements, not placements | Stricter: a drain excuses no loss |
 | `JournalTap`, `ReportTap` | cover joined agents and outlines; expired numbers are no copies | Stricter |
 | simulated disk | a failed process's changes are covered by the next one's syncs | Right: a real `fsync` covers the file |

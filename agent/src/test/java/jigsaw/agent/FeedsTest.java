@@ -12,6 +12,8 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,9 @@ class FeedsTest {
 
     assertThat(robot.stored(EventType.COLLECT)).isEmpty();
     assertThat(robot.squad.blinds()).extracting(Concerns::of).containsExactly(CAMERA);
+    assertThat(robot.verdicts().getLast().missing())
+        .extracting(Missing::untilMs)
+        .containsExactly(World.START_MS + 6 * 3_600_000 + 20_000);
     assertSomethingLost();
   }
 

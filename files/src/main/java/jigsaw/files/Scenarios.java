@@ -117,7 +117,7 @@ public final class Scenarios {
               kinds.get(index(words, "kind", kinds)),
               words.isEmpty() ? "" : words.removeFirst());
       case "emit" -> Event.emit(nowMs, latE7, lonE7, Values.integer(take(words, "an amount"), 0));
-      case "off" -> Event.off(nowMs, latE7, lonE7, until(words));
+      case "off" -> Event.off(nowMs, latE7, lonE7, words.isEmpty() ? Event.NO_UNTIL : until(words));
       default -> Event.position(nowMs, latE7, lonE7);
     };
   }

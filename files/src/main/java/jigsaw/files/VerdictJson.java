@@ -85,11 +85,15 @@ public final class VerdictJson {
   }
 
   public ObjectNode toJson(Missing missing) {
-    return putAgent(Json.MAPPER.createObjectNode(), missing.agent())
-        .put("first", missing.first())
-        .put("last", missing.last() == Missing.OPEN ? null : Long.valueOf(missing.last()))
-        .put("since", Times.format(missing.sinceMs()))
-        .put("cause", Json.word(missing.cause()));
+    ObjectNode json =
+        putAgent(Json.MAPPER.createObjectNode(), missing.agent())
+            .put("first", missing.first())
+            .put("last", missing.last() == Missing.OPEN ? null : Long.valueOf(missing.last()))
+            .put("since", Times.format(missing.sinceMs()))
+            .put("cause", Json.word(missing.cause()));
+    return missing.untilMs() == Missing.UNTOLD
+        ? json
+        : json.put("until", Times.format(missing.untilMs()));
   }
 
   /**
@@ -126,7 +130,8 @@ public final class VerdictJson {
         json.required("first").asLong(),
         json.hasNonNull("last") ? json.get("last").asLong() : Missing.OPEN,
         Times.parse(json.required("since").asString()),
-        readWord(json, "cause", Missing.Cause.values()));
+        readWord(json, "cause", Missing.Cause.values()),
+        json.hasNonNull("until") ? Times.parse(json.get("until").asString()) : Missing.UNTOLD);
   }
 
   /** The whole mission's verdict rests on reach as soon as one rule's does. */

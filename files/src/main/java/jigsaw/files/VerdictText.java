@@ -51,6 +51,13 @@ public final class VerdictText {
     return text.toString();
   }
 
+  /** The end of a sentence about lost evidence, or nothing. */
+  public static String lasting(Missing missing) {
+    return missing.untilMs() == Missing.UNTOLD
+        ? ""
+        : ", which leaves doubt until " + Times.format(missing.untilMs());
+  }
+
   /** One blocker, and what is awaited from it or was lost. */
   public String describe(Missing missing) {
     String agent = names.agent(missing.agent());
@@ -69,13 +76,13 @@ public final class VerdictText {
       case WRONG_DIGEST -> awaits + ": its marker after " + since + " does not match its events";
       case REVOKED_KEY -> awaits + ": only a revoked key has sealed it since " + since;
       case TWO_ACCOUNTS -> awaits + ": it gave two accounts of its log after " + since;
-      case BLIND -> "lost: " + agent + " was blind from " + since;
+      case BLIND -> "lost: " + agent + " was blind from " + since + lasting(missing);
       case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;
       case EXPIRED ->
           "lost: the evidence of " + agent + " up to #" + missing.last() + " has expired";
       case TOO_CLOSE ->
           "too close: " + agent + " " + numbers(missing.first(), missing.last()) + " from " + since;
-      case NO_FIX -> "lost: " + agent + " had no fix from " + since;
+      case NO_FIX -> "lost: " + agent + " had no fix from " + since + lasting(missing);
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
   }

@@ -38,7 +38,7 @@ class VerdictJsonTest {
             Verdict.unknown(
                 MILL,
                 Evidence.LOST,
-                List.of(new Missing(0, 3, 3, 12_345, Missing.Cause.NO_FIX)),
+                List.of(new Missing(0, 3, 3, 12_345, Missing.Cause.NO_FIX, 30_000)),
                 true),
             Verdict.limits(1, 0, 10_000, Limit.SENSOR_RANGE, EVENTS, List.of(MILL)),
             Verdict.unknown(

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Findings.Proof;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
@@ -183,7 +184,11 @@ final class Docket {
                 expired ? 1 : doubt.seq(),
                 doubt.seq(),
                 doubt.fromMs(),
-                doubt.cause()));
+                doubt.cause(),
+                // A mission with no tolerance keeps the very records that its stored entries gave.
+                expired || mission.tolerance().isNone()
+                    ? Missing.UNTOLD
+                    : Math.min(mission.startOf(to), Event.MAX_TIME_MS)));
       }
     }
   }

@@ -2,15 +2,26 @@ package jigsaw.core.verdict;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 
 /**
  * Evidence that a verdict lacks. For lost evidence the range is the event that began the doubt.
  *
  * @param last {@link #OPEN} for an open end, which also stands for a missing marker
  * @param sinceMs the time through which the agent is sealed, or at which the doubt began
+ * @param untilMs when the doubt that is recorded so far stops blocking the place, or {@link
+ *     #UNTOLD}
  */
-public record Missing(int agent, long first, long last, long sinceMs, Cause cause) {
+public record Missing(int agent, long first, long last, long sinceMs, Cause cause, long untilMs) {
   public static final long OPEN = -1;
+  public static final long UNTOLD = 0;
+
+  /** Added to the stored cause if an until follows it. */
+  private static final int HAS_UNTIL = 0x40;
+
+  public Missing(int agent, long first, long last, long sinceMs, Cause cause) {
+    this(agent, first, last, sinceMs, cause, UNTOLD);
+  }
 
   /** Why it is missing. The order is part of the stored formats. */
   public enum Cause {
@@ -42,15 +53,30 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
         Math.min(first, other.first),
         Math.max(last, other.last),
         Math.min(sinceMs, other.sinceMs),
-        cause);
+        cause,
+        Math.max(untilMs, other.untilMs));
   }
 
   public void write(ByteWriter out) {
-    out.varint(agent).varint(first).signed(last).varint(sinceMs).choice(cause);
+    out.varint(agent).varint(first).signed(last).varint(sinceMs);
+    if (untilMs == UNTOLD) {
+      out.u8(cause.ordinal());
+    } else {
+      out.u8(cause.ordinal() | HAS_UNTIL).varint(untilMs);
+    }
   }
 
   public static Missing read(ByteReader in) {
-    return new Missing(
-        in.index(), in.varint(), in.signed(), in.varint(), in.choice(Cause.values()));
+    int agent = in.index();
+    long first = in.varint();
+    long last = in.signed();
+    long sinceMs = in.varint();
+    int code = in.u8();
+    Cause[] causes = Cause.values();
+    if ((code & ~HAS_UNTIL) >= causes.length) {
+      throw new MalformedException("missing evidence has the unknown cause " + code);
+    }
+    long untilMs = (code & HAS_UNTIL) == 0 ? UNTOLD : in.varint();
+    return new Missing(agent, first, last, sinceMs, causes[code & ~HAS_UNTIL], untilMs);
   }
 }

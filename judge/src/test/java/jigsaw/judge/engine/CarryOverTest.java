@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.Findings;
 import jigsaw.judge.Judge;
@@ -83,6 +86,14 @@ class CarryOverTest {
   void aBlindSensorOfAnotherKindCastsNoDoubt() {
     blind(Concerns.collect("c").and(Concerns.EMIT));
     assertThat(answers(SITES, 0) + answers(ZONES, 0)).isEqualTo("CCCCUCCC");
+  }
+
+  @Test
+  void whenADoubtEndsIsStoredWithIt() {
+    Missing missing = new Missing(1, 2, 3, START_MS, Missing.Cause.BLIND, START_MS + 20_000);
+    ByteWriter out = new ByteWriter();
+    missing.write(out);
+    assertThat(Missing.read(new ByteReader(out.toBytes()))).isEqualTo(missing);
   }
 
   @Test

@@ -11,15 +11,16 @@ import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Times;
+import jigsaw.files.VerdictText;
 
 /** Says why an agent that is not sealed through a window does or does not block a place. */
 record Reasons(Rulebook rulebook, Verdict verdict) {
   String blocks(Coverage coverage, Missing missing) {
     String since = Times.format(missing.sinceMs());
     return switch (missing.cause()) {
-      case BLIND -> "it was blind within reach from " + since;
+      case BLIND -> "it was blind within reach from " + since + VerdictText.lasting(missing);
       case TOO_CLOSE -> "within the tolerance, its events from " + since + " could break the rule";
-      case NO_FIX -> "it had no fix within reach from " + since;
+      case NO_FIX -> "it had no fix within reach from " + since + VerdictText.lasting(missing);
       case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";

@@ -63,8 +63,8 @@ The black-box checker, 600 agents at 5 events a second, all on four cores of a m
 The drain waited for as long as the cut lasted. Both runs failed `prompt`, and the first `progress`, in the part before any move
 was ordered: by up to 54 s while builds shared the four cores, and 10 s without. They say nothing about latency on a quiet machine.
 
-## Left open
+## Two stale nodes
 
-A leaver that was cut off for the whole move, and a survivor that then loses its disk and hears only the leaver, share an old
-epoch until either hears any other node. If they acknowledge in that time, the survivor passes the evidence on afterwards,
-but a second account is not ruled out. That is the known limit for two accounts with a lost disk.
+A leaver that is cut off for the whole move never syncs the fence, and a survivor that then loses its disk forgets it. The two
+could be a quorum of an old epoch. They are not, because a node that starts is no replica until the control group has confirmed
+its placement.

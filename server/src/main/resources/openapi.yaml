@@ -285,6 +285,7 @@ paths:
       summary: The mission and the placement in binary form, if later than a known revision
       parameters:
         - {name: known, in: query, schema: {type: integer}, example: 0}
+        - {name: old_keys, in: query, description: "With false, only each agent's newest key", schema: {type: boolean}, example: false}
       responses:
         "200":
           description: The configuration

@@ -100,8 +100,14 @@ public final class ClusterClient {
     return mission;
   }
 
+  /** Each agent's newest key. */
   public KeyRing keys() {
     return state.keys();
+  }
+
+  /** Asks for the rotated and revoked keys too, by which old markers are checked. */
+  public KeyRing allKeys() {
+    return failover.ask(List.of(), node -> state.allKeysAt(requests, node));
   }
 
   public Placement placement() {

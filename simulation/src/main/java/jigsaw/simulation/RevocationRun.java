@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -43,6 +44,7 @@ final class RevocationRun {
   private final boolean revokesNode;
   private final int leaver;
   private long stolenMs;
+  private @Nullable Twin thief;
 
   private RevocationRun(long seed) {
     world = new World(seed);
@@ -101,6 +103,8 @@ final class RevocationRun {
     boolean spareFirst = !revokesNode || random.nextBoolean();
     orders.after(random.nextInt(2000), spareFirst ? () -> addSpare(this::leave) : this::leave);
     orders.after(random.nextInt(1000, 6000), this::revokeKey);
+    // Windows that the stolen key has sealed then stay open until after the list is made.
+    world.after(random.nextInt(3000), robots.getLast().machine().radio()::jam);
     world.runFor(STORM_MS);
     stepFaults.end();
     faults.mend();
@@ -154,6 +158,10 @@ final class RevocationRun {
   private void robAndRestore() {
     await(Invariant.REDUNDANCY_RETURNS, this::awaitedRevision);
     List<Verdict> listed = poll();
+    robots.getLast().machine().radio().up();
+    if (!revokesNode && random.nextBoolean()) {
+      cluster.ifWhole(this::meetThiefAtAnEmptiedNode);
+    }
     world.runFor(3000);
     for (Verdict run : poll()) {
       if (run.answer() == Answer.CLEAR && run.toMs() > stolenMs && needsRobbed(run)) {
@@ -202,8 +210,11 @@ final class RevocationRun {
     new NodeOrders(stage, cluster, orders).awaitDrained(PATIENCE_MS);
     cluster.switchOff(leaver);
     EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
-    if (!revokesNode) {
-      meetThiefAtAnEmptiedNode();
+    if (thief != null) {
+      stage.referee().note("thief refused", ROBBED);
+      if (!thief.wasRefused() || thief.wasRejected()) {
+        stage.referee().broken(Invariant.REVOKED_KEY_OPENS_NOTHING, "agent %d", ROBBED);
+      }
     }
     orders.give("last", (current, _) -> new Outcome(current, List.of()), _ -> {});
     world.runFor(Math.max(0, stage.mission().endsMs() - world.wallMs()));
@@ -226,17 +237,14 @@ final class RevocationRun {
     hearing.judgeFinal(finals);
   }
 
+  /** The node also folds the thief's markers anew. */
   private void meetThiefAtAnEmptiedNode() {
     int node = cluster.placement().squadReplicas().getFirst().get(random.nextInt(3));
-    faults.dropTopic(node, false, "control", 1500);
-    cluster.machine(node).disk().wipe();
-    cluster.machine(node).restart();
-    Twin thief = new Twin(stage, ROBBED, cluster.placement());
-    world.runFor(1500);
-    await(
-        Invariant.REVOKED_KEY_OPENS_NOTHING,
-        () -> thief.wasRefused() && !thief.wasRejected() ? "" : "the thief was let in");
-    stage.referee().note("thief refused", node);
+    if (disks.allows(node)) {
+      faults.dropTopic(node, false, "control", random.nextInt(1, 1000));
+      disks.empty(node);
+      thief = new Twin(stage, ROBBED, cluster.placement());
+    }
   }
 
   /** Every verdict, from a node that reaches every shard. */

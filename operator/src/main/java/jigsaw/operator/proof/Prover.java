@@ -56,7 +56,7 @@ public final class Prover {
       ArrayNode listed = header.put("jigsaw_proof", PERIOD).putArray("verdicts");
       runs.forEach(run -> listed.add(json.toJson(run, null)));
     }
-    header.put("keys", cluster.keys().encode());
+    header.put("keys", cluster.allKeys().encode());
     lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
     Rulebook rulebook = new Rulebook(mission);
     Map<Integer, Long> needed = new TreeMap<>();

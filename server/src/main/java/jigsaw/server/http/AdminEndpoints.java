@@ -56,7 +56,9 @@ final class AdminEndpoints {
   }
 
   void configuration(Context request, Reply reply) throws IOException {
-    long known = new Parameters(request, "known").parse("known", Long::parseLong, 0L);
+    Parameters parameters = new Parameters(request, "known", "old_keys");
+    long known = parameters.parse("known", Long::parseLong, 0L);
+    boolean oldKeys = parameters.flag("old_keys").orElse(true);
     Configuration current = administration.current();
     ObjectNode document = Json.MAPPER.createObjectNode().put("revision", current.revision());
     document.put("mission_version", current.mission().version());
@@ -65,7 +67,7 @@ final class AdminEndpoints {
       current.placement().write(placement);
       document.put("mission", MissionCodec.encode(current.mission()));
       document.put("placement", placement.toBytes());
-      document.put("keys", current.keys().encode());
+      document.put("keys", (oldKeys ? current.keys() : current.keys().newestOnly()).encode());
     }
     reply.document(document);
   }

@@ -84,6 +84,13 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
             .toList());
   }
 
+  /** All that an agent or an operator's command needs. It does not grow with each rotation. */
+  public KeyRing newestOnly() {
+    Map<Integer, List<Key>> newest = new TreeMap<>();
+    changed.forEach((agent, keys) -> newest.put(agent, List.of(keys.getFirst())));
+    return new KeyRing(newest);
+  }
+
   public byte[] encode() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(changed.size());
     new TreeMap<>(changed)

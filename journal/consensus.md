@@ -48,3 +48,21 @@ The first 5,000 seeds passed. Of the first 20,000, six failed, from three causes
 One later seed left all three members without a complete ledger. The test's state machine had served on a fetched
 ledger before syncing it; the contract of `restore` now says "synced". Reading that trace also showed that the gate could
 swap a member's own entries for a peer's snapshot whose ledger nobody held yet. It now keeps those entries.
+
+## Four voters
+
+Keeping a working member until its replacement votes made four voters a normal state. MicroRaft 0.9 then commits with
+two (`RaftState.logReplicationQuorumSize`), which overlaps an election among the same four, but not one among the three
+before. With the leader cut off at that step and the group then split in halves, a committed entry changed in 59 of 100
+seeds. Neither simulation had found it: the state lasts about 50 ms, and no fault aimed at it.
+
+| option | why not, or why |
+|---|---|
+| Go through two voters | One failure then stops the group, which is the bug that four voters had fixed |
+| Hold acknowledgements back until a third has come | Reads and the leader's own sync need the same care, all in the path of every commit |
+| Override the quorum | The class is final |
+| **Chosen:** a fifth voter that never answers | Three of five is three of the real four, for commits, reads, elections and stepping down alike |
+
+The member checks after every step that MicroRaft's two quorums are equal, so an upgrade cannot bring this back unseen.
+In 1,000 seeds with faults at each step of a change, 152 had a cut, 80 a split and 96 a lost disk among four voters, and
+all passed.

@@ -18,7 +18,8 @@ record ClusterState(long revision, Mission mission, Placement placement, KeyRing
   /** Every key that any agent has had, from a node that knows at least this revision. */
   KeyRing allKeysAt(NodeRequests requests, int node) throws IOException {
     JsonNode answer =
-        requests.get(node, NodeRequests.target("configuration", "known", Long.toString(revision - 1)));
+        requests.get(
+            node, NodeRequests.target("configuration", "known", Long.toString(revision - 1)));
     if (!answer.has("keys")) {
       throw new IOException("it has not heard of revision " + revision);
     }
@@ -28,7 +29,10 @@ record ClusterState(long revision, Mission mission, Placement placement, KeyRing
   /** What the node knows if that is later than this, and otherwise this. */
   ClusterState orLater(NodeRequests requests, int node) throws IOException {
     JsonNode answer =
-        requests.get(node, NodeRequests.target("configuration", "known", Long.toString(revision), "old_keys", "false"));
+        requests.get(
+            node,
+            NodeRequests.target(
+                "configuration", "known", Long.toString(revision), "old_keys", "false"));
     return answer.has("mission")
         ? new ClusterState(
             answer.path("revision").asLong(),

@@ -1,6 +1,5 @@
 package jigsaw.simulation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +18,7 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.server.Node;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed's run in which a key is revoked, a node is revoked or drained, and every fault aims at a

@@ -116,7 +116,7 @@ public final class Control implements Administration {
     if (current.placement().controlMembers().contains(peers.self())) {
       member()
           .map(Group::status)
-          .filter(status -> !status.serving())
+          .filter(status -> !status.waitingFor().isEmpty())
           .ifPresent(status -> awaited.add("its member of " + NAME + " " + status.waitingFor()));
     }
     return awaited;

@@ -12,11 +12,11 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.GeometryFactory;
 
 /** Missions and nodes to place. */
-final class Fleets {
+public final class Fleets {
   private Fleets() {}
 
   /** Squads of two agents, and 120 sites on a grid, 12 wide. */
-  static Mission mission(int squads) {
+  public static Mission mission(int squads) {
     List<AgentSpec> agents = IntStream.range(0, 2 * squads).mapToObj(i -> agent(i, i / 2)).toList();
     GeometryFactory shapes = new GeometryFactory();
     List<PlaceSpec> sites =
@@ -31,12 +31,12 @@ final class Fleets {
     return new Mission("m", 1, 0, Mission.NO_END, 10_000, 30, agents, List.of(), List.of(rule));
   }
 
-  static AgentSpec agent(int index, int squad) {
+  public static AgentSpec agent(int index, int squad) {
     return new AgentSpec(
         "a" + index, "s" + squad, "r", null, 1, List.of(), 0, 1, AgentSpec.NO_AREA, "");
   }
 
-  static List<Placement.Node> nodes(int count, int sites) {
+  public static List<Placement.Node> nodes(int count, int sites) {
     return IntStream.range(0, count)
         .mapToObj(i -> new Placement.Node("n" + i, "site" + i % sites, "host" + i, 1, 2, 3))
         .toList();

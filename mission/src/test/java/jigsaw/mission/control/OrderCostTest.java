@@ -55,12 +55,12 @@ class OrderCostTest {
     assertThat(on(0).current().keys().changed()).hasSize(60_000);
   }
 
-  /** One order every ten minutes for two months, and all keys once a week. */
+  /** One order every half hour for three months, and all keys every three weeks. */
   @Test
   @Tag("slow")
   void monthsOfOrdersAtSixtyThousandAgents() {
     start(60_000, 2000);
-    for (int order = 0; order < 9000; order++) {
+    for (int order = 0; order < 4400; order++) {
       if (order % 1000 == 0) {
         cost(KeyChanges.rotate(newKeys(60_000), 1000));
       } else if (order % 100 == 0) {

@@ -1,0 +1,50 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.mission.control.NodeChanges;
+import org.junit.jupiter.api.Test;
+
+class RevokedNodeTest {
+  private final SimulatedOperations cluster = new SimulatedOperations(0);
+
+  @Test
+  void aNodeThatRestartsJustAfterAnotherIsRevokedServesAgain() {
+    revokeOneAndCrashTheNext();
+    cluster.world.machine(2).restart();
+
+    cluster.order(2, NodeChanges.add(SimulatedOperations.at(3)));
+    assertThat(cluster.statusAfterWindow(2).blockers()).isEmpty();
+    assertThat(cluster.node(2).awaited()).isEmpty();
+  }
+
+  @Test
+  void aNodeWhoseControlMemberWaitsDoesNotSayThatItServes() {
+    cluster
+        .world
+        .network()
+        .dropIf((from, _, topic, _) -> from == 1 && topic.equals("raft-control"));
+    cluster.world.machine(2).restart();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.node(2).awaited()).anyMatch(text -> text.contains("control waits"));
+  }
+
+  @Test
+  void aControlGroupWithoutALeaderShowsInItsMembersState() {
+    cluster.world.network().dropIf((_, _, topic, _) -> topic.equals("raft-control"));
+    cluster.world.runFor(2000);
+
+    assertThat(cluster.node(2).awaited()).anyMatch(text -> text.contains("elect a leader"));
+  }
+
+  /** No group gets to remove the revoked node first. */
+  private void revokeOneAndCrashTheNext() {
+    cluster.order(2, NodeChanges.revoke("n1"));
+    cluster.world.network().dropIf((_, _, topic, _) -> topic.startsWith("raft"));
+    cluster.world.runFor(100);
+    cluster.world.machine(1).crash();
+    cluster.world.machine(2).crash();
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+  }
+}

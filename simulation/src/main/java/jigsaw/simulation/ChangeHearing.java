@@ -122,16 +122,20 @@ final class ChangeHearing {
         .get((int) (cell.window - mission.firstWindow()));
   }
 
-  /** Whether a blind spell or a lost fix could hide a piece. */
+  /** Whether a blind spell or a lost fix could hide a piece, or the log is too close to call. */
   private boolean isLost(Cell cell) {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     long startMs = mission.startOf(cell.window);
-    return reference
-        .oracle
-        .blockers(there.rule)
-        .mustDoubt(there.place, cell.window)
-        .anyMatch(loss -> !mission.service(loss.agent()).isOverBy(startMs));
+    return reference.delivered.closeness(there.rule).surely(there.place, cell.window)
+        || reference
+            .oracle
+            .blockers(there.rule)
+            .mustDoubt(there.place, cell.window)
+            // The oracle takes an agent that joins late as silent until its first fix.
+            .filter(
+                loss -> loss.seq() > 0 || mission.countsFromMs(loss.agent()) == mission.startsMs())
+            .anyMatch(loss -> !mission.service(loss.agent()).isOverBy(startMs));
   }
 
   private Cell within(Mission stated, Cell cell) {

@@ -23,7 +23,7 @@ class NewUserTest {
         Jigsaw.run("mission", "test", mission, dir.resolve("scenarios.txt"), wrong);
     assertThat(tested.status()).isEqualTo(1);
     assertThat(tested.out())
-        .contains("wrong.txt:2: crowding at town is unknown, not clear", "8 met, 1 not met");
+        .contains("wrong.txt:2: crowding at town is unknown, not clear", "10 met, 1 not met");
 
     try (RunningCluster cluster = new RunningCluster(dir.resolve("cluster"), mission)) {
       cluster.up();

@@ -33,8 +33,9 @@ final class StatusText {
   List<String> lines(JsonNode status) {
     List<String> lines = new ArrayList<>();
     addNow(lines, status.path("mission").asString(), status.path("now"));
-    boolean everyShard =
-        status.path("shards").valueStream().allMatch(shard -> shard.path("available").asBoolean());
+    // A shard may answer for its health and then fail to give its verdicts.
+    boolean whole =
+        status.path("rules").valueStream().allMatch(rule -> rule.path("unavailable").asLong() == 0);
     Set<String> chased =
         status
             .path("now")
@@ -51,11 +52,15 @@ final class StatusText {
                     .valueStream()
                     .filter(one -> chased.contains(one.path("agent").asString()))
                     .toList());
-    shortSection(
-        lines,
-        everyShard ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
-        blockers,
-        this::blocker);
+    if (whole || !blockers.isEmpty()) {
+      shortSection(
+          lines,
+          whole ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
+          blockers,
+          this::blocker);
+    } else {
+      lines.addAll(List.of("", "Blockers to chase: NOT KNOWN, since verdicts are unavailable"));
+    }
     lines.addAll(
         List.of(
             "",

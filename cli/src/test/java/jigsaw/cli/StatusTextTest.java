@@ -22,6 +22,17 @@ class StatusTextTest {
           List.of());
 
   @Test
+  void itDoesNotSayThatNobodyBlocksWhileVerdictsAreUnavailable() {
+    String status =
+        """
+        {"rules":[{"rule":"jigsaw","unavailable":1}],"shards":[{"shard":0,"available":true}]}
+        """;
+
+    assertThat(new StatusText(MISSION).lines(Json.MAPPER.readTree(status)))
+        .anyMatch(line -> line.startsWith("Blockers to chase: NOT KNOWN"));
+  }
+
+  @Test
   void itNamesWhatIsAwaitedAndEscapesWhatAnAgentWrote() {
     String status =
         """

@@ -25,6 +25,7 @@ const AGENT = {
   fillOpacity: 0.6,
   interactive: false,
 };
+const BEACON = { radius: 4, color: "white", weight: 1, fillOpacity: 1, interactive: false };
 const REACH = {
   weight: 1,
   color: "#c25e00",
@@ -64,6 +65,8 @@ export class FleetMap {
   dots = new Map();
   /** @type {Map<string, L.Circle>} */
   rings = new Map();
+  /** From afar a broken place is a speck under its neighbours. @type {Map<string, L.Layer>} */
+  beacons = new Map();
   /** @type {Mission | undefined} */
   mission;
   /** What is drawn, so that only changes cost anything. */
@@ -98,6 +101,7 @@ export class FleetMap {
   lay(mission) {
     this.ground.clearLayers();
     this.places.clear();
+    keepOnly(this.beacons, this.places);
     for (const feature of mission.features) {
       const { rule, place } = feature.properties;
       const layer = L.geoJSON(feature, {
@@ -140,10 +144,18 @@ export class FleetMap {
       if (state === drawn.state) continue;
       drawn.state = state;
       const quiet = ["clear", "none", "unavailable"].includes(state);
+      const color = style.getPropertyValue(`--${state === "none" ? "unavailable" : state}`);
+      const broken = state === "violation" || state === "contradicted";
+      this.beacons.get(key)?.remove();
+      if (broken) {
+        const centre = drawn.layer.getBounds().getCenter();
+        const beacon = L.circleMarker(centre, { ...BEACON, fillColor: color });
+        this.beacons.set(key, beacon.addTo(this.map));
+      }
       drawn.layer.setStyle({
-        color: style.getPropertyValue(`--${state === "none" ? "unavailable" : state}`),
+        color,
         weight: quiet ? 0.8 : state === "unknown" ? 1.3 : 2.2,
-        fillOpacity: state === "violation" || state === "contradicted" ? 0.25 : 0.06,
+        fillOpacity: broken ? 0.25 : 0.06,
       });
     }
   }
@@ -153,7 +165,8 @@ export class FleetMap {
     keepOnly(this.dots, agents);
     for (const { agent, lat, lon } of agents.values()) {
       if (lat === undefined || lon === undefined) continue;
-      const dot = this.dots.get(agent) ?? L.circleMarker([lat, lon], AGENT).addTo(this.map);
+      const dot =
+        this.dots.get(agent) ?? L.circleMarker([lat, lon], AGENT).addTo(this.map).bringToBack();
       this.dots.set(agent, dot.getLatLng().equals([lat, lon]) ? dot : dot.setLatLng([lat, lon]));
     }
   }

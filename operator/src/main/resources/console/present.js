@@ -35,7 +35,9 @@ function health() {
     async load() {
       /** @type {Status} */
       const status = await ask("cluster");
-      if (status.shards.every((shard) => shard.available))
+      // A busy shard can answer at first and then fail the count.
+      const counted = status.rules.every((rule) => !rule.unavailable);
+      if (counted && status.shards.every((shard) => shard.available))
         Object.assign(whole, { value: status, answeredAt: performance.now() });
       return status;
     },

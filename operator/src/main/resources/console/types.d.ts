@@ -99,6 +99,7 @@ export interface Status {
     violation: number;
     unknown: number;
     lost: number;
+    unavailable: number;
     contradicted: number;
   }[];
   blockers: Blocker[];

@@ -268,6 +268,23 @@ class ConsoleTest {
   }
 
   @Test
+  @Order(11)
+  @Tag("slow")
+  void aStatusWhoseCountFailedDoesNotReadAsNobodyToChase() {
+    Page page = chromium.newPage(1280, 720);
+    page.route(
+        "**/v1/cluster*",
+        route -> {
+          String status = route.fetch().text().replace("\"unavailable\":0", "\"unavailable\":5");
+          route.fulfill(new Route.FulfillOptions().setBody(status));
+        });
+    signIn(page, "list=chase");
+    assertThat(page.locator("#feed")).containsText("Live");
+    assertThat(page.locator("#list")).containsText("Unavailable");
+    assertThat(page.locator("#list")).not().containsText("Nobody");
+  }
+
+  @Test
   @Order(12)
   @Tag("slow")
   void aHalfTypedNoteSurvivesAMissionChange() throws Exception {

@@ -39,6 +39,10 @@ bytes for the log's 10, and a restart in that jam would turn all of them into do
 - That an `off` always covers a restart. If the disk fails on the robot's return, the last stored event is still the `off`.
   A file that exists from an `off` until a write fails tells the two apart, since a full disk still lets it be deleted. What
   remains is a power cut within the one sync after the first event that follows an `off`.
+- That a run which never had the cluster's time leaves only its own actions in doubt. Seed 44 of `RobotFaultsPropertyTest` lost
+  a picture there, and the gap in the numbers was dated by the wrong clock too. All of that time is now blind.
+- That the quickest of four pongs is good enough. In seed 974 all four had sat out one jam, and a picture was dated 49 s late.
+  Round trips that overlap now count as one.
 - That a line with no time happens when it is read. After the agent itself is stopped for 5 s, a pipe's worth arrives at once.
 - That a fix from before `starts` could be the anchor of reach. Limits are not checked before `starts`, so a Clear would have
   rested on a speed that nobody promised. It anchors only doubt.

@@ -89,14 +89,13 @@ final class Feeds {
     return receipt;
   }
 
-  /** These may have gone unrecorded before the library began to listen. */
-  void doubtBeforeStart(Concerns concerns) {
+  /** Anything may have gone unrecorded before the library began to listen. */
+  void doubtBeforeStart() {
     heard = true;
     long fromMs = recorder.vouchedMs();
     long untilMs = Math.min(startMs, clockMs.getAsLong());
     if (fromMs < untilMs) {
-      doubt(
-          Event.blind(fromMs, 0, 0, untilMs, missedStart(true, fromMs) ? Concerns.ALL : concerns));
+      doubt(Event.blind(fromMs, 0, 0, untilMs));
     }
   }
 

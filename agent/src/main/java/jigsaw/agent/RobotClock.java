@@ -3,6 +3,7 @@ package jigsaw.agent;
 import jigsaw.agent.link.Alarm;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time on a robot: a steady clock, which never steps, and an offset that pongs keep
@@ -16,10 +17,10 @@ final class RobotClock {
   /** Two clocks that are read one after the other differ a little. */
   private static final long READING_MS = 20;
 
-  /** A first round trip that is slower than this is tried again, a few times. */
+  /** While the time is in question, a round trip that is slower than this is tried again. */
   private static final long QUICK_MS = 120;
 
-  private static final int FIRST_TRIES = 4;
+  private static final int TRIES = 4;
 
   /** A node's own clock may leap and come back, so a leap of the cluster's must last this long. */
   private static final long CONFIRM_MS = 4000;
@@ -37,6 +38,10 @@ final class RobotClock {
 
     long missMs(long offsetMs) {
       return Math.abs(Math.clamp(offsetMs, leastMs, mostMs) - offsetMs);
+    }
+
+    boolean overlaps(Sample other) {
+      return leastMs <= other.mostMs && other.leastMs <= mostMs;
     }
 
     long bestMs(long guessMs) {
@@ -59,7 +64,9 @@ final class RobotClock {
   private long freshUntilMs;
   private boolean sure;
   private int tries;
-  private Sample quickest = new Sample(0, Long.MAX_VALUE);
+  private boolean everSure;
+  private long triedMs = NEVER;
+  private @Nullable Sample quickest;
   private long systemGapMs;
   private boolean systemLeapt;
   private long disputedSinceMs = NEVER;
@@ -111,10 +118,16 @@ final class RobotClock {
   Reading sample(long clusterMs, long roundTripMs) {
     long leastMs = clusterMs - steadyMs();
     Sample sample = new Sample(leastMs - 1, leastMs + roundTripMs + 1);
-    if (tries < FIRST_TRIES) {
-      quickest = sample.widthMs() < quickest.widthMs() ? sample : quickest;
-      tries = roundTripMs <= QUICK_MS ? FIRST_TRIES : tries + 1;
-      return tries < FIRST_TRIES ? Reading.UNSURE : settle(quickest.bestMs(0), Reading.SURE);
+    boolean agrees = isSure() && sample.missMs(offsetMs) <= toleranceMs;
+    if (!agrees) {
+      sure = false;
+      sample = quickestWith(sample, roundTripMs);
+      if (sample.widthMs() > QUICK_MS && tries < TRIES) {
+        return Reading.UNSURE;
+      }
+    }
+    if (!everSure) {
+      return settle(sample.bestMs(0), Reading.SURE);
     }
     if (sample.missMs(offsetMs) <= toleranceMs) {
       // In small steps, so that no line falls behind the one before it.
@@ -123,7 +136,6 @@ final class RobotClock {
       freshUntilMs = sample.missMs(offsetMs) == 0 ? freshUntilMs : NEVER;
       return Reading.SURE;
     }
-    sure = false;
     long systemOffsetMs = -steadyMinusSystemMs();
     if (systemLeapt && sample.missMs(systemOffsetMs) == 0) {
       return settle(systemOffsetMs, Reading.SURE);
@@ -134,7 +146,20 @@ final class RobotClock {
         : settle(sample.bestMs(systemOffsetMs), Reading.STEPPED);
   }
 
+  /** Pings that sat out a jam are all answered at once, so trips that overlap are one try. */
+  private Sample quickestWith(Sample sample, long roundTripMs) {
+    tries += steadyMs() - roundTripMs >= triedMs ? 1 : 0;
+    triedMs = steadyMs();
+    if (quickest == null || sample.widthMs() <= quickest.widthMs() || !sample.overlaps(quickest)) {
+      quickest = sample;
+    }
+    return quickest;
+  }
+
   private Reading settle(long newOffsetMs, Reading reading) {
+    everSure = true;
+    quickest = null;
+    tries = 0;
     offsetMs = newOffsetMs;
     sure = true;
     freshUntilMs = steadyMs() + FRESH_MS;

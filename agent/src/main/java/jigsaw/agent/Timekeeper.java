@@ -1,12 +1,9 @@
 package jigsaw.agent;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.log.Concerns;
 import jigsaw.host.Loop;
 
 /**
@@ -160,29 +157,21 @@ final class Timekeeper {
   }
 
   /**
-   * Their clock is taken to have been as wrong as this run's. That may not be so, and whatever they
-   * report is therefore in doubt for all the time in which it can have happened.
+   * Their clock is taken to have been as wrong as this run's. That may not be so, and then even
+   * their numbers do not show when something was lost. So all that time is in doubt.
    */
   private void releaseEarlier(ByteReader in, long startMs) {
     if (in.remaining() == 0) {
       return;
     }
     long fromMs = recorder.vouchedMs();
-    Concerns unsure = Concerns.POSITION;
-    List<Line> possible = new ArrayList<>();
+    feeds.doubtBeforeStart();
     while (in.remaining() > 0) {
       Line line = Line.read(in).shifted(clock.offsetMs());
-      if (!line.isNumbered() && line.kind() == Line.Kind.END) {
-        continue;
-      }
-      // Without numbers, nothing shows what happened between those runs either.
-      unsure = unsure.and(line.isNumbered() ? Concerns.of(line.event()) : Concerns.ALL);
       if (line.timeMs() >= fromMs && line.timeMs() <= startMs) {
-        possible.add(line);
+        feeds.take(line);
       }
     }
-    feeds.doubtBeforeStart(unsure);
-    possible.forEach(feeds::take);
     feeds.begin(startMs);
   }
 }

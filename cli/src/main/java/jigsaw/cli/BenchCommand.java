@@ -53,6 +53,18 @@ final class BenchCommand implements Callable<Integer> {
   private List<String> faults = new ArrayList<>();
 
   @Option(
+      names = "--node-round-trip",
+      paramLabel = "MS",
+      description = "Puts the nodes this far apart. Agents and the reader stay near all of them.")
+  private int nodeRoundTripMs;
+
+  @Option(
+      names = "--quick",
+      description =
+          "Start sooner, and read back the stored events of only one agent in 20. Every verdict is still judged.")
+  private boolean quick;
+
+  @Option(
       names = "--overload",
       description = "The load is beyond the cluster: Violations may be late, but nothing else.")
   private boolean overload;
@@ -191,14 +203,19 @@ final class BenchCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--portion and --reader need --cluster, and --portion takes neither --reader nor --json");
       }
+      if (nodeRoundTripMs < 0) {
+        throw new IllegalArgumentException("--node-round-trip must not be negative");
+      }
       workload = workloadFile == null ? workload : Workload.read(workloadFile);
       return new BenchOptions(
           workload,
-          lead == null ? 20_000 + 2L * workload.agents() : Durations.parse(lead),
+          lead != null ? Durations.parse(lead) : (quick ? 10_000 : 20_000) + 2L * workload.agents(),
           nodes,
           basePort,
           processes,
           faults.stream().map(fault -> NodeFault.parse(fault, nodes)).toList(),
+          Math.ceilDiv(nodeRoundTripMs, 2),
+          quick,
           overload,
           console,
           jvmOptions,

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import jigsaw.client.NodeFolder;
 import jigsaw.server.JsonLogs;
 import jigsaw.server.NodeProcess;
+import jigsaw.swarm.bench.FaultyClock;
 import jigsaw.swarm.bench.FaultyHost;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +33,7 @@ final class NodeCommand implements Callable<Integer> {
       JsonLogs.select();
     }
     try {
-      NodeProcess.run(NodeFolder.open(dir), FaultyHost::ifAskedFor);
+      NodeProcess.run(NodeFolder.open(dir), FaultyClock.ifAskedFor(), FaultyHost::ifAskedFor);
       return 0;
     } catch (IOException | RuntimeException e) {
       if (!mayPass(e)) {

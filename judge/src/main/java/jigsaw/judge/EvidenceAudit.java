@@ -19,6 +19,7 @@ public final class EvidenceAudit {
   private static final class Account {
     final BitSet acknowledged = new BitSet();
     final BitSet stored = new BitSet();
+    volatile boolean readBack = true;
   }
 
   private final Trace trace;
@@ -67,6 +68,11 @@ public final class EvidenceAudit {
     }
   }
 
+  /** Nobody asks for this agent's stored events, so only its acknowledgements are audited. */
+  public void notReadBack(int agent) {
+    accounts.get(agent).readBack = false;
+  }
+
   /** Closes the audit, and returns the findings so far. */
   public Findings finish(Arrivals latest) {
     if (accounts.stream().allMatch(account -> account.acknowledged.isEmpty())) {
@@ -81,7 +87,7 @@ public final class EvidenceAudit {
     AgentLog log = trace.log(agent);
     for (int seq = 1; seq <= log.size(); seq++) {
       if (account.acknowledged.get(seq)) {
-        if (!account.stored.get(seq)) {
+        if (account.readBack && !account.stored.get(seq)) {
           report(Fault.EVENT_LOST, agent, seq, "acknowledged but not stored");
         }
       } else if (latest.eventMs(agent, seq, log.timeMs(seq)) != Arrivals.NEVER) {

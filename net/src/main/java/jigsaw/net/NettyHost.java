@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
@@ -25,7 +26,7 @@ public final class NettyHost implements Host, AutoCloseable {
   private final Path dataFolder;
   private final Consumer<Throwable> onFailure;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
-  private final WallClock clock = new WallClock(System::currentTimeMillis, System::nanoTime);
+  private final WallClock clock;
   private final NameLookups names;
   private final SecureRandom seeds = new SecureRandom();
 
@@ -34,12 +35,26 @@ public final class NettyHost implements Host, AutoCloseable {
     this(dataFolder, NettyHost::halt);
   }
 
+  /** The same, with another reading of the machine's clock. */
+  public static NettyHost withClock(Path dataFolder, LongSupplier machineMs) {
+    return new NettyHost(dataFolder, NettyHost::halt, InetAddress::getByName, machineMs);
+  }
+
   /** For a program that must outlive such a failure. It must stop using the host. */
   public NettyHost(Path dataFolder, Consumer<Throwable> onFailure) {
     this(dataFolder, onFailure, InetAddress::getByName);
   }
 
   NettyHost(Path dataFolder, Consumer<Throwable> onFailure, NameLookups.Resolver resolver) {
+    this(dataFolder, onFailure, resolver, System::currentTimeMillis);
+  }
+
+  private NettyHost(
+      Path dataFolder,
+      Consumer<Throwable> onFailure,
+      NameLookups.Resolver resolver,
+      LongSupplier machineMs) {
+    this.clock = new WallClock(machineMs, System::nanoTime);
     this.names = new NameLookups(resolver);
     this.dataFolder = dataFolder;
     this.onFailure = onFailure;

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.NodeLock;
@@ -79,11 +80,11 @@ public final class NodeProcess {
    *
    * @param wrap gives the host that the node's roles see
    */
-  public static void run(NodeFolder folder, UnaryOperator<Host> wrap)
+  public static void run(NodeFolder folder, LongSupplier machineMs, UnaryOperator<Host> wrap)
       throws IOException, InterruptedException {
     try (NodeLock _ = NodeLock.acquire(folder);
         NodeLock _ = NodeLock.acquireData(folder);
-        NettyHost host = new NettyHost(folder.data())) {
+        NettyHost host = NettyHost.withClock(folder.data(), machineMs)) {
       LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
       new NodeProcess(folder, host, wrap.apply(host)).serve();
     } catch (ForeignDataException e) {

@@ -184,6 +184,9 @@ final class Intake {
       stripe.count(Counters.Name.PRESSING_BATCHES_FROM_AGENTS, pressing ? 1 : 0);
       stripe.count(Counters.Name.EVENTS_FROM_AGENTS, batch.events().size());
       RangeSet durable = session.agent.durable.events();
+      if (durable.intersects(batch.firstSeq(), batch.lastSeq())) {
+        stripe.count(Counters.Name.DUPLICATE_BATCHES_FROM_AGENTS, 1);
+      }
       if (durable.rangeCount() >= MOST_RANGES
           && !durable.intersects(batch.firstSeq() - 1, batch.lastSeq() + 1)) {
         noteProblem(Problem.Cause.MALFORMED, "its log has " + MOST_RANGES + " holes");

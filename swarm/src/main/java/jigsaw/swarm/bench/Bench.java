@@ -69,7 +69,9 @@ public final class Bench {
         Bench bench = new Bench(options, leadMs, scratch, progress);
         bench.nodes.up();
         long leftMs = bench.workload.liveFromMs() - System.currentTimeMillis();
-        if (options.remote() != null || options.backDated() || leftMs >= options.leadMs() / 3) {
+        if (options.remote() != null
+            || options.backDated()
+            || leftMs >= options.leadMs() / (options.quick() ? 2 : 3)) {
           return bench.run();
         }
         // Nothing has been played yet, and agents that start late would spoil every wait.
@@ -111,7 +113,7 @@ public final class Bench {
       Testbed.Faults faults = nodes.faults();
       problems.addAll(faults.problems());
       problems.addAll(played.report.problems());
-      NodeCounters counters = NodeCounters.read(operator.client());
+      NodeCounters counters = faults.ofTheDead().then(NodeCounters.read(operator.client()));
       ReportedBytes reported = ReportedBytes.between(played.beforeLive, counters);
       progress.accept(
           "into the mission tier with the lead-in, "
@@ -129,6 +131,7 @@ public final class Bench {
           played.usage,
           nodes.finish(),
           reported.share(),
+          Churn.of(played.beforeLive, counters, played.report.events()),
           inquest.judgement(),
           inquest.uptake(),
           problems);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param workload its start is replaced by one that lies {@code leadMs} or a little more ahead
  * @param basePort 0 picks free ports
  * @param processes for the agents; 0 is the player's default
+ * @param peerDelayMs one way, between each two nodes
+ * @param quick only a sample of the agents' stored events is read back
  * @param overload the load is meant to be beyond the cluster, so promise 4 does not apply
  * @param console a console is open on each node, and a webhook takes every alert
  * @param nodeCpus a list of cores for each node, as taskset takes it, or none
@@ -25,6 +27,8 @@ public record BenchOptions(
     int basePort,
     int processes,
     List<NodeFault> faults,
+    int peerDelayMs,
+    boolean quick,
     boolean overload,
     boolean console,
     List<String> jvmOptions,
@@ -57,11 +61,13 @@ public record BenchOptions(
       }
     }
     if (remote != null
-        && (console || !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
+        && (console
+            || peerDelayMs > 0
+            || !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
       throw new InputException(
           "--cluster",
           0,
-          "--fault, --console, --jvm-option and --node-cpus need the benchmark's own nodes");
+          "--fault, --console, --node-round-trip, --jvm-option and --node-cpus need the benchmark's own nodes");
     }
     if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
       throw new InputException(

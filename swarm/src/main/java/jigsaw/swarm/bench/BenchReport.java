@@ -18,10 +18,27 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A run's figures beside their targets, with the headline figures last. */
 public final class BenchReport {
-  /** Agents that play their lines later than this add visibly to a wait whose target is 25 ms. */
+  /** Agents that play their lines later than this add visibly to a wait whose target is 12 ms. */
   private static final double GENERATOR_LATE_MS = 5;
 
   private static final int COPIES = 3;
+
+  private static final List<String> SUMMARY =
+      List.of(
+          "live_p99_ms",
+          "live_p50_ms",
+          "cluster_cores",
+          "fault_worst_ms",
+          "replay_live_p99_ms",
+          "late_violation_ms",
+          "replay_late_ms",
+          "decided_percent",
+          "duplicate_events",
+          "duplicate_batches",
+          "handshakes",
+          "elections",
+          "generator_cores",
+          "generator_late_p99_ms");
 
   private final BenchResult result;
   private final Waits waits;
@@ -41,6 +58,22 @@ public final class BenchReport {
     if (!result.play().equals(PlayReport.NONE)) {
       addUptake(result.uptake(), timing);
     }
+    add(
+        "duplicate_events",
+        "events that the nodes received again",
+        result.churn().duplicateEvents(),
+        "");
+    add(
+        "duplicate_batches",
+        "batches with events that were durable already",
+        result.churn().duplicateBatches(),
+        "");
+    add(
+        "handshakes",
+        "agents' handshakes in the live part",
+        (double) result.play().handshakes(),
+        "");
+    add("elections", "elections in the live part", result.churn().elections(), "");
     add("generator_cores", "CPU of the agents, proxy and reader, cores", usage.swarmCores(), "");
     add(
         "generator_late_p99_ms",
@@ -52,17 +85,17 @@ public final class BenchReport {
         "disk_bytes_per_event",
         "disk for each event and copy, bytes",
         result.diskBytes() < 0 ? Double.NaN : (double) result.diskBytes() / events / COPIES,
-        "16");
+        "8");
     add(
         "radio_bytes_per_event",
         "radio bytes for each event, both ways",
         (double) (result.play().sentBytes() + result.play().receivedBytes()) / events,
-        "30");
+        "20");
     add(
         "mission_tier_percent",
         "bytes into the mission tier, % of those from agents",
         100 * result.reportedShare(),
-        "2");
+        "8");
     add(
         "node_memory_mib",
         "peak memory of a node, MiB",
@@ -82,33 +115,43 @@ public final class BenchReport {
         "decided_percent",
         "decided within 2 s, % of the ideal's " + timing.decidable(),
         100.0 * (double) timing.decided() / (double) timing.decidable(),
-        "99");
+        "99.5");
     add(
         "replay_live_p99_ms",
         "live wait during the replay, p99, ms",
         worst(waits.duringReplay, Spread::p99Ms),
         "twice the normal");
-    add("cluster_cores", "CPU of the whole cluster, cores", usage.clusterCores(), "2");
+    add("cluster_cores", "CPU of the whole cluster, cores", usage.clusterCores(), "0.9");
     add(
         "replay_late_ms",
         "late wait after the replay, worst, ms",
         worst(waits.blockedByReplay, Spread::worstMs),
-        "2000; a region 10000");
+        "300; a region 2500");
     add(
         "fault_p99_ms",
         "live wait after a fault, p99, ms",
         worst(waits.afterFaults, Spread::p99Ms),
-        "500");
+        "");
     add(
         "fault_worst_ms",
         "live wait after a fault, worst, ms",
         worst(waits.afterFaults, Spread::worstMs),
-        "1000");
+        "300");
+    add(
+        "late_violation_ms",
+        "late wait of a Violation, any jam, worst, ms",
+        waits.late.getFirst().worstMs(),
+        "150");
+    add(
+        "live_p50_ms",
+        "live wait, median of the worst rule, ms",
+        worst(waits.live, Spread::p50Ms),
+        "4");
     add(
         "live_p99_ms",
         "live wait, p99 of the worst rule, ms",
         worst(waits.live, Spread::p99Ms),
-        "25");
+        "12");
     if (workload.preset() == Preset.LONG) {
       figures.removeIf(
           figure -> !figure.key().contains("bytes") && !figure.key().contains("memory"));
@@ -184,7 +227,19 @@ public final class BenchReport {
         result.passed()
             ? "The judge passed the run."
             : "The run FAILED, so its figures do not count.");
+    lines.add(summary());
     return lines;
+  }
+
+  /** One line of {@code key=value}, with the keys of {@link #json}. */
+  private String summary() {
+    StringBuilder line = new StringBuilder("SUMMARY passed=" + result.passed());
+    for (String key : SUMMARY) {
+      figures.stream()
+          .filter(figure -> figure.key.equals(key))
+          .forEach(figure -> line.append(' ').append(key).append('=').append(number(figure.value)));
+    }
+    return line.toString();
   }
 
   public String json() {
@@ -256,7 +311,8 @@ public final class BenchReport {
 
   private static String number(double value) {
     return Double.isFinite(value)
-        ? String.format(Locale.ROOT, value < 10 ? "%.2f" : "%.1f", value)
+        ? String.format(
+            Locale.ROOT, value == Math.rint(value) ? "%.0f" : value < 10 ? "%.2f" : "%.1f", value)
         : "-";
   }
 }

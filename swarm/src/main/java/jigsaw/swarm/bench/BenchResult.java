@@ -22,6 +22,7 @@ public record BenchResult(
     Usage usage,
     long diskBytes,
     double reportedShare,
+    Churn churn,
     Judgement judgement,
     Uptake uptake,
     List<String> problems) {

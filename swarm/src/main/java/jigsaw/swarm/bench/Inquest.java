@@ -24,6 +24,7 @@ import jigsaw.swarm.play.Portion;
  */
 record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
   private static final long STARVED_MS = 10_000;
+  private static final Portion READ_BACK_IF_QUICK = Portion.parse("1/20");
 
   /** Reads back all verdicts and evidence, and compares them with the scenario. */
   static Inquest hold(
@@ -46,7 +47,12 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
         options.onlyReads()
             ? null
             : StoredEvidence.audit(
-                truth, Portion.WHOLE, acks, uptake::acknowledged, operator.client(), progress);
+                truth,
+                options.quick() ? READ_BACK_IF_QUICK : Portion.WHOLE,
+                acks,
+                uptake::acknowledged,
+                operator.client(),
+                progress);
     // Uptake is counted over the live part, which a back-dated run lacks.
     if (audit != null
         && !options.backDated()

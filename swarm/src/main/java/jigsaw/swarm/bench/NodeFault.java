@@ -36,6 +36,8 @@ public record NodeFault(Kind kind, List<Integer> nodes, long afterMs, long lasts
     SLOW_DISK,
     LOW_DISK,
     FULL_DISK,
+    FAST_CLOCK,
+    SLOW_CLOCK,
     CORRUPT_EVIDENCE,
     CORRUPT_CHECKPOINT,
     CORRUPT_LEDGER,
@@ -48,6 +50,19 @@ public record NodeFault(Kind kind, List<Integer> nodes, long afterMs, long lasts
 
     boolean needsPeerLinks() {
       return this == CUT || this == MUTE || this == DEAF || this == REGION;
+    }
+
+    boolean needsFaultyClock() {
+      return this == FAST_CLOCK || this == SLOW_CLOCK;
+    }
+
+    /** Whether the nodes die when it begins, and their counters with them. */
+    boolean kills() {
+      return switch (this) {
+        case KILL, EMPTY, OLD, DEAD, FULL_DISK -> true;
+        case CORRUPT_EVIDENCE, CORRUPT_CHECKPOINT, CORRUPT_LEDGER, CORRUPT_RAFT -> true;
+        default -> false;
+      };
     }
 
     boolean needsFaultyDisk() {

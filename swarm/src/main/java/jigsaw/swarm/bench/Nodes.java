@@ -22,7 +22,7 @@ final class Nodes implements Testbed {
   Nodes(LocalCluster cluster, BenchOptions options, Consumer<String> progress) {
     this.cluster = cluster;
     this.options = options;
-    saboteur = new Saboteur(this, progress);
+    saboteur = new Saboteur(this, options.peerDelayMs(), progress);
   }
 
   @Override

@@ -17,6 +17,17 @@ final class PeerLinks implements AutoCloseable {
   private final List<Cable> cables = new ArrayList<>();
   private final List<BiPredicate<Integer, Integer>> blocks = new ArrayList<>();
 
+  private final int delayMs;
+
+  /** The delay is one way. */
+  PeerLinks(int delayMs) {
+    this.delayMs = delayMs;
+  }
+
+  boolean delays() {
+    return delayMs > 0;
+  }
+
   /** Lays the cables on which one node calls the others, and returns its settings for them. */
   synchronized List<String> layFrom(int caller, List<Placement.Node> nodes) {
     FaultProxy proxy = new FaultProxy(caller);
@@ -35,6 +46,7 @@ final class PeerLinks implements AutoCloseable {
                     node.name(), entrance.getAddress().getHostAddress(), entrance.getPort()));
       }
     }
+    apply();
     return settings;
   }
 
@@ -59,7 +71,7 @@ final class PeerLinks implements AutoCloseable {
     for (Cable cable : cables) {
       boolean outward = passes(cable.caller, cable.called);
       boolean inward = passes(cable.called, cable.caller);
-      cable.link.set(new Conditions(outward, inward, 0, 0, 0, 0)).join();
+      cable.link.set(new Conditions(outward, inward, delayMs, 0, 0, 0)).join();
     }
   }
 

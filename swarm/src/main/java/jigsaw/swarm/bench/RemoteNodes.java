@@ -106,7 +106,7 @@ final class RemoteNodes implements Testbed {
 
   @Override
   public Faults faults() {
-    return new Faults(moments(), lapses(), List.of(), List.of());
+    return new Faults(moments(), lapses(), List.of(), List.of(), NodeCounters.NONE);
   }
 
   private List<Moment> moments() {

@@ -19,6 +19,9 @@ final class Saboteur implements AutoCloseable {
 
   private static final String DISK_FAULTS = "disk-faults";
 
+  private static final String CLOCK_FAULTS = "clock-faults";
+  private static final long CLOCK_ERROR_MS = 10_000;
+
   private interface Undo {
     void run() throws IOException, InterruptedException;
   }
@@ -29,13 +32,16 @@ final class Saboteur implements AutoCloseable {
 
   private final Nodes nodes;
   private final Consumer<String> progress;
-  private final PeerLinks links = new PeerLinks();
+  private final PeerLinks links;
   private final List<Moment> moments = Collections.synchronizedList(new ArrayList<>());
   private final List<Run.Lapse> lapses = Collections.synchronizedList(new ArrayList<>());
   private final List<RegionCut> regionCuts = Collections.synchronizedList(new ArrayList<>());
   private final List<String> problems = Collections.synchronizedList(new ArrayList<>());
 
-  Saboteur(Nodes nodes, Consumer<String> progress) {
+  private NodeCounters ofTheDead = NodeCounters.NONE;
+
+  Saboteur(Nodes nodes, int peerDelayMs, Consumer<String> progress) {
+    links = new PeerLinks(peerDelayMs);
     this.nodes = nodes;
     this.progress = progress;
   }
@@ -46,13 +52,18 @@ final class Saboteur implements AutoCloseable {
     for (int node = 0; node < placed.size(); node++) {
       NodeFolder folder = nodes.folder().node(node);
       List<String> settings = new ArrayList<>();
-      if (faults.stream().anyMatch(fault -> fault.kind().needsPeerLinks())) {
+      if (links.delays() || faults.stream().anyMatch(fault -> fault.kind().needsPeerLinks())) {
         settings.addAll(links.layFrom(node, placed));
       }
       faults.stream()
           .filter(fault -> fault.kind() == NodeFault.Kind.DEAD)
           .forEach(fault -> settings.add("replace_after_s=" + Math.ceilDiv(fault.lastsMs(), 1000)));
       Files.write(folder.settingsFile(), settings, StandardOpenOption.APPEND);
+      if (faults.stream().anyMatch(fault -> fault.kind().needsFaultyClock())) {
+        setClock(node, 0);
+        String option = "-D" + FaultyClock.PROPERTY + "=" + CLOCK_FAULTS;
+        Files.write(folder.jvmOptions(), List.of(option), StandardOpenOption.APPEND);
+      }
       if (faults.stream().anyMatch(fault -> fault.kind().needsFaultyDisk())) {
         setDisk(node, FaultyHost.State.HEALTHY);
         String option = "-D" + FaultyHost.PROPERTY + "=" + DISK_FAULTS;
@@ -65,6 +76,9 @@ final class Saboteur implements AutoCloseable {
   void inflict(NodeFault fault, long liveFromMs, Operator operator)
       throws IOException, InterruptedException {
     Clock.sleepUntil(liveFromMs + fault.afterMs());
+    if (fault.kind().kills()) {
+      remember(NodeCounters.read(operator.client(), fault.nodes()));
+    }
     long fromMs = note(fault.label());
     Undo undo = begin(fault, operator);
     Clock.sleepUntil(liveFromMs + fault.afterMs() + fault.lastsMs());
@@ -78,9 +92,13 @@ final class Saboteur implements AutoCloseable {
     }
   }
 
-  Testbed.Faults record() {
+  synchronized Testbed.Faults record() {
     return new Testbed.Faults(
-        List.copyOf(moments), List.copyOf(lapses), List.copyOf(regionCuts), List.copyOf(problems));
+        List.copyOf(moments),
+        List.copyOf(lapses),
+        List.copyOf(regionCuts),
+        List.copyOf(problems),
+        ofTheDead);
   }
 
   @Override
@@ -118,6 +136,8 @@ final class Saboteur implements AutoCloseable {
       case DEAF -> links.block((from, to) -> !hit.contains(from) && hit.contains(to))::run;
       case SLOW_DISK -> withDisks(hit, FaultyHost.State.SLOW);
       case LOW_DISK -> withDisks(hit, FaultyHost.State.LOW);
+      case FAST_CLOCK -> withClocks(hit, CLOCK_ERROR_MS);
+      case SLOW_CLOCK -> withClocks(hit, -CLOCK_ERROR_MS);
       case FULL_DISK -> {
         Undo freeSpace = withDisks(hit, FaultyHost.State.FULL);
         // A node that cannot write halts, and its supervisor starts it again.
@@ -141,6 +161,20 @@ final class Saboteur implements AutoCloseable {
       throws IOException, InterruptedException {
     each(hit, node -> setDisk(node, state));
     return () -> each(hit, node -> setDisk(node, FaultyHost.State.HEALTHY));
+  }
+
+  private Undo withClocks(List<Integer> hit, long aheadMs)
+      throws IOException, InterruptedException {
+    each(hit, node -> setClock(node, aheadMs));
+    return () -> each(hit, node -> setClock(node, 0));
+  }
+
+  private void setClock(int node, long aheadMs) throws IOException {
+    FaultyClock.set(nodes.folder().node(node).path().resolve(CLOCK_FAULTS), aheadMs);
+  }
+
+  private synchronized void remember(NodeCounters counters) {
+    ofTheDead = ofTheDead.then(counters);
   }
 
   private void setDisk(int node, FaultyHost.State state) throws IOException {

@@ -40,8 +40,10 @@ final class StoredEvidence {
       ClusterClient client,
       Consumer<String> progress)
       throws IOException {
-    progress.accept("reading back %,d stored events".formatted(truth.trace().eventCount()));
     Mission mission = truth.trace().mission();
+    progress.accept(
+        "reading back the stored events of %,d agents"
+            .formatted(portion.sizeIn(mission.agents().size())));
     EvidenceAudit audit = new EvidenceAudit(truth.trace(), truth.links().earliest());
     Roster roster = new Roster(mission);
     try (Stream<String> lines = Files.lines(acks)) {
@@ -55,6 +57,9 @@ final class StoredEvidence {
                 listener.acknowledged(agent, ack.first(), ack.last(), ack.atMs());
               });
     }
+    IntStream.range(0, mission.agents().size())
+        .filter(agent -> !portion.holds(agent))
+        .forEach(audit::notReadBack);
     ClusterClient latest = client.refreshed();
     IntStream.range(0, mission.agents().size())
         .parallel()

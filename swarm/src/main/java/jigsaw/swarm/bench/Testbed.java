@@ -12,12 +12,14 @@ interface Testbed {
    *
    * @param lapses the spans in which that suspends promise 4
    * @param problems what was seen to go wrong meanwhile
+   * @param ofTheDead the last counters of the nodes that were killed
    */
   record Faults(
       List<Moment> moments,
       List<Run.Lapse> lapses,
       List<RegionCut> regionCuts,
-      List<String> problems) {}
+      List<String> problems,
+      NodeCounters ofTheDead) {}
 
   ClusterFolder folder();
 

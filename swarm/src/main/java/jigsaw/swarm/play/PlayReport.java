@@ -11,6 +11,7 @@ import java.util.Locale;
  *     with the present; lateness is theirs
  * @param cpuSeconds of the agents' processes, with their proxies and generators
  * @param sentBytes by the agents, TLS and handshakes included
+ * @param handshakes connections that the agents opened from the start of the live part
  * @param problems the first few things that the cluster rejected
  */
 public record PlayReport(
@@ -24,11 +25,12 @@ public record PlayReport(
     double cpuSeconds,
     long sentBytes,
     long receivedBytes,
+    long handshakes,
     List<String> problems) {
 
   /** Of a machine that played nothing. */
   public static final PlayReport NONE =
-      new PlayReport(0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, 0, 0, 0, List.of());
+      new PlayReport(0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, 0, 0, 0, 0, List.of());
 
   /** Events that the cluster will never acknowledge. */
   public long rejected() {

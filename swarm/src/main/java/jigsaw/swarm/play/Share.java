@@ -58,6 +58,7 @@ final class Share implements GroupListener {
   private final Cast cast;
   private int neverReachedS;
   private int outOfTouchS;
+  private long connectionsBeforeLive;
 
   Share(Stage stage, int index) {
     this.stage = stage;
@@ -105,6 +106,8 @@ final class Share implements GroupListener {
     cast.loop().execute(() -> cast.group().start(1000L * run.layout().agents() / CONNECTS_PER_S));
     CompletableFuture<Void> finished = player.start();
     cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
+    long untilLiveMicros = Math.max(0, run.liveFromMs() * 1000 - TraceClock.realMicros());
+    cast.loop().schedule(untilLiveMicros, () -> connectionsBeforeLive = connections());
     return finished.thenApplyAsync(_ -> finalTally(), cast.loop());
   }
 
@@ -130,9 +133,7 @@ final class Share implements GroupListener {
   private void watch(Player player, CompletableFuture<Void> finished) {
     List<Unit> inTouch = cast.units().values().stream().filter(Unit::inTouch).toList();
     long linked = inTouch.stream().filter(unit -> unit.agent().linkCount() > 0).count();
-    boolean neverReached =
-        !inTouch.isEmpty()
-            && cast.units().values().stream().noneMatch(unit -> unit.link().hasReachedTarget());
+    boolean neverReached = !inTouch.isEmpty() && connections() == 0;
     List<Unit> awaited =
         player.waiting()
             ? inTouch.stream().filter(unit -> !unit.agent().allAnswered()).toList()
@@ -165,7 +166,12 @@ final class Share implements GroupListener {
       tally.sentBytes += unit.link().outwardBytes();
       tally.receivedBytes += unit.link().inwardBytes();
     }
+    tally.handshakes = connections() - connectionsBeforeLive;
     return tally.encode();
+  }
+
+  private long connections() {
+    return cast.units().values().stream().mapToLong(unit -> unit.link().connections()).sum();
   }
 
   private InetSocketAddress resolved(int node) {

@@ -18,6 +18,7 @@ final class Tally {
   long cpuMs;
   long sentBytes;
   long receivedBytes;
+  long handshakes;
 
   byte[] encode() {
     ByteBuffer histogram = ByteBuffer.allocate(lateMicros.getNeededByteBufferCapacity());
@@ -30,6 +31,7 @@ final class Tally {
         .varint(cpuMs)
         .varint(sentBytes)
         .varint(receivedBytes)
+        .varint(handshakes)
         .blob(Arrays.copyOf(histogram.array(), length))
         .toBytes();
   }
@@ -43,6 +45,7 @@ final class Tally {
     cpuMs += in.varint();
     sentBytes += in.varint();
     receivedBytes += in.varint();
+    handshakes += in.varint();
     try {
       lateMicros.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(in.blob()), 0));
     } catch (DataFormatException e) {
@@ -62,6 +65,7 @@ final class Tally {
         cpuMs / 1e3,
         sentBytes,
         receivedBytes,
+        handshakes,
         List.copyOf(problems));
   }
 }

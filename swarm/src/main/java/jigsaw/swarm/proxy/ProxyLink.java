@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** One radio or cable: connections that share a state and a capacity. Any thread may use it. */
@@ -16,7 +17,7 @@ public final class ProxyLink {
   private final EventLoop loop;
   private final List<Relay> relays = new ArrayList<>();
   private volatile Conditions conditions = Conditions.UP;
-  private volatile boolean reachedTarget;
+  private final AtomicLong connections = new AtomicLong();
 
   ProxyLink(EventLoop loop, RandomGenerator random) {
     this.loop = loop;
@@ -58,9 +59,9 @@ public final class ProxyLink {
     return outward.heldBytes.get();
   }
 
-  /** Whether a target has ever accepted a connection of this link. */
-  public boolean hasReachedTarget() {
-    return reachedTarget;
+  /** How many connections of this link a target has accepted. */
+  public long connections() {
+    return connections.get();
   }
 
   void add(Channel caller, InetSocketAddress target) {
@@ -74,6 +75,6 @@ public final class ProxyLink {
   }
 
   void reachedTarget() {
-    reachedTarget = true;
+    connections.incrementAndGet();
   }
 }

@@ -118,7 +118,7 @@ class FaultProxyTest {
     caller.connect(proxy.listen(0, link, target));
 
     assertThat(caller.getInputStream().read()).isEqualTo(-1);
-    assertThat(link.hasReachedTarget()).isFalse();
+    assertThat(link.connections()).isZero();
   }
 
   private Socket connect() throws IOException {

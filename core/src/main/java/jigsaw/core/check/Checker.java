@@ -168,7 +168,7 @@ public final class Checker {
 
     @Override
     public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
-      logs.get(agent).scanEmits(batches);
+      logs.get(agent).scanEmits(fromMs, toMs, batches);
     }
   }
 }

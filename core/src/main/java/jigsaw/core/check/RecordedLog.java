@@ -1,9 +1,9 @@
 package jigsaw.core.check;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.DigestChain;
@@ -16,9 +16,14 @@ import jigsaw.core.log.Marker;
  * One agent's log as a trace gives it: numbered, marked, and kept as far back as inquiries look.
  */
 final class RecordedLog {
+  private static final long SPAN_MS = 10_000;
+
   private final int agent;
   private final DigestChain chain;
-  private final Deque<Event> emits = new ArrayDeque<>();
+
+  /** By the span of time that holds them. */
+  private final NavigableMap<Long, List<Event>> emits = new TreeMap<>();
+
   private List<Event> unfolded = new ArrayList<>();
   private long lastSeq;
 
@@ -39,7 +44,7 @@ final class RecordedLog {
       for (Event event : unfolded) {
         chain.add(event);
         if (event.type() == EventType.EMIT) {
-          emits.add(event);
+          emits.computeIfAbsent(event.timeMs() / SPAN_MS, _ -> new ArrayList<>()).add(event);
         }
       }
       fold.fold(new EventBatch(agent, unfolded));
@@ -49,13 +54,14 @@ final class RecordedLog {
         new Marker(agent, window, lastSeq, chain.close(), true, new byte[Marker.SIGNATURE_BYTES]));
   }
 
-  void scanEmits(Consumer<EventBatch> batches) {
-    emits.forEach(emit -> batches.accept(new EventBatch(agent, List.of(emit))));
+  void scanEmits(long fromMs, long toMs, Consumer<EventBatch> batches) {
+    for (List<Event> span :
+        emits.subMap(Math.min(fromMs, toMs) / SPAN_MS, Math.ceilDiv(toMs, SPAN_MS)).values()) {
+      span.forEach(emit -> batches.accept(new EventBatch(agent, List.of(emit))));
+    }
   }
 
   void forgetBefore(long timeMs) {
-    while (!emits.isEmpty() && emits.getFirst().timeMs() < timeMs) {
-      emits.removeFirst();
-    }
+    emits.headMap(timeMs / SPAN_MS).clear();
   }
 }

@@ -9,11 +9,11 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 
 /**
- * Finds one place's archived pages by window. Each sixteen entries of a level go to the archive as
+ * Finds one place's archived pages by window. Each eight entries of a level go to the archive as
  * one entry of the next, so memory grows with the logarithm of the pages and adding reads nothing.
  */
 final class PageIndex {
-  private static final int FAN_OUT = 16;
+  private static final int FAN_OUT = 8;
   private static final Entry ORIGIN = new Entry(0, 0, 0, 0);
 
   /** A page about the windows {@code [from, to)}, or above level 0 a list of entries. */

@@ -35,8 +35,8 @@ record SquadEvents(
     }
   }
 
-  /** False while a scan would miss events that await their repair. */
-  boolean isWhole() {
+  @Override
+  public boolean isWhole() {
     return members.stream().allMatch(agent -> source.holds(agent, of(agent)));
   }
 

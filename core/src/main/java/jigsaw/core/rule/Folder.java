@@ -67,6 +67,9 @@ public interface Folder {
   interface FoldedEvents {
     RangeSet of(int agent);
 
+    /** False while a scan would miss events that await their repair. */
+    boolean isWhole();
+
     /** At least the folded events with times in {@code [fromMs, toMs)}, each once. */
     void scan(long fromMs, long toMs, Consumer<EventBatch> batches);
   }

@@ -118,6 +118,7 @@ class AmendedMissionTest implements EventSource {
 
     deliver(unsent);
     seal(1, 0);
+    fold.catchUp(Integer.MAX_VALUE);
     decide(601);
     assertThat(at(RADIO, NEAR, 0).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(at(RADIO, NEAR, 0).evidence()).isEqualTo(Evidence.COMPLETE);

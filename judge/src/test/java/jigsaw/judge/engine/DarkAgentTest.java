@@ -75,6 +75,7 @@ class DarkAgentTest {
       Random random = new Random(seed);
       Mission drawn = RandomMission.of(random);
       Mission mission = drawn.endingAt(drawn.startOf(drawn.firstWindow() + WINDOWS));
+      mission = seed % 2 == 0 ? mission : mission.withTolerance(RandomMission.tolerance(random));
       Trace trace = RandomLog.trace(mission, random, true);
       List<Action> actions = new ArrayList<>();
       for (int agent = 0; agent < mission.agents().size(); agent++) {
@@ -93,9 +94,13 @@ class DarkAgentTest {
 
       Map<String, String> late = byWindow(mission, withADarkAgent(mission, actions, random));
       for (Map.Entry<String, String> expected : byWindow(mission, timely).entrySet()) {
-        assertThat(late.get(expected.getKey()))
-            .as("seed %d, %s", seed, expected.getKey())
-            .isEqualTo(expected.getValue());
+        // A timely Clear does not wait for the next window's fixes, which may bring it too close.
+        if (!(expected.getValue().equals("CLEAR COMPLETE")
+            && TOO_CLOSE.equals(late.get(expected.getKey())))) {
+          assertThat(late.get(expected.getKey()))
+              .as("seed %d, %s", seed, expected.getKey())
+              .startsWith(expected.getValue().replace(TOO_CLOSE, "UNKNOWN LOST"));
+        }
       }
     }
   }

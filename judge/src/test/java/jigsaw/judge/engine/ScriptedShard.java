@@ -44,6 +44,7 @@ final class ScriptedShard implements EventSource {
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Integer, List<Marker>> markers = new HashMap<>();
   private final Map<Integer, Base> bases = new HashMap<>();
+  private long scanned;
   private Rulebook rulebook;
   private List<SquadFold> folds;
   private Decider decider;
@@ -200,7 +201,16 @@ final class ScriptedShard implements EventSource {
     log(agent).stream()
         .filter(event -> fromMs <= event.timeMs() && event.timeMs() < toMs)
         .filter(event -> !expired.contains(event.seq()))
-        .forEach(event -> batches.accept(new EventBatch(agent, List.of(event))));
+        .forEach(
+            event -> {
+              scanned++;
+              batches.accept(new EventBatch(agent, List.of(event)));
+            });
+  }
+
+  /** How many events have been read back by their time. */
+  long scanned() {
+    return scanned;
   }
 
   @Override

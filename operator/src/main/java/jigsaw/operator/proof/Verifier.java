@@ -211,6 +211,7 @@ public final class Verifier implements EventSource {
     requireSigned(marker);
     SquadFold fold = foldOf(marker.agent());
     fold.fold(marker);
+    fold.catchUp(Integer.MAX_VALUE);
     if (fold.coverage(marker.agent()).markedEndMs() != mission.endOf(marker.window())) {
       throw new MalformedException(
           "the events of " + nameOf(marker.agent()) + " do not match this marker");

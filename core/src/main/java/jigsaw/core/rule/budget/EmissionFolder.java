@@ -1,7 +1,6 @@
 package jigsaw.core.rule.budget;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
@@ -33,6 +32,7 @@ final class EmissionFolder implements Folder {
   private final int squad;
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
+  private final Subtotals subtotals;
   private final List<Tallies.Tally> raised = new ArrayList<>();
   private final @Nullable NearEmissions near;
   private long latestSecond;
@@ -45,6 +45,7 @@ final class EmissionFolder implements Folder {
     this.squad = squad;
     this.sink = sink;
     this.near = rule.mission().tolerance().isNone() ? null : new NearEmissions(rule, squad, sink);
+    this.subtotals = new Subtotals(rule);
   }
 
   @Override
@@ -98,6 +99,7 @@ final class EmissionFolder implements Folder {
     if (near != null) {
       near.counted(agent, emit, tally);
     }
+    subtotals.invalidate(zone, tally.second);
     if (rule.isLarge(emit, zone)) {
       tally.large = Amounts.plus(tally.large, emit.value());
     }
@@ -116,23 +118,13 @@ final class EmissionFolder implements Folder {
     if (tallies.knowsEventsFrom(inquiry.fromMs() / 1000)) {
       return tallies.testify(inquiry, squad, folded);
     }
-    Tallies reread = new Tallies();
-    folded.scan(
-        inquiry.fromMs(),
-        inquiry.toMs(),
-        batch -> {
-          for (Event event : batch.events()) {
-            if (Arrays.binarySearch(rule.zonesOf(event), inquiry.place()) >= 0) {
-              reread.add(inquiry.place(), batch.agent(), event);
-            }
-          }
-        });
-    return reread.testify(inquiry, squad, folded);
+    return subtotals.testify(inquiry, squad, folded);
   }
 
   @Override
   public void skippedThrough(long timeMs) {
     tallies.forgetEventsBefore(timeMs / 1000 + 1);
+    subtotals.clear();
     wholeFromSecond = Math.max(wholeFromSecond, timeMs / 1000 + 1);
   }
 

@@ -50,6 +50,38 @@ final class Tallies {
       return used / 3;
     }
 
+    void add(int agent, Event emit) {
+      total = Amounts.plus(total, emit.value());
+      include(agent, emit.seq());
+    }
+
+    void addAll(Tally other) {
+      total = Amounts.plus(total, other.total);
+      for (int at = 0; at < other.used; at += 3) {
+        include((int) other.extents[at], other.extents[at + 1]);
+        include((int) other.extents[at], other.extents[at + 2]);
+      }
+    }
+
+    /** The total, with each agent's folded events from its first emit to its last. */
+    Testimony testimony(Inquiry inquiry, int squad, Folder.FoldedEvents folded) {
+      List<EventRange> events = new ArrayList<>();
+      for (int at = 0; at < used; at += 3) {
+        int agent = (int) extents[at];
+        RangeSet durable = folded.of(agent).within(extents[at + 1], extents[at + 2]);
+        for (int i = 0; i < durable.rangeCount(); i++) {
+          events.add(new EventRange(agent, durable.first(i), durable.last(i)));
+        }
+      }
+      return new Testimony(
+          inquiry.rule(),
+          inquiry.place(),
+          inquiry.window(),
+          squad,
+          total,
+          EventRange.joined(events));
+    }
+
     private void include(int agent, long seq) {
       int at = used - 3;
       while (at >= 0 && extents[at] != agent) {
@@ -89,34 +121,15 @@ final class Tallies {
     return Math.max(0, second) >= eventsFromSecond;
   }
 
-  /**
-   * The total that the inquiry asks for, with each agent's folded events from its first emit to its
-   * last.
-   */
   Testimony testify(Inquiry inquiry, int squad, Folder.FoldedEvents folded) {
-    long amount = 0;
-    Map<Integer, RangeSet> emits = new TreeMap<>();
-    for (Map.Entry<Long, Tally> entry :
-        tallies.subMap(key(inquiry.fromMs() / 1000, 0), key(inquiry.toMs() / 1000, 0)).entrySet()) {
-      if (entry.getValue().zone == inquiry.place()) {
-        Tally tally = entry.getValue();
-        amount = Amounts.plus(amount, tally.total);
-        for (int at = 0; at < tally.used; at += 3) {
-          emits
-              .computeIfAbsent((int) tally.extents[at], _ -> new RangeSet())
-              .add(tally.extents[at + 1], tally.extents[at + 2]);
-        }
+    Tally sum = new Tally(0);
+    for (Tally tally :
+        tallies.subMap(key(inquiry.fromMs() / 1000, 0), key(inquiry.toMs() / 1000, 0)).values()) {
+      if (tally.zone == inquiry.place()) {
+        sum.addAll(tally);
       }
     }
-    List<EventRange> events = new ArrayList<>();
-    emits.forEach(
-        (agent, extents) -> {
-          RangeSet durable = folded.of(agent).within(extents.first(0), extents.max());
-          for (int i = 0; i < durable.rangeCount(); i++) {
-            events.add(new EventRange(agent, durable.first(i), durable.last(i)));
-          }
-        });
-    return new Testimony(inquiry.rule(), inquiry.place(), inquiry.window(), squad, amount, events);
+    return sum.testimony(inquiry, squad, folded);
   }
 
   /** Keeps only the totals of earlier seconds. */

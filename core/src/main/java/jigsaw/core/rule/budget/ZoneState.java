@@ -31,6 +31,7 @@ final class ZoneState implements PlaceState {
   private static final int MARGIN_SECONDS = 3;
 
   private static final int MINUTE = MinuteTotals.SECONDS;
+  private static final int HOUR = 60 * MINUTE;
 
   private final BudgetRule rule;
   private final Mission mission;
@@ -40,6 +41,11 @@ final class ZoneState implements PlaceState {
 
   /** Keyed by the minute's first second. */
   private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
+
+  /** Sums of {@link #minutes} that a long lookback has asked for, by the hour's first second. */
+  private final NavigableMap<Long, Hour> hours = new TreeMap<>();
+
+  private record Hour(long sum, List<Integer> squads) {}
 
   /** The same for the latest large emissions. Only hints read it, so it is not saved. */
   private final NavigableMap<Long, MinuteTotals> large = new TreeMap<>();
@@ -58,6 +64,7 @@ final class ZoneState implements PlaceState {
     MinuteTotals minute =
         minutes.computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals());
     if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
+      hours.remove(total.second() - total.second() % HOUR);
       changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
       if (total.large() > 0) {
         large
@@ -92,10 +99,20 @@ final class ZoneState implements PlaceState {
 
   private List<Integer> squadsEmitting(long from, long to) {
     Set<Integer> squads = new TreeSet<>();
+    long first = firstWholeHour(from, to);
+    long end = endOfWholeHours(first, to);
+    addSquadsByMinute(from, first, squads);
+    for (long start = first; start < end; start += HOUR) {
+      squads.addAll(hour(start).squads());
+    }
+    addSquadsByMinute(end, to, squads);
+    return List.copyOf(squads);
+  }
+
+  private void addSquadsByMinute(long from, long to, Set<Integer> squads) {
     minutes
         .subMap(minuteOf(from), to)
         .forEach((start, minute) -> minute.addSquadsEmitting(from - start, to - start, squads));
-    return List.copyOf(squads);
   }
 
   @Override
@@ -176,7 +193,9 @@ final class ZoneState implements PlaceState {
   @Override
   public void forget(long fromMs, long toMs) {
     long to = minuteOf(toMs / 1000 - lookbackSeconds);
-    minutes.subMap(Math.min(fromMs / 1000, to), to).clear();
+    long from = Math.min(fromMs / 1000, to);
+    minutes.subMap(from, to).clear();
+    hours.subMap(from - HOUR, to).clear();
   }
 
   @Override
@@ -226,6 +245,34 @@ final class ZoneState implements PlaceState {
   }
 
   long sum(long from, long to) {
+    long first = firstWholeHour(from, to);
+    long end = endOfWholeHours(first, to);
+    long sum = sumByMinute(from, first);
+    for (long start = first; start < end; start += HOUR) {
+      sum = Amounts.plus(sum, hour(start).sum());
+    }
+    return end < to ? Amounts.plus(sum, sumByMinute(end, to)) : sum;
+  }
+
+  private static long firstWholeHour(long from, long to) {
+    return to - from < HOUR ? to : Math.ceilDiv(from, HOUR) * HOUR;
+  }
+
+  private static long endOfWholeHours(long first, long to) {
+    return Math.max(first, to - Math.floorMod(to, HOUR));
+  }
+
+  private Hour hour(long start) {
+    return hours.computeIfAbsent(
+        start,
+        _ -> {
+          Set<Integer> squads = new TreeSet<>();
+          addSquadsByMinute(start, start + HOUR, squads);
+          return new Hour(sumByMinute(start, start + HOUR), List.copyOf(squads));
+        });
+  }
+
+  private long sumByMinute(long from, long to) {
     long sum = 0;
     for (Map.Entry<Long, MinuteTotals> entry : minutes.subMap(minuteOf(from), to).entrySet()) {
       sum = Amounts.plus(sum, entry.getValue().sum(from - entry.getKey(), to - entry.getKey()));

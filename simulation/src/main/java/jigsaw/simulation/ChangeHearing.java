@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import java.util.function.IntToLongFunction;
+import jigsaw.core.spec.Career;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,16 +32,21 @@ import org.jspecify.annotations.Nullable;
 final class ChangeHearing {
   private record Cell(int rule, int place, long window) {}
 
-  /** {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. */
-  private record Reference(Mission mission, Oracle oracle, Oracle delivered) {}
+  /** {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code promised} an off lasts until the shards heard that its agent had left. */
+  private record Reference(Mission mission, Oracle oracle, Oracle delivered, Oracle promised) {}
 
   private final Stage stage;
   private final Mission mission;
   private final Set<Integer> wiped;
   private final boolean expiring;
+  private final IntToLongFunction departureHeardMs;
+
+  /** By agent, the start of the first window in which it broke its limits. */
+  private final Map<Integer, Long> firstBreachMs = new HashMap<>();
   private final Map<Long, Reference> references = new HashMap<>();
 
-  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped, boolean expiring) {
+  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped, boolean expiring, IntToLongFunction departureHeardMs) {
+    this.departureHeardMs = departureHeardMs;
     this.expiring = expiring;
     this.wiped = wiped;
     this.stage = stage;
@@ -58,27 +65,28 @@ final class ChangeHearing {
   void judgeFinal(List<Verdict> finals) {
     judgeShown(finals, finals);
     Map<Cell, Verdict> last = byCell(finals);
-    boolean anyBreach = finals.stream().anyMatch(verdict -> verdict.rule() == Verdict.LIMITS);
+    finals.stream()
+        .filter(verdict -> verdict.rule() == Verdict.LIMITS)
+        .forEach(breach -> firstBreachMs.merge(breach.place(), breach.fromMs(), Math::min));
     for (int rule = 0; rule < mission.rules().size(); rule++) {
       for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
         for (long window = mission.firstWindow(); window <= mission.lastWindow(); window++) {
           Cell cell = new Cell(rule, place, window);
           if (placeOf(cell).span().holds(mission.startOf(window))) {
-            judgeFinal(cell, last.get(cell), anyBreach);
+            judgeFinal(cell, last.get(cell));
           }
         }
       }
     }
   }
 
-  private void judgeFinal(Cell cell, @Nullable Verdict verdict, boolean anyBreach) {
+  private void judgeFinal(Cell cell, @Nullable Verdict verdict) {
     if (verdict == null) {
       stage.referee().broken(Invariant.UNAVAILABLE_IS_NOT_ABSENT, "%s has no verdict", cell);
       return;
     }
     if (verdict.answer() == Answer.CLEAR
-        && !anyBreach
-        && (verdict.contradicted() || isLost(cell))) {
+        && ((firstBreachMs.isEmpty() && !verdict.isAllClear()) || isLost(cell))) {
       stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "in doubt: %s in %s", cell, verdict);
     }
     // A later version of a collection rule cannot place a collect that had no fix.
@@ -105,11 +113,12 @@ final class ChangeHearing {
     }
     if (last == null || !placeOf(cell).span().holds(mission.startOf(cell.window))) {
       stage.referee().broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
-    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell, Reference::oracle)) {
+    } else if (verdict.answer() == Answer.VIOLATION && !isBroken(cell, Reference::promised)) {
       stage.referee().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
     } else if (verdict.answer() == Answer.CLEAR
         && isBroken(cell, Reference::oracle)
-        && !last.contradicted()) {
+        && !last.contradicted()
+        && !(expiring && !last.isAllClear())) {
       stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
     }
   }
@@ -127,7 +136,10 @@ final class ChangeHearing {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     long startMs = mission.startOf(cell.window);
-    return reference.delivered.closeness(there.rule).surely(there.place, cell.window)
+    boolean limitsHeld =
+        IntStream.range(0, mission.agents().size())
+            .allMatch(agent -> keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window));
+    return (limitsHeld && reference.delivered.closeness(there.rule).surely(there.place, cell.window))
         || reference
             .oracle
             .blockers(there.rule)
@@ -135,7 +147,24 @@ final class ChangeHearing {
             // The oracle takes an agent that joins late as silent until its first fix.
             .filter(
                 loss -> loss.seq() > 0 || mission.countsFromMs(loss.agent()) == mission.startsMs())
+            .filter(loss -> loss.fromMs() < keptFirstLimitsUntilMs(loss.agent()))
             .anyMatch(loss -> !mission.service(loss.agent()).isOverBy(startMs));
+  }
+
+  /** The oracle knows an agent's first limits, which say nothing once it or a change cuts them. */
+  private long keptFirstLimitsUntilMs(int agent) {
+    Career career = mission.career(agent);
+    AgentSpec first = career.at(mission.countsFromMs(agent));
+    long untilMs = firstBreachMs.getOrDefault(agent, Mission.NO_END);
+    for (Service.Row row : career.service().earlierRows()) {
+      AgentSpec next = career.at(row.untilMs());
+      if (next.maxSpeedMps() < first.maxSpeedMps()
+          || next.maxEmit() < first.maxEmit()
+          || !next.kinds().containsAll(first.kinds())) {
+        return Math.min(untilMs, row.untilMs());
+      }
+    }
+    return untilMs;
   }
 
   private Cell within(Mission stated, Cell cell) {
@@ -177,33 +206,38 @@ final class ChangeHearing {
                 mission.areas(),
                 Statement.rulesAt(mission, sinceMs))
             .withTolerance(mission.tolerance());
-    return new Reference(stated, new Oracle(truth(stated, false)), new Oracle(truth(stated, true)));
+    return new Reference(stated, new Oracle(truth(stated, false, _ -> 0)), new Oracle(truth(stated, true, _ -> 0)), new Oracle(truth(stated, false, departureHeardMs)));
   }
 
   /** Events count after their agent has left, too, but nothing else proves its presence then. */
-  private Trace truth(Mission stated, boolean onlyDelivered) {
+  private Trace truth(Mission stated, boolean onlyDelivered, IntToLongFunction offCountsUntilMs) {
     Trace truth = new Trace(stated);
     for (int agent = 0; agent < stated.agents().size(); agent++) {
       Service service = mission.service(agent);
       SentLog log = stage.logs().get(agent);
       boolean cutShort = onlyDelivered && wiped.contains(agent);
       long goneMs = cutShort ? service.joinsMs() : service.leavesMs();
+      long parkedUntilMs = 0;
       for (Event event :
           log.events()
               .headMap(cutShort ? log.acknowledged().nextAbsent(1) : Long.MAX_VALUE)
               .values()) {
         if (event.timeMs() >= service.joinsMs()) {
           goneMs = Math.max(goneMs, event.timeMs());
+          parkedUntilMs =
+              event.type() == EventType.OFF
+                  ? Math.min(event.value(), Math.max(goneMs, offCountsUntilMs.applyAsLong(agent)))
+                  : 0;
           truth.add(
               agent,
               event.type() == EventType.OFF
                   ? Event.off(
-                      event.timeMs(), event.latE7(), event.lonE7(), Math.min(event.value(), goneMs))
+                      event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
                   : event);
         }
       }
       if (service.leaves()) {
-        truth.add(agent, Event.position(goneMs, 0, 0));
+        truth.add(agent, Event.position(Math.max(goneMs, parkedUntilMs), 0, 0));
       }
     }
     return truth;

@@ -52,10 +52,12 @@ final class ChangeRun {
   private final Orders orders;
   private final NodeOrders nodeOrders;
   private final KeyOrders keyOrders;
+  private final Departures departures;
   private final Robot lost;
   private final long jammedMs;
   private final long lostMs;
   private Mission latest;
+  private boolean endMoves;
   private @Nullable ExpiryWatch expiry;
 
   private final long extraMs;
@@ -69,10 +71,11 @@ final class ChangeRun {
     latest = stage.mission();
     cluster = new Cluster(stage, Cluster.MOST_SPARES);
     orders = new Orders(stage, cluster, this::learn);
+    departures = new Departures(stage, cluster);
     nodeOrders = new NodeOrders(stage, cluster, orders);
     lostMs = latest.endOf(latest.windowOf(World.START_MS + random.nextLong(3000, 14_000)));
     jammedMs = random.nextLong(World.START_MS, lostMs);
-    lost = new Robot(stageUntil(0, lostMs, jammedMs), 0);
+    lost = new Robot(stageUntil(lostMs, 0), 0);
     for (int agent = 1; agent < stage.setup().agentCount(); agent++) {
       robots.add(agent == 2 && random.nextBoolean() ? retiring(agent) : new Robot(stage, agent));
     }
@@ -116,7 +119,7 @@ final class ChangeRun {
                 "retire",
                 MissionChanges.end(name, retiresMs, false),
                 _ -> stage.referee().note(stops ? "retires" : "retires and works on", name)));
-    return new Robot(stops ? stageUntil(agent, retiresMs, retiresMs) : stage, agent);
+    return new Robot(stops ? stageUntil(retiresMs, agent) : stage, agent);
   }
 
   private Simulation.Result run() {
@@ -164,7 +167,7 @@ final class ChangeRun {
   }
 
   private void finish() {
-    world.runFor(Math.max(0, latest.endsMs() - world.wallMs()));
+    world.runFor(Math.max(0, stage.mission().endsMs() - world.wallMs()));
     await(Invariant.NOTHING_IS_DROPPED, orders::awaited);
     for (int drained : nodeOrders.awaitDrained(PATIENCE_MS)) {
       stage.referee().note("node drained", drained);
@@ -183,7 +186,10 @@ final class ChangeRun {
     robots.add(lost);
     List<Verdict> finals = settle(verdict -> !verdict.settled() || awaitsLostRobot(verdict));
     cluster.noteAudit();
-    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped, expiry != null);
+    if (latest.endsMs() != stage.mission().endsMs()) {
+      stage.referee().note("ends early", "");
+    }
+    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped, expiry != null, departures::heardByMs);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);
     hearing.judgeFinal(finals);
@@ -205,7 +211,7 @@ final class ChangeRun {
   }
 
   private void amend(int timesLeft) {
-    Mission stated = RandomChange.of(latest, random);
+    Mission stated = RandomChange.of(latest, stage.mission().endsMs(), random);
     // Sometimes too early, so that one shard's fence stands and another's is refused.
     long fromMs = world.wallMs() + random.nextInt(2500);
     Runnable next =
@@ -256,28 +262,31 @@ final class ChangeRun {
     latest = known.mission();
     for (int agent = stage.logs().size(); agent < latest.agents().size(); agent++) {
       stage.logs().add(new SentLog(agent, latest, world, stage.referee(), stage.copies()));
-      robots.add(new Robot(stageFor(latest, known.placement(), agent), agent));
+      robots.add(new Robot(stageFor(latest.endingAt(stage.mission().endsMs()), known.placement(), agent), agent));
       stage.referee().note("agent joins", agent);
+    }
+    endMoves |= latest.endsMs() != stage.mission().endsMs();
+    if (endMoves) {
+      robots.forEach(Robot::expectAnotherEnd);
     }
   }
 
-  /** An operator would not declare an agent gone before the end of an off that it had delivered. */
-  private Stage stageUntil(int agent, long goneMs, long heardUntilMs) {
+  /** The agent does nothing from that time on. It may be off then, and until much later. */
+  private Stage stageUntil(long goneMs, int agent) {
     Mission mission = latest.endingAt(goneMs);
     Trace actions = new Trace(mission);
+    boolean parks = random.nextInt(3) == 0;
+    long stopsMs = parks ? goneMs - random.nextInt(1000, 3000) : goneMs;
+    Event last = null;
     for (Event action : stage.setup().actions().log(agent).events()) {
-      boolean heardOff = action.type() == EventType.OFF && action.timeMs() <= heardUntilMs;
-      if (action.timeMs() < goneMs) {
-        actions.add(
-            agent,
-            heardOff
-                ? Event.off(
-                    action.timeMs(),
-                    action.latE7(),
-                    action.lonE7(),
-                    Math.min(action.value(), goneMs))
-                : action);
+      if (action.timeMs() < stopsMs) {
+        actions.add(agent, action);
+        last = action;
       }
+    }
+    if (parks && last != null && last.hasFix() && last.type() != EventType.OFF) {
+      actions.add(agent, Event.off(stopsMs, last.latE7(), last.lonE7(), goneMs + FOR_GOOD_MS));
+      stage.referee().note("leaves while off", agent);
     }
     return stageWith(stage.setup().with(mission, actions, stage.setup().placement()));
   }
@@ -311,7 +320,7 @@ final class ChangeRun {
         () -> {
           learn();
           return robots.stream()
-              .filter(robot -> !robot.finished())
+              .filter(robot -> !robot.finished(latest.endsMs()))
               .map(robot -> "agent " + robot.index() + " has not finished")
               .collect(Collectors.joining(", "));
         });

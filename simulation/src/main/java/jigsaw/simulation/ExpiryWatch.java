@@ -1,5 +1,7 @@
 package jigsaw.simulation;
 
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,15 +77,22 @@ final class ExpiryWatch {
 
   /** Holds all that was ever shown against all that ever expired. */
   void judge(Mission mission, List<Verdict> shown) {
+    Set<Integer> ruledOut = new HashSet<>();
     for (Verdict verdict : shown) {
+      if (verdict.rule() == Verdict.LIMITS && mission.service(verdict.place()).leaves()) {
+        ruledOut.add(verdict.place());
+      }
+    }
+    for (Verdict verdict : shown) {
+      boolean late = isBrokenByARuledOutPiece(verdict, ruledOut);
       for (EventRange range : verdict.events()) {
-        if (expiredOf(range.agent()).intersects(firstOwed(mission, verdict, range), range.last())) {
+        if (!late && expiredOf(range.agent()).intersects(firstOwed(mission, verdict, range), range.last())) {
           wrong(
               "%s of agent %d expired, but see %s"
                   .formatted(expiredOf(range.agent()), range.agent(), verdict));
         }
       }
-      if (verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
+      if (verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED && (verdict.answer() != Answer.CLEAR || !ruledOut.contains(gap.agent())))) {
         boolean added = looksBackBeforeItsPlace(mission, verdict);
         stage
             .referee()
@@ -95,6 +104,15 @@ final class ExpiryWatch {
         }
       }
     }
+  }
+
+  /**
+   * Nothing waits for an agent that has left and then breaks its limits, so what its pieces
+   * complete may have expired by then.
+   */
+  private static boolean isBrokenByARuledOutPiece(Verdict verdict, Set<Integer> offenders) {
+    return (!verdict.contradicts().isEmpty() || verdict.evidence() == Evidence.LOST)
+        && verdict.events().stream().anyMatch(range -> offenders.contains(range.agent()));
   }
 
   /**

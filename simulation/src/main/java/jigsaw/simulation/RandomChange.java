@@ -19,7 +19,8 @@ import jigsaw.judge.sample.RandomMission;
 final class RandomChange {
   private RandomChange() {}
 
-  static Mission of(Mission current, Random random) {
+  /** The mission may come to end sooner or later, but no later than {@code lastEndMs}. */
+  static Mission of(Mission current, long lastEndMs, Random random) {
     List<RuleSpec> rules = new ArrayList<>();
     for (RuleSpec rule : Statement.rulesAt(current, Event.MAX_TIME_MS)) {
       // Agents name the first sites, and a name means something else once its site has gone.
@@ -55,7 +56,7 @@ final class RandomChange {
             current.name(),
             1,
             current.startsMs(),
-            current.endsMs(),
+            random.nextInt(3) == 0 ? lastEndMs - 500L * random.nextInt(12) : current.endsMs(),
             current.windowMs(),
             current.positionErrorM(),
             agents,
@@ -87,15 +88,16 @@ final class RandomChange {
   }
 
   private static AgentSpec changed(AgentSpec agent, String name, Random random) {
+    int tightened = random.nextInt(12);
     return new AgentSpec(
         name,
         random.nextInt(3) == 0 ? "squad-" + random.nextInt(5) : agent.squad(),
         agent.region(),
         agent.start(),
-        agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
-        agent.kinds(),
+        tightened < 2 ? agent.maxSpeedMps() * tightened / 2 : agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
+        tightened == 2 ? List.of() : agent.kinds(),
         agent.sensorRangeM(),
-        agent.maxEmit(),
+        tightened == 3 ? 0 : agent.maxEmit(),
         agent.area(),
         agent.key());
   }

@@ -232,7 +232,7 @@ final class RevocationRun {
                 .orElse(""));
     List<Verdict> finals = poll();
     ChangeHearing hearing =
-        new ChangeHearing(stage, cluster.configuration().mission(), Set.of(), false);
+        new ChangeHearing(stage, cluster.configuration().mission(), Set.of(), false, _ -> 0);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeFinal(finals);
   }

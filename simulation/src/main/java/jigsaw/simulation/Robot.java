@@ -41,6 +41,8 @@ final class Robot implements GroupListener {
   private SigningKey key;
   private boolean keyMayBeRevoked;
   private boolean scrapped;
+  private boolean endMayMove;
+  private boolean wasSentAway;
   private boolean clockWentBack;
 
   /** Its events are large and its spool is small, so it runs out of credit and of room. */
@@ -69,6 +71,10 @@ final class Robot implements GroupListener {
     keyMayBeRevoked = true;
   }
 
+  void expectAnotherEnd() {
+    endMayMove = true;
+  }
+
   void restartWith(SigningKey next) {
     key = next;
     keyMayBeRevoked = false;
@@ -88,14 +94,19 @@ final class Robot implements GroupListener {
 
   /** Whether it has marked the mission's end, and all that it has made is acknowledged. */
   boolean finished() {
-    Mission mission = stage.mission();
+    return finished(stage.mission().endsMs());
+  }
+
+  /** The same, if a change has moved the end. What it sent after that may never be acknowledged. */
+  boolean finished(long endsMs) {
+    Mission mission = stage.mission().endingAt(Math.min(endsMs, stage.mission().endsMs()));
     SentLog log = stage.logs().get(index);
     return scrapped
         || (machine.up()
             && agent != null
             && toDo.isEmpty()
-            && log.markers().containsKey(mission.lastWindow())
-            && agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0);
+            && log.markers().ceilingKey(mission.lastWindow()) != null
+            && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0 || wasSentAway));
   }
 
   @Override
@@ -103,6 +114,8 @@ final class Robot implements GroupListener {
     stage.referee().note("agent " + trouble.kind(), trouble.message());
     if (trouble.kind() == Trouble.Kind.FAILED) {
       machine.kill();
+    } else if (endMayMove && trouble.message().contains("outside the cluster's mission")) {
+      wasSentAway = true;
     } else if (trouble.kind() == Trouble.Kind.REJECTED && !keyMayBeRevoked) {
       stage.referee().broken(Invariant.NOTHING_IS_DROPPED, "%s", trouble.message());
     }

@@ -1,7 +1,5 @@
 package jigsaw.simulation;
 
-import java.util.function.IntToLongFunction;
-import jigsaw.core.spec.Career;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,11 +7,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Statement;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class ChangeHearing {
   private record Cell(int rule, int place, long window) {}
 
-  /** {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code promised} an off lasts until the shards heard that its agent had left. */
+  /**
+   * {@code delivered} lacks what only a wiped spool held, which {@code oracle} knows. In {@code
+   * promised} an off lasts until the shards heard that its agent had left.
+   */
   private record Reference(Mission mission, Oracle oracle, Oracle delivered, Oracle promised) {}
 
   private final Stage stage;
@@ -43,9 +46,15 @@ final class ChangeHearing {
 
   /** By agent, the start of the first window in which it broke its limits. */
   private final Map<Integer, Long> firstBreachMs = new HashMap<>();
+
   private final Map<Long, Reference> references = new HashMap<>();
 
-  ChangeHearing(Stage stage, Mission mission, Set<Integer> wiped, boolean expiring, IntToLongFunction departureHeardMs) {
+  ChangeHearing(
+      Stage stage,
+      Mission mission,
+      Set<Integer> wiped,
+      boolean expiring,
+      IntToLongFunction departureHeardMs) {
     this.departureHeardMs = departureHeardMs;
     this.expiring = expiring;
     this.wiped = wiped;
@@ -139,7 +148,8 @@ final class ChangeHearing {
     boolean limitsHeld =
         IntStream.range(0, mission.agents().size())
             .allMatch(agent -> keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window));
-    return (limitsHeld && reference.delivered.closeness(there.rule).surely(there.place, cell.window))
+    return (limitsHeld
+            && reference.delivered.closeness(there.rule).surely(there.place, cell.window))
         || reference
             .oracle
             .blockers(there.rule)
@@ -206,7 +216,11 @@ final class ChangeHearing {
                 mission.areas(),
                 Statement.rulesAt(mission, sinceMs))
             .withTolerance(mission.tolerance());
-    return new Reference(stated, new Oracle(truth(stated, false, _ -> 0)), new Oracle(truth(stated, true, _ -> 0)), new Oracle(truth(stated, false, departureHeardMs)));
+    return new Reference(
+        stated,
+        new Oracle(truth(stated, false, _ -> 0)),
+        new Oracle(truth(stated, true, _ -> 0)),
+        new Oracle(truth(stated, false, departureHeardMs)));
   }
 
   /** Events count after their agent has left, too, but nothing else proves its presence then. */
@@ -231,8 +245,7 @@ final class ChangeHearing {
           truth.add(
               agent,
               event.type() == EventType.OFF
-                  ? Event.off(
-                      event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
+                  ? Event.off(event.timeMs(), event.latE7(), event.lonE7(), parkedUntilMs)
                   : event);
         }
       }

@@ -189,7 +189,8 @@ final class ChangeRun {
     if (latest.endsMs() != stage.mission().endsMs()) {
       stage.referee().note("ends early", "");
     }
-    ChangeHearing hearing = new ChangeHearing(stage, latest, wiped, expiry != null, departures::heardByMs);
+    ChangeHearing hearing =
+        new ChangeHearing(stage, latest, wiped, expiry != null, departures::heardByMs);
     hearing.judgeShown(reader.seen().stream().map(seen -> seen.verdict()).toList(), finals);
     hearing.judgeShown(beforeImport, finals);
     hearing.judgeFinal(finals);
@@ -262,7 +263,10 @@ final class ChangeRun {
     latest = known.mission();
     for (int agent = stage.logs().size(); agent < latest.agents().size(); agent++) {
       stage.logs().add(new SentLog(agent, latest, world, stage.referee(), stage.copies()));
-      robots.add(new Robot(stageFor(latest.endingAt(stage.mission().endsMs()), known.placement(), agent), agent));
+      robots.add(
+          new Robot(
+              stageFor(latest.endingAt(stage.mission().endsMs()), known.placement(), agent),
+              agent));
       stage.referee().note("agent joins", agent);
     }
     endMoves |= latest.endsMs() != stage.mission().endsMs();

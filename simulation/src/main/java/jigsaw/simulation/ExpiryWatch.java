@@ -1,7 +1,5 @@
 package jigsaw.simulation;
 
-import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Evidence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,9 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.server.Node;
@@ -86,13 +86,19 @@ final class ExpiryWatch {
     for (Verdict verdict : shown) {
       boolean late = isBrokenByARuledOutPiece(verdict, ruledOut);
       for (EventRange range : verdict.events()) {
-        if (!late && expiredOf(range.agent()).intersects(firstOwed(mission, verdict, range), range.last())) {
+        if (!late
+            && expiredOf(range.agent())
+                .intersects(firstOwed(mission, verdict, range), range.last())) {
           wrong(
               "%s of agent %d expired, but see %s"
                   .formatted(expiredOf(range.agent()), range.agent(), verdict));
         }
       }
-      if (verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED && (verdict.answer() != Answer.CLEAR || !ruledOut.contains(gap.agent())))) {
+      if (verdict.missing().stream()
+          .anyMatch(
+              gap ->
+                  gap.cause() == Missing.Cause.EXPIRED
+                      && (verdict.answer() != Answer.CLEAR || !ruledOut.contains(gap.agent())))) {
         boolean added = looksBackBeforeItsPlace(mission, verdict);
         stage
             .referee()

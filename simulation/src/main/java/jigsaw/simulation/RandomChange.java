@@ -94,7 +94,9 @@ final class RandomChange {
         random.nextInt(3) == 0 ? "squad-" + random.nextInt(5) : agent.squad(),
         agent.region(),
         agent.start(),
-        tightened < 2 ? agent.maxSpeedMps() * tightened / 2 : agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
+        tightened < 2
+            ? agent.maxSpeedMps() * tightened / 2
+            : agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
         tightened == 2 ? List.of() : agent.kinds(),
         agent.sensorRangeM(),
         tightened == 3 ? 0 : agent.maxEmit(),

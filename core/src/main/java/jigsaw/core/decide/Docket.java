@@ -702,7 +702,7 @@ final class Docket {
       unblockedTo = in.varint();
       unreviewed.addAll(RangeSet.read(in));
       questions.restore(in);
-      pager.restore(in, rulebook);
+      pager.restore(in);
     }
   }
 }

@@ -6,9 +6,8 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
-import jigsaw.core.report.Outbox;
-import jigsaw.core.report.Report;
 import jigsaw.core.retain.Needs;
+import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,9 @@ final class Pager {
   /** All that ends before this window is in the archive, or in {@link #late}. */
   private long savedTo;
 
-  private @Nullable Outbox late;
+  /** What has come for earlier windows since. A state of its own joins and thins it. */
+  private @Nullable PlaceState late;
+
   private long latestWindow;
 
   /** The windows at whose start retention may cut. A stay across one remains in memory. */
@@ -89,9 +90,9 @@ final class Pager {
 
   private void keepLate(Fact fact) {
     if (late == null) {
-      late = new Outbox();
+      late = rule.newPlaceState(place);
     }
-    late.fact(fact);
+    late.merge(fact, (_, _) -> {});
   }
 
   /** The first window that {@link #pageOut} would leave to be judged from memory. */
@@ -107,7 +108,7 @@ final class Pager {
   void pageOut(long horizon, boolean recalled) {
     boolean changed = recalled || horizon > findings.residentFrom() || late != null;
     if (late != null) {
-      save(late.take(Integer.MAX_VALUE).facts());
+      save(late.facts(rule.index(), place, 0, Mission.NO_END));
       late = null;
     }
     if (horizon >= savedTo + pageWindows) {
@@ -151,15 +152,21 @@ final class Pager {
 
   void write(ByteWriter out) {
     cuts.write(out.varint(savedTo).varint(latestWindow));
-    (late == null ? Report.of(List.of()) : late.peek()).write(out);
+    out.bool(late != null);
+    if (late != null) {
+      late.write(out);
+    }
     past.write(out);
   }
 
-  void restore(ByteReader in, Fact.Reader rulebook) {
+  void restore(ByteReader in) {
     savedTo = in.varint();
     latestWindow = in.varint();
     cuts = RangeSet.read(in);
-    Report.read(rulebook, in).facts().forEach(this::keepLate);
+    if (in.bool()) {
+      late = rule.newPlaceState(place);
+      late.restore(in);
+    }
     past.restore(in);
   }
 }

@@ -21,6 +21,7 @@ import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomLog;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class DarkAgentTest {
   private static final int DARK = 0;
   private static final int WINDOWS = 200;
+  private static final String TOO_CLOSE = "UNKNOWN LOST as too close";
 
   private record Action(int agent, Event event) {}
 
@@ -152,12 +154,20 @@ class DarkAgentTest {
             "rule %d, place %d, window %d"
                 .formatted(
                     record.rule(), record.place(), mission.windowOf(ms) - mission.firstWindow()),
-            record.answer()
-                + " "
-                + record.evidence()
-                + (record.contradicted() ? " contradicted" : ""));
+            describe(record));
       }
     }
     return answers;
+  }
+
+  private static String describe(Verdict record) {
+    if (record.answer() == Answer.UNKNOWN
+        && record.missing().stream().allMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)) {
+      return TOO_CLOSE;
+    }
+    return (record.contradicted() ? "contradicted " : "")
+        + record.answer()
+        + " "
+        + record.evidence();
   }
 }

@@ -89,6 +89,11 @@ public final class CollectionRule extends Rule {
     };
   }
 
+  /** Time is cut into lookbacks, in each of which two sightings of a kind stand for all. */
+  long periodOf(long timeMs) {
+    return timeMs / spec().withinMs();
+  }
+
   @Override
   public Folder newFolder(int squad, FoldSink sink) {
     return new SightingFolder(this, sink);
@@ -104,7 +109,7 @@ public final class CollectionRule extends Rule {
     int kind = in.index(spec().kinds().size());
     Sighting first = Sighting.read(columns, in);
     Sighting last = in.bool() ? Sighting.read(columns, in) : first;
-    return new Sightings(index(), place, kind, mission().windowOf(first.timeMs()), first, last);
+    return new Sightings(index(), place, kind, periodOf(first.timeMs()), first, last);
   }
 
   int kindOf(Event event) {

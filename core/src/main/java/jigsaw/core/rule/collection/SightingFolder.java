@@ -66,8 +66,7 @@ final class SightingFolder implements Folder {
   }
 
   private Fact fact(int site, int kind, Sighting seen) {
-    return new Sightings(
-        rule.index(), site, kind, rule.mission().windowOf(seen.timeMs()), seen, seen);
+    return new Sightings(rule.index(), site, kind, rule.periodOf(seen.timeMs()), seen, seen);
   }
 
   @Override

@@ -5,10 +5,10 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 
 /**
- * The first and the last collect of one kind for a site in one window. The lookback is at least a
- * window long, so those between them prove nothing more.
+ * The first and the last collect of one kind for a site in one period. The lookback is a period
+ * long, so those between them prove nothing more.
  */
-record Sightings(int rule, int place, int kind, long window, Sighting first, Sighting last)
+record Sightings(int rule, int place, int kind, long period, Sighting first, Sighting last)
     implements Fact {
   @Override
   public long fromMs() {
@@ -21,8 +21,13 @@ record Sightings(int rule, int place, int kind, long window, Sighting first, Sig
   }
 
   @Override
+  public long firstThroughMs() {
+    return first.timeMs();
+  }
+
+  @Override
   public long key() {
-    return window << 20 | kind;
+    return period << 20 | kind;
   }
 
   @Override
@@ -32,7 +37,7 @@ record Sightings(int rule, int place, int kind, long window, Sighting first, Sig
         rule,
         place,
         kind,
-        window,
+        period,
         other.first.timeMs() < first.timeMs() ? other.first : first,
         other.last.timeMs() > last.timeMs() ? other.last : last);
   }

@@ -45,7 +45,14 @@ final class SiteState implements PlaceState {
   public boolean knows(Fact fact) {
     Sightings sightings = (Sightings) fact;
     NavigableMap<Long, Sighting> held = kinds.get(sightings.kind());
-    return brackets(held, sightings.first().timeMs()) && brackets(held, sightings.last().timeMs());
+    return covers(held, sightings.first().timeMs()) && covers(held, sightings.last().timeMs());
+  }
+
+  /** Whether the sightings on either side of the time are no more than a lookback apart. */
+  private boolean covers(NavigableMap<Long, Sighting> held, long timeMs) {
+    Long later = held.ceilingKey(timeMs);
+    Long earlier = later == null ? null : held.floorKey(timeMs);
+    return earlier != null && later != null && later <= rule.lastAffectedMs(earlier);
   }
 
   @Override
@@ -115,8 +122,7 @@ final class SiteState implements PlaceState {
       NavigableMap<Long, Sighting> held = new TreeMap<>(kinds.get(kind).subMap(fromMs, toMs));
       thin(held);
       for (Sighting seen : held.values()) {
-        facts.add(
-            new Sightings(ruleIndex, place, kind, mission.windowOf(seen.timeMs()), seen, seen));
+        facts.add(new Sightings(ruleIndex, place, kind, rule.periodOf(seen.timeMs()), seen, seen));
       }
     }
     return facts;

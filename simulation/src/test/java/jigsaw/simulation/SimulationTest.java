@@ -84,6 +84,11 @@ class SimulationTest {
     Simulation.run(seed);
   }
 
+  @Test
+  void aLostAgentStaysInDoubtForAsLongAsItsClockMayBeOff() {
+    ChangeRun.run(1_000_000_010);
+  }
+
   /** The asked node's clock is a day behind, and an unreachable shard has added places. */
   @Test
   void anAddedPlaceIsNamedAsUnavailableWhateverTheClockSays() {

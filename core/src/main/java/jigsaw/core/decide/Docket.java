@@ -218,7 +218,7 @@ final class Docket {
       return;
     }
     long from = Math.max(firstWindow(), mission.windowOf(piece.fromMs()));
-    long to = Math.min(endWindow, mission.windowOf(rule.lastAffectedMs(piece.throughMs())) + 1);
+    long to = Math.min(endWindow, mission.windowOf(rule.lastDoubtedMs(piece.throughMs())) + 1);
     Missing named =
         new Missing(piece.agent(), piece.seq(), piece.seq(), piece.fromMs(), Missing.Cause.EXPIRED);
     if (piece.cause() == Doubt.RULED_OUT) {

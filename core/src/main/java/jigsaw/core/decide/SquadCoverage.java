@@ -72,10 +72,7 @@ final class SquadCoverage {
       return hasLosses();
     }
     long affectedMs =
-        rulebook.rules().stream()
-            .mapToLong(rule -> rule.lastAffectedMs(lastLossMs))
-            .max()
-            .orElse(0);
+        rulebook.rules().stream().mapToLong(rule -> rule.lastDoubtedMs(lastLossMs)).max().orElse(0);
     return view != null
         && view.of(coverage.agent()).sealedThroughMs() <= affectedMs
         && view.hasRecovered();
@@ -84,7 +81,7 @@ final class SquadCoverage {
   /** The fewest losses by any one view in which nobody else blocks the window. */
   Losses losses(Rule rule, int place, long window, long horizonMs) {
     Mission mission = rulebook.mission();
-    if (mission.startOf(window) > rule.lastAffectedMs(lastLossMs)) {
+    if (mission.startOf(window) > rule.lastDoubtedMs(lastLossMs)) {
       return Losses.NONE;
     }
     Losses fewest = null;

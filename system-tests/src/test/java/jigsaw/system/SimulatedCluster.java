@@ -90,6 +90,10 @@ final class SimulatedCluster {
     return mission.windowOf(world.wallMs()) - 1;
   }
 
+  int shardLeader() {
+    return Objects.requireNonNull(nodes.get(0)).missionTier().groups().getFirst().leader();
+  }
+
   MissionQueries queries(int node) {
     return Objects.requireNonNull(nodes.get(node)).missionTier().queries();
   }

@@ -21,6 +21,7 @@ import jigsaw.core.spec.Service;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Trace;
 import org.jspecify.annotations.Nullable;
@@ -148,8 +149,13 @@ final class ChangeHearing {
     boolean limitsHeld =
         IntStream.range(0, mission.agents().size())
             .allMatch(agent -> keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window));
+    Closeness closeness = reference.delivered.closeness(there.rule);
+    // The oracle lets an agent linger after its service.
     return (limitsHeld
-            && reference.delivered.closeness(there.rule).surely(there.place, cell.window))
+            && closeness.surely(there.place, cell.window)
+            && closeness
+                .suspects(there.place, cell.window)
+                .noneMatch(agent -> mission.service(agent).isOverBy(startMs)))
         || reference
             .oracle
             .blockers(there.rule)

@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * that blocks one window blocks all later ones until it is sealed.
  */
 final class Docket {
-  /** One recall is about this many windows, or a lookback if that is longer. */
-  private static final int RECALLED_WINDOWS = 128;
-
   private final Rulebook rulebook;
   private final Mission mission;
   private final Rule rule;
@@ -52,21 +49,13 @@ final class Docket {
   private final Violations violations = new Violations();
   private final Announcements announcements = new Announcements();
 
-  /** The agents that the records of reserved windows name as declared lost. */
-  private RangeSet namedAsLost = new RangeSet();
-
-  /** Reserved windows that are to be settled anew, once they are judged and at hand. */
-  private final RangeSet unreviewed = new RangeSet();
-
   private final OpenQuestions questions = new OpenQuestions();
-  private final Past past;
+  private final Reviews reviews;
+  private final Recaller recaller;
   private final Pager pager;
 
   /** Set while the log of a release without an archive is replayed. */
   private @Nullable FormerPast former;
-
-  /** Set during the one decision that follows a recall. */
-  private Past.@Nullable Results recalled;
 
   private @Nullable Blockers prepared;
   private long settledTo;
@@ -88,8 +77,10 @@ final class Docket {
     this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
     this.findings = new Findings(rule, place, settledTo);
     this.announcedTo = settledTo;
-    this.past = new Past(rulebook, rule, place, archive);
+    this.reviews = new Reviews(rule, place, coverage, findings.reserved());
+    Past past = new Past(rulebook, rule, place, archive);
     this.pager = new Pager(rule, place, findings, lost, past);
+    this.recaller = new Recaller(rule, findings, lost, past, pager);
   }
 
   void decideAsFormerRelease(boolean asFormer) {
@@ -111,11 +102,11 @@ final class Docket {
 
   /** What is to be read from the archive, if anything. */
   @Nullable Recall recall() {
-    return past.recall();
+    return recaller.recall();
   }
 
   void accept(Recall.Part part) {
-    past.accept(part, findings::recall);
+    recaller.accept(part);
   }
 
   Findings findings() {
@@ -266,11 +257,11 @@ final class Docket {
   /** Adds to {@code out} what has been decided since the last call. */
   void decide(Calendar calendar, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
     Calendar now = calendar.before(endWindow);
-    recalled = past.takeAnswer();
-    lost.setRecalled(recalled == null ? null : recalled.lost());
+    Past.Results recalled = recaller.beginDecision();
     long unprovedBefore = findings.firstUnproved();
     List<Proof> proofs =
-        findings.judge(now.foreseen(), recalled, settledTo, window -> atHandTo(window) > window);
+        findings.judge(
+            now.foreseen(), recalled, settledTo, window -> recaller.atHandTo(window) > window);
     for (Proof proof : proofs) {
       if (proof.from() < settledTo) {
         overturn(proof, limits, out);
@@ -290,15 +281,13 @@ final class Docket {
           Math.max(proof.from(), settledTo), Math.min(proof.to(), now.begun()), true, out::add);
     }
     concludeReviewed(out);
-    publishQuestions(out);
+    questions.publish(recaller, this::subject, out);
   }
 
   /** Ends a decision: drops what is old from memory, and asks for the next that is needed back. */
   void tidy(Calendar calendar) {
-    boolean wasRecalled = recalled != null;
-    recalled = null;
-    lost.setRecalled(null);
-    if (former != null || past.asked() != null) {
+    boolean wasRecalled = recaller.endDecision();
+    if (former != null || recaller.isWaiting()) {
       return;
     }
     Calendar now = calendar.before(endWindow);
@@ -310,67 +299,9 @@ final class Docket {
       violations.join(
           settledTo, savedBefore, pager.savedTo(), agent -> coverage.of(agent).sealedSeq());
     }
-    askForPast(Math.min(findings.residentFrom(), now.foreseen()));
-  }
-
-  private void askForPast(long limit) {
-    long from = findings.nextUnjudged(0);
-    if (from < limit) {
-      long windows = Math.max(RECALLED_WINDOWS, rule.spec().withinMs() / mission.windowMs());
-      RangeSet judged = findings.takeUnjudged(from, Math.min(from + windows, limit));
-      past.ask(new Past.Slice(from, judged.max() + 1, judged));
-      return;
-    }
-    from = Math.min(findings.firstGathered(settledTo), unreviewed.nextPresent(0));
-    from = Math.min(from, questions.isEmpty() ? Long.MAX_VALUE : questions.first().from());
-    from = Math.min(from, unblockedTo > settledTo ? settledTo : Long.MAX_VALUE);
-    if (from < pager.savedTo()) {
-      past.ask(new Past.Slice(from, from + RECALLED_WINDOWS, new RangeSet()));
-    }
-  }
-
-  /** The first window from the given one on whose earlier results are not at hand. */
-  private long atHandTo(long window) {
-    if (window >= pager.savedTo()) {
-      return Long.MAX_VALUE;
-    }
-    RangeSet absent = past.windowsWithResults();
-    if (recalled != null) {
-      absent.remove(recalled.slice().from(), recalled.slice().to() - 1);
-    }
-    return absent.nextPresent(window);
-  }
-
-  /** The first window from the given one on that must be recalled before it can be settled. */
-  private long readyTo(long window) {
-    if (window >= findings.residentFrom()) {
-      return Long.MAX_VALUE;
-    }
-    Past.Slice asked = past.asked();
-    long unjudged = findings.nextUnjudged(window);
-    return Math.min(
-        Math.min(atHandTo(window), unjudged < findings.residentFrom() ? unjudged : Long.MAX_VALUE),
-        asked == null ? Long.MAX_VALUE : asked.judged().nextPresent(window));
-  }
-
-  private void publishQuestions(List<Verdict> out) {
-    while (!questions.isEmpty()) {
-      OpenQuestions.Question question = questions.first();
-      long to = Math.min(question.to(), atHandTo(question.from()));
-      if (to == question.from()) {
-        return;
-      }
-      RangeSet clear = RangeSet.of(question.from(), to - 1).minus(findings.reserved());
-      clear = findings.withoutBroken(clear).minus(lost.windows());
-      if (recalled != null) {
-        clear = clear.minus(recalled.broken()).minus(recalled.lost().windows());
-      }
-      for (int i = 0; i < clear.rangeCount(); i++) {
-        Verdict.Subject about = subject(clear.first(i), clear.last(i) + 1);
-        out.add(Verdict.questionedClear(about, List.of(question.piece())));
-      }
-      questions.advanceTo(to);
-    }
+    long wanted = Math.min(findings.firstGathered(settledTo), questions.firstWindow());
+    wanted = Math.min(wanted, reviews.due().nextPresent(0));
+    recaller.ask(now.foreseen(), unblockedTo > settledTo ? Math.min(wanted, settledTo) : wanted);
   }
 
   /** Takes back what was proved ahead of time by agents that have since left. */
@@ -454,22 +385,13 @@ final class Docket {
 
   /** Settles anew the reserved windows for which a lost agent's evidence has been found. */
   void review(List<Verdict> out) {
-    RangeSet reserved = findings.reserved();
-    RangeSet found = namedAsLost.minus(stillLost());
-    for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
-      Losses losses = coverage.losses(rule, place, from);
-      long to = Math.max(from + 1, Math.min(reserved.nextAbsent(from), losses.to()));
-      if (losses.missing().isEmpty() || !found.isEmpty()) {
-        unreviewed.add(from, to - 1);
-      }
-      from = reserved.nextPresent(to);
-    }
-    namedAsLost = namedAsLost.minus(found);
+    reviews.findDue();
     concludeReviewed(out);
   }
 
   private void concludeReviewed(List<Verdict> out) {
     RangeSet reserved = findings.reserved();
+    RangeSet unreviewed = reviews.due();
     for (long from = unreviewed.nextPresent(0), to;
         from != Long.MAX_VALUE;
         from = unreviewed.nextPresent(to)) {
@@ -479,7 +401,9 @@ final class Docket {
         continue;
       }
       to =
-          Math.min(readyTo(from), Math.min(unreviewed.nextAbsent(from), reserved.nextAbsent(from)));
+          Math.min(
+              recaller.readyTo(from),
+              Math.min(unreviewed.nextAbsent(from), reserved.nextAbsent(from)));
       if (to == from) {
         return;
       }
@@ -498,18 +422,7 @@ final class Docket {
 
   void forgetSettledRecords() {
     Objects.requireNonNull(former).abandon(0, settledTo);
-    namedAsLost.remove(0, Integer.MAX_VALUE);
-  }
-
-  private RangeSet stillLost() {
-    RangeSet agents = new RangeSet();
-    RangeSet reserved = findings.reserved();
-    for (long from = reserved.nextPresent(0); from != Long.MAX_VALUE; ) {
-      Losses losses = coverage.losses(rule, place, from);
-      losses.missing().forEach(gap -> agents.add(gap.agent(), gap.agent()));
-      from = reserved.nextPresent(Math.min(reserved.nextAbsent(from), losses.to()));
-    }
-    return agents;
+    reviews.namedAsLost().remove(0, Integer.MAX_VALUE);
   }
 
   private void settle(Calendar now, List<Verdict> out) {
@@ -520,7 +433,7 @@ final class Docket {
       likeliestSquad = blockingSquad;
     }
     unblockedTo = block.window();
-    long to = Math.min(unblockedTo, readyTo(settledTo));
+    long to = Math.min(unblockedTo, recaller.readyTo(settledTo));
     noteTooCloseInMemory(settledTo, to);
     while (settledTo < to) {
       long from = settledTo;
@@ -563,7 +476,7 @@ final class Docket {
       findings.reserved().remove(from, to - 1);
     } else {
       findings.reserved().add(from, to - 1);
-      losses.missing().forEach(gap -> namedAsLost.add(gap.agent(), gap.agent()));
+      losses.missing().forEach(gap -> reviews.namedAsLost().add(gap.agent(), gap.agent()));
       missing = Stream.concat(missing.stream(), losses.missing().stream()).toList();
     }
     if (former != null && proof == null && losses.missing().isEmpty()) {
@@ -669,12 +582,12 @@ final class Docket {
     announcements.write(out);
     findings.write(out);
     lost.write(out);
-    namedAsLost.write(out);
+    reviews.namedAsLost().write(out);
     out.bool(former != null);
     if (former != null) {
       former.writeRetrial(out);
     }
-    unreviewed.write(out.varint(unblockedTo));
+    reviews.due().write(out.varint(unblockedTo));
     questions.write(out);
     pager.write(out);
   }
@@ -692,7 +605,7 @@ final class Docket {
     findings.restore(in, version);
     lost.restore(in);
     if (version > 1) {
-      namedAsLost = RangeSet.read(in);
+      reviews.namedAsLost().addAll(RangeSet.read(in));
     }
     decideAsFormerRelease(version < 3 || in.bool());
     if (former != null && version > 1) {
@@ -700,7 +613,7 @@ final class Docket {
     }
     if (version > 2) {
       unblockedTo = in.varint();
-      unreviewed.addAll(RangeSet.read(in));
+      reviews.due().addAll(RangeSet.read(in));
       questions.restore(in);
       pager.restore(in);
     }

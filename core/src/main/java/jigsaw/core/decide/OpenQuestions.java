@@ -2,15 +2,17 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
 
 /** One place's settled windows that a late piece may break, with too little left to tell. */
 final class OpenQuestions {
   /** The piece bears on the windows {@code [from, to)}. */
-  record Question(long from, long to, Missing piece) {}
+  private record Question(long from, long to, Missing piece) {}
 
   private final RangeSet raised = new RangeSet();
   private final List<Question> unpublished = new ArrayList<>(0);
@@ -24,19 +26,25 @@ final class OpenQuestions {
     }
   }
 
-  boolean isEmpty() {
-    return unpublished.isEmpty();
+  /** The first window that waits to be published, or {@link Long#MAX_VALUE}. */
+  long firstWindow() {
+    return unpublished.isEmpty() ? Long.MAX_VALUE : unpublished.getFirst().from();
   }
 
-  Question first() {
-    return unpublished.getFirst();
-  }
-
-  /** The first question is dealt with up to that window. */
-  void advanceTo(long window) {
-    Question first = unpublished.removeFirst();
-    if (window < first.to()) {
-      unpublished.addFirst(new Question(window, first.to(), first.piece()));
+  /** Marks the Clears, as far as they are at hand. */
+  void publish(
+      Recaller recaller, BiFunction<Long, Long, Verdict.Subject> subjectOf, List<Verdict> out) {
+    while (!unpublished.isEmpty() && recaller.atHandTo(firstWindow()) > firstWindow()) {
+      Question first = unpublished.removeFirst();
+      long to = Math.min(first.to(), recaller.atHandTo(first.from()));
+      RangeSet clear = recaller.clearAmong(RangeSet.of(first.from(), to - 1));
+      for (int i = 0; i < clear.rangeCount(); i++) {
+        Verdict.Subject about = subjectOf.apply(clear.first(i), clear.last(i) + 1);
+        out.add(Verdict.questionedClear(about, List.of(first.piece())));
+      }
+      if (to < first.to()) {
+        unpublished.addFirst(new Question(to, first.to(), first.piece()));
+      }
     }
   }
 

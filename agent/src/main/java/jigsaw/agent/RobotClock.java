@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import java.util.function.LongSupplier;
 import jigsaw.agent.link.Alarm;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.host.Loop;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * true. The robot's system clock only gives the first guess. Use it on the loop, but for {@link
  * #steadyMs} and {@link #steadyMinusSystemMs}.
  */
-final class RobotClock {
+public final class RobotClock {
   /** A line may be moved by this much with no doubt. */
   static final long SLACK_MS = 100;
 
@@ -50,14 +51,15 @@ final class RobotClock {
   }
 
   /** What a sample led to. */
-  enum Reading {
+  public enum Reading {
     UNSURE,
     SURE,
     /** Sure again, of another time than before. The stamps since the last check may be wrong. */
     STEPPED
   }
 
-  private final Loop loop;
+  private final LongSupplier systemMs;
+  private final LongSupplier uptimeMs;
   private final long originMs;
   private final long toleranceMs;
   private long offsetMs;
@@ -72,21 +74,27 @@ final class RobotClock {
   private long disputedSinceMs = NEVER;
 
   RobotClock(Loop loop, Tolerance tolerance) {
+    this(loop::wallMs, () -> Alarm.nowMs(loop), tolerance);
+  }
+
+  /** On a machine with these two clocks, of which the second never steps. */
+  public RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance) {
     toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
-    this.loop = loop;
-    originMs = loop.wallMs() - Alarm.nowMs(loop);
+    this.systemMs = systemMs;
+    this.uptimeMs = uptimeMs;
+    originMs = systemMs.getAsLong() - uptimeMs.getAsLong();
   }
 
   long steadyMs() {
-    return originMs + Alarm.nowMs(loop);
+    return originMs + uptimeMs.getAsLong();
   }
 
   long steadyMinusSystemMs() {
-    long gapMs = steadyMs() - loop.wallMs();
+    long gapMs = steadyMs() - systemMs.getAsLong();
     return Math.abs(gapMs) <= READING_MS ? 0 : gapMs;
   }
 
-  boolean wantsSample() {
+  public boolean wantsSample() {
     return !isSure() || steadyMs() >= freshUntilMs;
   }
 
@@ -94,7 +102,7 @@ final class RobotClock {
     return offsetMs;
   }
 
-  long nowMs() {
+  public long nowMs() {
     return steadyMs() + offsetMs;
   }
 
@@ -102,7 +110,7 @@ final class RobotClock {
    * Whether {@link #nowMs} is the cluster's time. A leap of the system clock may be a sleep, which
    * the steady clock does not count, so the cluster must then be asked again.
    */
-  boolean isSure() {
+  public boolean isSure() {
     long gapMs = steadyMinusSystemMs();
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
       systemGapMs = gapMs;
@@ -115,7 +123,7 @@ final class RobotClock {
   /**
    * Takes the cluster's time, which was read at some moment of a round trip that has just ended.
    */
-  Reading sample(long clusterMs, long roundTripMs) {
+  public Reading sample(long clusterMs, long roundTripMs) {
     long leastMs = clusterMs - steadyMs();
     Sample sample = new Sample(leastMs - 1, leastMs + roundTripMs + 1);
     boolean agrees = isSure() && sample.missMs(offsetMs) <= toleranceMs;

@@ -40,7 +40,7 @@ final class GenerateCommand implements Callable<Integer> {
       names = "--preset",
       paramLabel = "NAME",
       description =
-          "demo (the default), standard, lossy, region-replay, flapping, tenfold or long.")
+          "demo (the default), standard, lossy, field, region-replay, flapping, reconnect, tenfold or long.")
   private String preset = "demo";
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")

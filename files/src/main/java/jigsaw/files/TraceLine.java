@@ -45,6 +45,10 @@ public sealed interface TraceLine {
     UP,
     JAM,
     DEAF,
-    RESET
+    RESET,
+    /** The agent's feed holds its events until the next line that is no reset. */
+    PAUSE,
+    /** A pause, a jam and a reset at once, as when the agent's computer loses power. */
+    DOWN
   }
 }

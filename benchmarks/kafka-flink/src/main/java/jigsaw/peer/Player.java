@@ -108,7 +108,11 @@ final class Player {
   }
 
   private void change(TraceLine.LinkChange change) {
-    boolean jammed = change.effect() == TraceLine.Effect.JAM;
+    boolean jammed =
+        switch (change.effect()) {
+          case JAM, PAUSE, DOWN -> true;
+          case UP, DEAF, RESET -> false;
+        };
     delayMs = jammed ? delayMs : change.delayMs();
     for (int agent : change.agents()) {
       Backlog backlog = backlogs[agent];

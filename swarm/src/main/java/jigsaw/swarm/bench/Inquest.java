@@ -13,6 +13,7 @@ import jigsaw.judge.Judgement;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
+import jigsaw.swarm.generate.Preset;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
 import jigsaw.swarm.play.Portion;
@@ -24,6 +25,7 @@ import jigsaw.swarm.play.Portion;
  */
 record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
   private static final long STARVED_MS = 10_000;
+  private static final int MOST_FALSE_CLEARS_SHOWN = 10;
   private static final Portion READ_BACK_IF_QUICK = Portion.parse("1/20");
 
   /** Reads back all verdicts and evidence, and compares them with the scenario. */
@@ -37,7 +39,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
       throws IOException, InterruptedException {
     Workload workload = scenario.workload();
     progress.accept("reading the final verdicts");
-    List<Verdict> finals = operator.finalVerdicts();
+    List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard());
     List<List<Run.Seen>> feeds = operator.feeds();
     List<String> problems = new ArrayList<>(operator.awaitFullCopies());
     progress.accept("working out the truth");
@@ -61,6 +63,9 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
       problems.add("a squad got no acknowledgement for " + uptake.longestStarvedMs() + " ms");
     }
 
+    if (workload.preset() == Preset.FIELD) {
+      problems.addAll(falseClears(scenario, finals, progress));
+    }
     progress.accept("judging");
     Arrivals earliest = truth.links().earliest();
     Arrivals latest = truth.links().latest();
@@ -86,5 +91,14 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
         audit == null ? Judge.judgeVerdicts(oracle, run) : Judge.judge(oracle, run, audit),
         uptake,
         problems);
+  }
+
+  private static List<String> falseClears(
+      Scenario scenario, List<Verdict> finals, Consumer<String> progress) {
+    Mission mission = scenario.mission();
+    TruthCheck check =
+        TruthCheck.of(mission, mission.tolerance().clockMs(), scenario.trueBreaches(), finals);
+    progress.accept("the windows that the robots really broke ended as " + check.answers());
+    return check.falseClears().stream().limit(MOST_FALSE_CLEARS_SHOWN).toList();
   }
 }

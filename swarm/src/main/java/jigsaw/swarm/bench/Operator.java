@@ -5,14 +5,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedSubscription;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
@@ -66,10 +69,16 @@ public final class Operator implements AutoCloseable {
 
   /** Everything, once nothing is incomplete or patience has run out. */
   public List<Verdict> finalVerdicts() throws InterruptedException {
+    return finalVerdicts(Set.of());
+  }
+
+  /** The same, without waiting for what only these agents could settle. */
+  List<Verdict> finalVerdicts(Set<Integer> neverHeard) throws InterruptedException {
+    Predicate<Verdict> isFinal = verdict -> verdict.settled() || awaitsOnly(verdict, neverHeard);
     long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
     while (true) {
       Optional<List<Verdict>> verdicts = query(VerdictQuery.ALL);
-      boolean settled = verdicts.isPresent() && verdicts.get().stream().allMatch(Verdict::settled);
+      boolean settled = verdicts.isPresent() && verdicts.get().stream().allMatch(isFinal);
       if (settled || System.currentTimeMillis() > giveUpMs) {
         return verdicts.orElse(List.of());
       }
@@ -131,6 +140,15 @@ public final class Operator implements AutoCloseable {
   public void close() {
     subscription.close();
     stalledFeeds.keySet().forEach(FeedSubscription::close);
+  }
+
+  private static boolean awaitsOnly(Verdict verdict, Set<Integer> agents) {
+    return verdict.missing().stream().anyMatch(gap -> agents.contains(gap.agent()))
+        && verdict.missing().stream()
+            .filter(
+                gap ->
+                    gap.cause() == Missing.Cause.SILENT || gap.cause() == Missing.Cause.REPLAYING)
+            .allMatch(gap -> agents.contains(gap.agent()));
   }
 
   private FeedSubscription follow(List<Run.Seen> feed) {

@@ -58,7 +58,7 @@ public record Truth(Trace trace, LinkHistory links) {
     LinkHistory.State state =
         switch (change.effect()) {
           case UP -> LinkHistory.State.UP;
-          case JAM -> LinkHistory.State.JAM;
+          case JAM, PAUSE, DOWN -> LinkHistory.State.JAM;
           case DEAF -> LinkHistory.State.DEAF;
           case RESET -> null;
         };

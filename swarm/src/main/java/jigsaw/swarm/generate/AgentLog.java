@@ -7,13 +7,12 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.files.TraceLine;
 
-/** One agent's events, in order. They depend on no other agent's log. */
-final class AgentLog {
+/** What one agent does, at the true times. Its events depend on no other agent's log. */
+final class AgentLog implements EventLog {
   static final double EMIT_SHARE = 0.25;
   static final int MAX_AMOUNT = 23;
   private static final double POSITION_SHARE = 0.5;
   private static final double COLLECT_SHARE = 0.06;
-  private static final double NOISE_M = 1;
   private static final double JITTER_PERIODS = 0.4;
 
   /** It collects only from well inside its sensor's range. */
@@ -24,6 +23,7 @@ final class AgentLog {
   private final Budgets budgets;
   private final SplittableRandom random;
   private final Deque<Errand.Piece> pieces = new ArrayDeque<>();
+  private final double noiseM;
   private final double periodMs;
   private final double phase;
   private long ticks;
@@ -32,25 +32,27 @@ final class AgentLog {
   private long nextMs;
   private long seq;
 
-  AgentLog(Member member, Route route, Budgets budgets, long startsMs, double eventsPerS) {
+  AgentLog(Member member, Route route, Budgets budgets, long startsMs, Workload workload) {
     this.member = member;
     this.at = route.follow();
     this.budgets = budgets;
     random = new SplittableRandom(member.seed).split();
     member.errands.values().forEach(errand -> pieces.addAll(errand.pieces()));
-    periodMs = 1000 / eventsPerS;
+    noiseM = workload.preset() == Preset.FIELD ? 2 : 1;
+    periodMs = 1000 / workload.eventsPerS();
     phase = random.nextDouble();
     scheduleTick();
     schedulePiece();
     nextMs = startsMs < member.activeFromMs ? startsMs : Math.min(tickMs, pieceMs);
   }
 
-  /** The time of the next event. */
-  long nextMs() {
+  @Override
+  public long nextMs() {
     return nextMs;
   }
 
-  TraceLine next() {
+  @Override
+  public TraceLine.Recorded next() {
     long timeMs = nextMs;
     at.moveTo(timeMs);
     Event event;
@@ -62,6 +64,7 @@ final class AgentLog {
             case Errand.Collect collect -> collect(collect.kind(), collect.site());
             case Errand.Emit emit -> event(EventType.EMIT, budgets.amount(emit), "", "");
             case Errand.Cross _ -> event(EventType.POSITION, 0, "", "");
+            case Errand.Off off -> off(off.backMs());
           };
       schedulePiece();
     } else {
@@ -92,13 +95,20 @@ final class AgentLog {
     return event(EventType.OTHER, 0, "status", "");
   }
 
+  private Event off(long backMs) {
+    while (tickMs < backMs) {
+      scheduleTick();
+    }
+    return event(EventType.OFF, Event.NO_UNTIL, "", "");
+  }
+
   private Event collect(int kind, Site site) {
     return event(EventType.COLLECT, 0, Site.KINDS.get(kind), site.name);
   }
 
   private Event event(EventType type, long value, String label, String site) {
-    int latE7 = member.area.latE7(at.y + NOISE_M * (2 * random.nextDouble() - 1));
-    int lonE7 = member.area.lonE7(at.x + NOISE_M * (2 * random.nextDouble() - 1));
+    int latE7 = member.area.latE7(at.y + noiseM * (2 * random.nextDouble() - 1));
+    int lonE7 = member.area.lonE7(at.x + noiseM * (2 * random.nextDouble() - 1));
     return new Event(++seq, nextMs, type, latE7, lonE7, value, label, site, "");
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * gives its link lines and then one agent after another, so each agent's state is fetched once.
  */
 final class BurstLogs implements TraceSource {
-  private final List<AgentLog> logs;
+  private final List<EventLog> logs;
   private final Deque<TraceLine> links;
   private final long endsMs;
   private final int sliceMs;
@@ -20,7 +20,7 @@ final class BurstLogs implements TraceSource {
   private int turn;
 
   BurstLogs(
-      List<AgentLog> logs,
+      List<EventLog> logs,
       List<? extends TraceLine> links,
       long startsMs,
       long endsMs,
@@ -40,7 +40,7 @@ final class BurstLogs implements TraceSource {
         return links.removeFirst();
       }
       for (; turn < logs.size(); turn++) {
-        AgentLog log = logs.get(turn);
+        EventLog log = logs.get(turn);
         if (log.nextMs() < untilMs) {
           return log.next();
         }

@@ -3,7 +3,8 @@ package jigsaw.swarm.generate;
 import java.util.List;
 
 /**
- * An agent's part in a planted task. It is at the stop at the start and at the end.
+ * An agent's part in a planted task, or a battery swap. It is at the stop at the start and at the
+ * end.
  *
  * @param pieces in time order; for a visit to a cell, its entry and its exit
  */
@@ -20,6 +21,9 @@ record Errand(long startMs, long endMs, Stop stop, List<Piece> pieces) {
 
   /** The first fix inside a cell, or the first outside it again. */
   record Cross(long timeMs) implements Piece {}
+
+  /** It stands still and does nothing until it is back, without saying when that will be. */
+  record Off(long timeMs, long backMs) implements Piece {}
 
   static Errand at(Stop stop, List<Piece> pieces) {
     return new Errand(pieces.getFirst().timeMs(), pieces.getLast().timeMs(), stop, pieces);

@@ -69,6 +69,11 @@ final class Fleet {
     return zones + busiestAreas.size();
   }
 
+  /** The zone that covers this area and nothing else, or -1. */
+  int wholeZoneOf(WorkArea area) {
+    return busiestAreas.get(area.region).equals(area) ? zones + area.region : -1;
+  }
+
   boolean isInHugeZone(WorkArea area) {
     return area.region < hugeZoneRows() * regionsAcross;
   }

@@ -24,6 +24,9 @@ final class Member {
 
   final TreeMap<Long, Errand> errands = new TreeMap<>();
 
+  /** In the order that they begin. */
+  final List<Mishap> mishaps = new ArrayList<>();
+
   /** When its link is jammed, or must not be. */
   final Bookings link = new Bookings();
 

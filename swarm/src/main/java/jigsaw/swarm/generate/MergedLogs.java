@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * into one bucket for each millisecond, which costs much less than a heap of thousands of logs.
  */
 final class MergedLogs implements TraceSource {
-  private final List<AgentLog> logs;
+  private final List<EventLog> logs;
   private final Deque<TraceLine> links;
   private final long endsMs;
   private final List<List<TraceLine>> buckets = new ArrayList<>();
@@ -23,7 +23,7 @@ final class MergedLogs implements TraceSource {
 
   /** Within a millisecond, link lines come first, and then agents in the order of their logs. */
   MergedLogs(
-      List<AgentLog> logs,
+      List<EventLog> logs,
       List<? extends TraceLine> links,
       long startsMs,
       long endsMs,
@@ -61,7 +61,7 @@ final class MergedLogs implements TraceSource {
     while (!links.isEmpty() && links.getFirst().timeMs() < nextSliceMs) {
       buckets.get((int) (links.getFirst().timeMs() - fromMs)).add(links.removeFirst());
     }
-    for (AgentLog log : logs) {
+    for (EventLog log : logs) {
       while (log.nextMs() < nextSliceMs) {
         buckets.get((int) (log.nextMs() - fromMs)).add(log.next());
       }

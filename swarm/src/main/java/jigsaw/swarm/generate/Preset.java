@@ -8,6 +8,7 @@ import jigsaw.files.Spelling;
 public enum Preset {
   STANDARD(300_000, 6000, 20),
   LOSSY(300_000, 6000, 20),
+  FIELD(300_000, 6000, 20),
   REGION_REPLAY(300_000, 6000, 20),
   FLAPPING(300_000, 6000, 20),
   RECONNECT(300_000, 6000, 20),

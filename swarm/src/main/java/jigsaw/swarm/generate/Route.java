@@ -1,9 +1,14 @@
 package jigsaw.swarm.generate;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Where an agent is at each moment: straight lines between timed points of its work area. */
 final class Route {
+  /** Its stays in cells. */
+  final List<Errand> visits = new ArrayList<>();
+
   private long[] timesMs = new long[32];
   private float[] xs = new float[32];
   private float[] ys = new float[32];

@@ -14,12 +14,14 @@ final class Router {
   private static final double THRESHOLD_M = 2;
 
   private final Member member;
+  private final double thresholdM;
   private final SplittableRandom random;
   private final Route route = new Route();
   private Stop at;
   private long nowMs;
 
-  private Router(Member member) {
+  private Router(Member member, double thresholdM) {
+    this.thresholdM = thresholdM;
     this.member = member;
     random = new SplittableRandom(member.seed);
     nowMs = member.activeFromMs;
@@ -27,10 +29,11 @@ final class Router {
     route.add(nowMs, at.x(), at.y());
   }
 
-  static Route plan(Member member, long endsMs) {
-    Router router = new Router(member);
+  /** In the field, paths have no step at a cell's edge, and fixes flicker there. */
+  static Route plan(Member member, Workload workload) {
+    Router router = new Router(member, workload.preset() == Preset.FIELD ? 0 : THRESHOLD_M);
     member.errands.values().forEach(router::run);
-    while (router.nowMs < endsMs) {
+    while (router.nowMs < workload.endsMs()) {
       router.tryRoutine(null, false);
     }
     return router.route;
@@ -118,11 +121,12 @@ final class Router {
     long leaveMs = visit.pieces().getLast().timeMs();
     double edge = at.y() + Cell.SETBACK_M;
     double depthM = Math.min(Cell.SIDE_M / 4, member.maxSpeedMps() * (leaveMs - enterMs) / 4000);
-    route.add(enterMs - 1, at.x(), edge - THRESHOLD_M);
-    route.add(enterMs, at.x(), edge + THRESHOLD_M);
-    route.add((enterMs + leaveMs) / 2, at.x(), edge + THRESHOLD_M + depthM);
-    route.add(leaveMs - 1, at.x(), edge + THRESHOLD_M);
-    route.add(leaveMs, at.x(), edge - THRESHOLD_M);
+    route.add(enterMs - 1, at.x(), edge - thresholdM);
+    route.add(enterMs, at.x(), edge + thresholdM);
+    route.add((enterMs + leaveMs) / 2, at.x(), edge + thresholdM + depthM);
+    route.add(leaveMs - 1, at.x(), edge + thresholdM);
+    route.add(leaveMs, at.x(), edge - thresholdM);
+    route.visits.add(visit);
     stayUntil(visit.endMs());
   }
 

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.InputException;
 import jigsaw.files.MissionFiles;
@@ -24,11 +26,12 @@ import tools.jackson.core.JacksonException;
  */
 public final class Scenario {
   public static final String PLANTED_FILE_NAME = "planted.jsonl";
-  private static final int LOSSY_DELAY_MS = 40;
-  private static final double LOSSY_LOSS = 0.01;
+  static final int LOSSY_DELAY_MS = 40;
+  static final double LOSSY_LOSS = 0.01;
   private static final long FLAP_EVERY_MS = 800;
 
   private final Workload workload;
+  private final Fleet fleet;
   private final List<Member> members;
   private final List<Route> routes;
   private final Budgets budgets;
@@ -39,11 +42,14 @@ public final class Scenario {
   public Scenario(Workload workload) {
     this.workload = workload;
     SplittableRandom random = new SplittableRandom(workload.seed());
-    Fleet fleet = new Fleet(workload, random.split());
+    fleet = new Fleet(workload, random.split());
     Jamming jamming = new Jamming(workload, fleet, random.split());
+    if (workload.preset() == Preset.FIELD) {
+      Mishaps.plan(workload, jamming.startsMs(), fleet, random.split());
+    }
     List<Planted> tasks = new Planter(workload, fleet, jamming, random.split()).plant();
     members = fleet.members;
-    routes = members.stream().map(member -> Router.plan(member, workload.endsMs())).toList();
+    routes = members.stream().map(member -> Router.plan(member, workload)).toList();
     outages = jamming.fill(routes);
     budgets = new Budgets(workload, jamming.startsMs(), fleet, routes, tasks);
     mission = new MissionMaker(fleet, budgets).make(workload, jamming.startsMs(), routes);
@@ -69,6 +75,22 @@ public final class Scenario {
     return outages;
   }
 
+  /** The agents that are dark from start to end. */
+  public Set<Integer> neverHeard() {
+    return members.stream()
+        .filter(member -> member.mishaps.stream().anyMatch(one -> one.kind() == Mishap.Kind.DARK))
+        .map(member -> member.index)
+        .collect(Collectors.toSet());
+  }
+
+  /** What the robots really broke. It goes through every action, so it takes as long as a trace. */
+  public List<Breach> trueBreaches() {
+    return fleet.areas.parallelStream()
+        .map(area -> new TrueBreaches(mission, area, fleet.wholeZoneOf(area)))
+        .flatMap(breaches -> breaches.find(this::deeds, routes).stream())
+        .toList();
+  }
+
   public TraceSource trace() {
     return trace(agent -> true);
   }
@@ -86,18 +108,19 @@ public final class Scenario {
         logs(agents), links(agents), mission.startsMs(), mission.endsMs(), sliceMs);
   }
 
-  private List<AgentLog> logs(IntPredicate agents) {
+  private List<EventLog> logs(IntPredicate agents) {
     return members.stream()
         .filter(member -> agents.test(member.index))
-        .map(
+        .<EventLog>map(
             member ->
-                new AgentLog(
-                    member,
-                    routes.get(member.index),
-                    budgets,
-                    mission.startsMs(),
-                    workload.eventsPerS()))
+                workload.preset() == Preset.FIELD
+                    ? new FieldLog(member, deeds(member), mission.tolerance())
+                    : deeds(member))
         .toList();
+  }
+
+  private AgentLog deeds(Member member) {
+    return new AgentLog(member, routes.get(member.index), budgets, mission.startsMs(), workload);
   }
 
   private List<TraceLine.LinkChange> links(IntPredicate agents) {
@@ -145,8 +168,15 @@ public final class Scenario {
   /** The sort is stable, so a jam that begins as an agent's last one ends comes after that end. */
   private List<TraceLine.LinkChange> links() {
     List<TraceLine.LinkChange> links = new ArrayList<>();
-    if (workload.preset() == Preset.LOSSY) {
-      links.add(up(mission.startsMs(), members.stream().map(member -> member.index).toList()));
+    if (hasLossyLinks()) {
+      Set<Integer> dark = neverHeard();
+      links.add(
+          up(
+              mission.startsMs(),
+              members.stream()
+                  .map(member -> member.index)
+                  .filter(agent -> !dark.contains(agent))
+                  .toList()));
     }
     if (workload.preset() == Preset.RECONNECT) {
       long atMs = workload.liveFromMs() + workload.durationMs() / 4 * 3;
@@ -166,8 +196,29 @@ public final class Scenario {
         links.add(up(atMs + FLAP_EVERY_MS / 2, outage.agents()));
       }
     }
+    members.forEach(member -> member.mishaps.forEach(one -> addLinks(member, one, links)));
     links.sort(Comparator.comparingLong(TraceLine::timeMs));
     return links;
+  }
+
+  private void addLinks(Member member, Mishap mishap, List<TraceLine.LinkChange> links) {
+    TraceLine.Effect effect =
+        switch (mishap.kind()) {
+          case NO_FIX -> null;
+          case PAUSE -> TraceLine.Effect.PAUSE;
+          case REBOOT, CRASH, BATTERY_SWAP -> TraceLine.Effect.DOWN;
+          case DARK -> TraceLine.Effect.JAM;
+        };
+    if (effect != null) {
+      links.add(TraceLine.LinkChange.of(mishap.fromMs(), effect, List.of(member.index)));
+      if (mishap.kind() != Mishap.Kind.DARK) {
+        links.add(up(mishap.toMs(), List.of(member.index)));
+      }
+    }
+  }
+
+  private boolean hasLossyLinks() {
+    return workload.preset() == Preset.LOSSY || workload.preset() == Preset.FIELD;
   }
 
   /** How often the replaying squad's links fail again, as far as the mission lasts. */
@@ -178,7 +229,7 @@ public final class Scenario {
   }
 
   private TraceLine.LinkChange up(long timeMs, List<Integer> agents) {
-    return workload.preset() == Preset.LOSSY
+    return hasLossyLinks()
         ? new TraceLine.LinkChange(
             timeMs, TraceLine.Effect.UP, agents, LOSSY_DELAY_MS, 0, 0, LOSSY_LOSS)
         : TraceLine.LinkChange.of(timeMs, TraceLine.Effect.UP, agents);

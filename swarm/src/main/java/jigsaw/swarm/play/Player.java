@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.TraceLine;
@@ -92,6 +91,7 @@ final class Player {
     long windowEndMs = window <= mission.lastWindow() ? mission.endOf(window) : Long.MAX_VALUE;
     long dueMs = Math.min(lineMs, windowEndMs);
     if (dueMs == Long.MAX_VALUE) {
+      units.values().forEach(Unit::resume);
       units.values().forEach(unit -> unit.agent().markEndedWindows());
       await(Waits.drained(units.values()), () -> finished.complete(null));
       return false;
@@ -130,7 +130,7 @@ final class Player {
     linesInTurn++;
     itemsSinceLook += ITEMS_PER_MARKER * units.size();
     for (Unit unit : units.values()) {
-      unit.agent().alive();
+      unit.alive();
       if (past) {
         unit.agent().markEndedWindows();
       }
@@ -139,8 +139,8 @@ final class Player {
 
   /** Records the line and those of its agent that follow and are due with it, and counts them. */
   private int recordBurst(TraceLine.Recorded first, long dueMs) {
-    Agent agent = unit(first.agent()).agent();
-    record(agent, first);
+    Unit unit = unit(first.agent());
+    unit.record(first.event());
     int lines = 1;
     while (lines < LINES_PER_TURN
         && group.accepting()
@@ -148,19 +148,12 @@ final class Player {
         && next.agent() == first.agent()
         && next.timeMs() <= dueMs) {
       trace.advance();
-      record(agent, next);
+      unit.record(next.event());
       lines++;
     }
     tally.events += lines;
     itemsSinceLook += lines;
     return lines;
-  }
-
-  private void record(Agent agent, TraceLine.Recorded line) {
-    if (agent.record(line.event()) == null) {
-      throw new IllegalStateException(
-          mission.agents().get(line.agent()).name() + " has no room in its spool for the trace");
-    }
   }
 
   private boolean changeLinks(TraceLine.LinkChange change, boolean past) {

@@ -22,6 +22,8 @@ public record TruthCheck(Map<Answer, Integer> answers, List<String> falseClears)
   private record Place(int rule, int place) {}
 
   /**
+   * Looks up each window of each breach.
+   *
    * @param clockMs a breach that begins this close to its window's end may show in the next
    */
   public static TruthCheck of(

@@ -22,6 +22,12 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.Judge;
+import jigsaw.judge.LinkHistory;
+import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.Field;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +122,21 @@ class ToleranceTest {
     assertThat(judge("collection", 0, new Tolerance(150, 1, 3000))).isEqualTo("CCC");
   }
 
+  @Test
+  void theJudgeFindsAClearThatIgnoresTheTolerance() {
+    fly(1000, ms -> 20.0 * (double) (ms - 15_000) / 1000 - 5);
+    judge("occupancy", 0, Tolerance.NONE);
+    Trace trace = new Trace(mission("occupancy", 0, Tolerance.DEFAULT));
+    lines.forEach(line -> trace.add(line.getKey(), line.getValue()));
+    Arrivals atOnce = new LinkHistory(agents).earliest();
+    List<Run.Seen> feed =
+        records.stream().map(r -> new Run.Seen((double) Mission.NO_END, r)).toList();
+    Run run = new Run(atOnce, atOnce, Arrivals.NEVER, 0, List.of(feed), List.of(), records);
+
+    assertThat(Judge.judgeVerdicts(new Oracle(trace), run).findings().toString())
+        .startsWith("DOUBTFUL_CLEAR");
+  }
+
   /** A default method that is not passed on would change verdicts in silence. */
   @Test
   void aTolerantStatePassesOnEveryMethod() {
@@ -134,7 +155,7 @@ class ToleranceTest {
     lines.add(Map.entry(agent, event));
   }
 
-  private String judge(String type, long limit, Tolerance tolerance) {
+  private Mission mission(String type, long limit, Tolerance tolerance) {
     List<AgentSpec> roster = new ArrayList<>();
     for (int agent = 0; agent < agents; agent++) {
       roster.add(new AgentSpec("a" + agent, "s", "r", null, 20, KINDS, 50, 1000, -1, ""));
@@ -147,12 +168,14 @@ class ToleranceTest {
             List.of(new PlaceSpec("place", Field.square(0, 0, 10), limit)),
             type.equals("occupancy") ? 0 : 10_000,
             type.equals("collection") ? KINDS : List.of());
-    Mission mission =
-        new Mission(
-                "m", 1, START_MS, START_MS + lengthMs, 10_000, 30, roster, List.of(), List.of(rule))
-            .withTolerance(tolerance);
+    return new Mission(
+            "m", 1, START_MS, START_MS + lengthMs, 10_000, 30, roster, List.of(), List.of(rule))
+        .withTolerance(tolerance);
+  }
+
+  private String judge(String type, long limit, Tolerance tolerance) {
     records = new ArrayList<>();
-    Checker checker = new Checker(mission, records::add);
+    Checker checker = new Checker(mission(type, limit, tolerance), records::add);
     lines.sort(Comparator.comparingLong(line -> line.getValue().timeMs()));
     lines.forEach(line -> checker.accept(line.getKey(), line.getValue()));
     checker.finish();

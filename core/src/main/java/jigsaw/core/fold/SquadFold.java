@@ -83,6 +83,11 @@ public final class SquadFold {
     this.deferred = new Deferred(rulebook.roster().members(squad));
   }
 
+  /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
+  public void fold(int agent, byte[] bytes, int offset, int length) {
+    fold(EventBatch.read(agent, new ByteReader(bytes, offset, length)));
+  }
+
   public void fold(EventBatch batch) {
     current(batch.agent()).fold(batch);
     noteChange(rulebook.roster().slotOf(batch.agent()));

@@ -23,7 +23,8 @@ public record Event(
     long value,
     String label,
     String site,
-    String extra) {
+    String extra)
+    implements EventView {
   /** The most characters in label, site and extra together. */
   public static final int MAX_TEXT_CHARS = 4096;
 
@@ -33,8 +34,7 @@ public record Event(
   /** The {@code until} of an off that lasts to the agent's next event, whenever that is. */
   public static final long NO_UNTIL = 0;
 
-  private static final Set<String> BUILT_IN_TYPES =
-      Set.of("position", "collect", "emit", "blind", "off");
+  static final Set<String> BUILT_IN_TYPES = Set.of("position", "collect", "emit", "blind", "off");
 
   public static Event position(long timeMs, int latE7, int lonE7) {
     return new Event(0, timeMs, EventType.POSITION, latE7, lonE7, 0, "", "", "");
@@ -60,13 +60,9 @@ public record Event(
     return new Event(0, timeMs, EventType.OFF, latE7, lonE7, untilMs, "", "", "");
   }
 
-  public boolean hasFix() {
-    return (latE7 | lonE7) != 0;
-  }
-
-  /** Whether it is a blind that concerns the position, which is then unknown after its instant. */
-  public boolean hidesPosition() {
-    return type == EventType.BLIND && Concerns.of(this).position();
+  @Override
+  public Event toEvent() {
+    return this;
   }
 
   /**
@@ -88,12 +84,19 @@ public record Event(
         : new Event(newSeq, newTimeMs, type, latE7, lonE7, value, label, site, extra);
   }
 
+  static boolean isPossible(long timeMs, int latE7, int lonE7) {
+    return timeMs >= 0
+        && timeMs <= MAX_TIME_MS
+        && Math.abs((long) latE7) <= 900_000_000
+        && Math.abs((long) lonE7) <= 1_800_000_000;
+  }
+
   /** Why this event cannot be recorded, or null if it can. */
   public @Nullable String defect() {
-    if (timeMs < 0 || timeMs > MAX_TIME_MS) {
+    if (!isPossible(timeMs, 0, 0)) {
       return "its time is outside the years 1970 to 9999";
     }
-    if (Math.abs((long) latE7) > 900_000_000 || Math.abs((long) lonE7) > 1_800_000_000) {
+    if (!isPossible(0, latE7, lonE7)) {
       return "its position is outside latitude -90 to 90 or longitude -180 to 180";
     }
     if (label.length() + site.length() + extra.length() > MAX_TEXT_CHARS) {

@@ -68,12 +68,16 @@ public record EventBatch(int agent, List<Event> events) {
     return next;
   }
 
-  public static EventBatch read(int agent, ByteReader in) {
-    long firstSeq = in.varint();
-    int count = in.count();
+  static void requireNumbers(long firstSeq, int count) {
     if (firstSeq < 1 || firstSeq > MAX_SEQ - count + 1 || count == 0) {
       throw new MalformedException("a batch of " + count + " events starts at number " + firstSeq);
     }
+  }
+
+  public static EventBatch read(int agent, ByteReader in) {
+    long firstSeq = in.varint();
+    int count = in.count();
+    requireNumbers(firstSeq, count);
     int start = in.position();
     Event[] events = new Event[count];
     int[] ends = new int[count];

@@ -64,25 +64,38 @@ public final class EventCodec {
   }
 
   public static Event read(long seq, Event previous, ByteReader in) {
-    int head = in.u8();
-    if ((head & TYPE_MASK) >= TYPES.length || head >= 2 * HAS_TEXT) {
-      throw new MalformedException("event " + seq + " has the unknown header " + head);
-    }
+    int head = readHead(seq, in);
     boolean hasText = (head & HAS_TEXT) != 0;
     Event event =
         new Event(
             seq,
             previous.timeMs() + in.signed(),
-            TYPES[head & TYPE_MASK],
+            typeOf(head),
             (int) (previous.latE7() + in.signed()),
             (int) (previous.lonE7() + in.signed()),
             (head & HAS_VALUE) != 0 ? in.varint() : 0,
             hasText ? in.text() : "",
             hasText ? in.text() : "",
             hasText ? in.text() : "");
+    return requireSound(event);
+  }
+
+  static int readHead(long seq, ByteReader in) {
+    int head = in.u8();
+    if ((head & TYPE_MASK) >= TYPES.length || head >= 2 * HAS_TEXT) {
+      throw new MalformedException("event " + seq + " has the unknown header " + head);
+    }
+    return head;
+  }
+
+  static EventType typeOf(int head) {
+    return TYPES[head & TYPE_MASK];
+  }
+
+  static Event requireSound(Event event) {
     String defect = event.defect();
     if (defect != null) {
-      throw new MalformedException("event " + seq + ": " + defect);
+      throw new MalformedException("event " + event.seq() + ": " + defect);
     }
     return event;
   }

@@ -1,0 +1,34 @@
+package jigsaw.core.log;
+
+/**
+ * What the rules and the limits read of an {@link Event}. Other views are reused for the next
+ * event, so keep only what {@link #toEvent} gives.
+ */
+public interface EventView {
+  long seq();
+
+  long timeMs();
+
+  EventType type();
+
+  int latE7();
+
+  int lonE7();
+
+  long value();
+
+  String label();
+
+  String site();
+
+  Event toEvent();
+
+  default boolean hasFix() {
+    return (latE7() | lonE7()) != 0;
+  }
+
+  /** Whether it is a blind that concerns the position, which is then unknown after its instant. */
+  default boolean hidesPosition() {
+    return type() == EventType.BLIND && new Concerns(label()).position();
+  }
+}

@@ -3,8 +3,6 @@ package jigsaw.simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Marker;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Forwarding;
@@ -12,6 +10,7 @@ import jigsaw.host.Host;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import jigsaw.store.DiskStore;
+import jigsaw.store.EncodedBatch;
 import jigsaw.store.EvidenceStore;
 import jigsaw.store.JournalFrame;
 
@@ -113,13 +112,11 @@ final class JournalTap {
     }
 
     @Override
-    public void add(EventBatch batch, boolean supersedes) {
-      batch.events().forEach(event -> unsynced.add(Copies.Item.event(batch.agent(), event.seq())));
-    }
-
-    @Override
-    public void add(Marker marker, boolean supersedes) {
-      unsynced.add(Copies.Item.marker(marker.agent(), marker.window()));
+    public void add(EncodedBatch batch, boolean supersedes) {
+      int agent = batch.agent();
+      for (long n = batch.first(); n <= batch.last(); n++) {
+        unsynced.add(batch.isMarker() ? Copies.Item.marker(agent, n) : Copies.Item.event(agent, n));
+      }
     }
 
     void noteSynced() {

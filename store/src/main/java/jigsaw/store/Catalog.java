@@ -10,6 +10,7 @@ final class Catalog {
   private List<IndexFile> indexes;
   private Generation active;
   private @Nullable Generation compacting;
+  private @Nullable Generation spent;
 
   Catalog(List<IndexFile> indexes, Generation active, Conflicts conflicts) {
     this.indexes = indexes;
@@ -28,7 +29,9 @@ final class Catalog {
   /** Starts the next generation. The last one stays readable until {@link #compacted}. */
   void rotate(long nowMs) {
     compacting = active;
-    active = new Generation(active.number() + 1, nowMs);
+    long next = active.number() + 1;
+    active = spent == null ? new Generation(next, nowMs) : spent.reuseFor(next, nowMs);
+    spent = null;
   }
 
   void readFrom(List<IndexFile> newIndexes) {
@@ -36,6 +39,7 @@ final class Catalog {
   }
 
   void compacted(List<IndexFile> newIndexes) {
+    spent = compacting;
     compacting = null;
     indexes = newIndexes;
   }

@@ -1,8 +1,6 @@
 package jigsaw.store;
 
 import java.util.function.Consumer;
-import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Marker;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers appends into journal frames, and starts a new generation when one is full. */
@@ -30,14 +28,9 @@ final class CommitSource implements GroupCommit.Source {
     this.full = full;
   }
 
-  void add(EventBatch batch, boolean supersedes) {
-    catalog.active().countJournaled(filling.add(batch, supersedes));
-    catalog.active().add(batch, supersedes);
-  }
-
-  void add(Marker marker, boolean supersedes) {
-    catalog.active().countJournaled(filling.add(marker, supersedes));
-    catalog.active().add(marker, supersedes);
+  void add(EncodedBatch batch, boolean supersedes, boolean continues) {
+    filling.add(batch, supersedes);
+    catalog.active().add(batch, supersedes, continues);
   }
 
   /** The next commit ends the present generation. Returns false if that holds nothing. */

@@ -66,7 +66,7 @@ final class Compactor {
     try (DiskFile file = disk.open(FileName.segment(number).toString())) {
       SegmentWriter segment = new SegmentWriter(file, number, generation.startedMs(), endedMs);
       for (int agent : agents) {
-        for (OpenBlock block : generation.blocksOf(agent)) {
+        for (OpenBlock block : generation.buildBlocksOf(agent)) {
           stored.get(agent).add(segment.add(agent, block));
         }
       }

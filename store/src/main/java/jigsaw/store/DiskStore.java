@@ -90,6 +90,16 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public void append(EncodedBatch batch) {
+    RangeSet held = holdings.get(batch.agent()).of(batch.log());
+    if (!held.intersects(batch.first(), batch.last())) {
+      put(batch, false);
+    } else if (!held.containsAll(batch.first(), batch.last())) {
+      append(batch.events());
+    }
+  }
+
+  @Override
   public void append(Marker marker) {
     if (!heldWindows(marker.agent()).contains(marker.window())) {
       put(marker, false);
@@ -277,22 +287,25 @@ public final class DiskStore implements EvidenceStore {
   }
 
   private void put(EventBatch batch, boolean supersedes) {
-    source.add(batch, supersedes);
-    changed(batch.agent()).events.add(batch.firstSeq(), batch.lastSeq());
+    put(EncodedBatch.of(batch), supersedes);
   }
 
   private void put(Marker marker, boolean supersedes) {
-    source.add(marker, supersedes);
-    changed(marker.agent()).windows.add(marker.window(), marker.window());
+    put(EncodedBatch.of(marker), supersedes);
   }
 
-  private Holding changed(int agent) {
-    Holding holding = holdings.get(agent);
-    holding.lastCommit = commits.changed();
+  private void put(EncodedBatch batch, boolean supersedes) {
+    RangeSet held = holdings.get(batch.agent()).of(batch.log());
+    source.add(batch, supersedes, held.contains(batch.first() - 1));
+    changed(batch.agent());
+    held.add(batch.first(), batch.last());
+  }
+
+  private void changed(int agent) {
+    holdings.get(agent).lastCommit = commits.changed();
     if (source.unsyncedBytes() >= EAGER_COMMIT_BYTES) {
       commits.startSoon();
     }
-    return holding;
   }
 
   /** Keeps a few of {@code proof}'s events from where the two first differ, if they do. */

@@ -16,6 +16,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Stores the events whose numbers are not held, and skips the rest without comparing them. */
   void append(EventBatch batch);
 
+  /** Stores sound bytes likewise. They are copied, and decoded only if some are held already. */
+  void append(EncodedBatch batch);
+
   /** Stores the marker, unless one is held for its window. */
   void append(Marker marker);
 

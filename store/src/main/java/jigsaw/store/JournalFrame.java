@@ -13,19 +13,19 @@ import jigsaw.core.log.Marker;
  * event can pass for a frame.
  */
 public final class JournalFrame {
-  private static final int FORMAT = 1;
+  /** Version 1 has no lengths in its records, and its flags beside the agent. */
+  private static final int FORMAT = 2;
+
   private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int MARKER = 1;
-  private static final int SUPERSEDES = 2;
-  private static final int FLAG_BITS = 2;
+  private static final int V1_MARKER = 1;
+  private static final int V1_SUPERSEDES = 2;
+  private static final int V1_FLAG_BITS = 2;
 
   private final ByteWriter out = new ByteWriter(4096);
 
   /** Takes a journal's records. One that supersedes replaces what is held under its numbers. */
   public interface Records {
-    void add(EventBatch batch, boolean supersedes);
-
-    void add(Marker marker, boolean supersedes);
+    void add(EncodedBatch batch, boolean supersedes);
   }
 
   JournalFrame() {
@@ -37,19 +37,8 @@ public final class JournalFrame {
     out.int64(0).int32(0).u8(FORMAT);
   }
 
-  /** Returns the bytes added. */
-  int add(EventBatch batch, boolean supersedes) {
-    int before = out.size();
-    batch.write(out.varint((long) batch.agent() << FLAG_BITS | (supersedes ? SUPERSEDES : 0)));
-    return out.size() - before;
-  }
-
-  /** Returns the bytes added. */
-  int add(Marker marker, boolean supersedes) {
-    int before = out.size();
-    long flags = MARKER | (supersedes ? SUPERSEDES : 0);
-    marker.write(out.varint((long) marker.agent() << FLAG_BITS | flags));
-    return out.size() - before;
+  void add(EncodedBatch batch, boolean supersedes) {
+    batch.writeRecord(out.bool(supersedes));
   }
 
   int recordBytes() {
@@ -70,6 +59,7 @@ public final class JournalFrame {
    */
   public static long replay(byte[] journal, long salt, Records into) {
     ByteBuffer view = ByteBuffer.wrap(journal);
+    EncodedBatch batch = new EncodedBatch();
     long skippedBytes = 0;
     int soundEnd = 0;
     int at = 0;
@@ -81,9 +71,14 @@ public final class JournalFrame {
         continue;
       }
       in.raw(HEAD_BYTES);
-      in.version(FORMAT, "the journal");
+      int version = in.versionUpTo(FORMAT, "the journal");
       while (in.remaining() > 0) {
-        replayRecord(in, into);
+        if (version == 1) {
+          replayVersionOne(in, into);
+        } else {
+          boolean supersedes = in.bool();
+          into.add(batch.readRecord(journal, in), supersedes);
+        }
       }
       skippedBytes += at - soundEnd;
       at += length;
@@ -92,13 +87,13 @@ public final class JournalFrame {
     return skippedBytes;
   }
 
-  private static void replayRecord(ByteReader in, Records into) {
+  private static void replayVersionOne(ByteReader in, Records into) {
     int head = in.index();
-    boolean supersedes = (head & SUPERSEDES) != 0;
-    if ((head & MARKER) != 0) {
-      into.add(Marker.read(head >> FLAG_BITS, in), supersedes);
-    } else {
-      into.add(EventBatch.read(head >> FLAG_BITS, in), supersedes);
-    }
+    int agent = head >> V1_FLAG_BITS;
+    into.add(
+        (head & V1_MARKER) != 0
+            ? EncodedBatch.of(Marker.read(agent, in))
+            : EncodedBatch.of(EventBatch.read(agent, in)),
+        (head & V1_SUPERSEDES) != 0);
   }
 }

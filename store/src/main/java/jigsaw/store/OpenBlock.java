@@ -1,26 +1,17 @@
 package jigsaw.store;
 
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Marker;
+import jigsaw.core.log.EventRun;
 
-/** A block in memory, already in the form that its segment will hold. */
+/** A block in memory, in the form that its segment will hold unless it is packed. */
 final class OpenBlock implements Block {
   /** Bounds what a read must decode to reach one entry. */
   private static final int FULL_BYTES = 4096;
 
   private final Log log;
   private final long first;
-  private final ByteWriter payload = new ByteWriter();
+  private final EventRun run = new EventRun();
   private long last;
-  private long minTimeMs;
-  private long maxTimeMs;
-
-  // Numbers, not the event, so that the collector need not keep every agent's last event alive.
-  private long lastTimeMs;
-  private int lastLatE7;
-  private int lastLonE7;
 
   OpenBlock(Log log, long first) {
     this.log = log;
@@ -29,41 +20,21 @@ final class OpenBlock implements Block {
   }
 
   boolean takes(Log entryLog, long number) {
-    return number == last + 1 && entryLog == log && !isFull();
+    return number == last + 1 && entryLog == log && payload().size() < FULL_BYTES;
   }
 
-  /**
-   * Adds events from the index on until it is full, and returns the index of the first left out.
-   */
-  int add(EventBatch batch, int from) {
-    Event previous = Event.position(lastTimeMs, lastLatE7, lastLonE7);
-    if (last < first) {
-      minTimeMs = Long.MAX_VALUE;
-    }
-    int next = batch.writeRun(from, previous, FULL_BYTES, payload);
-    for (int index = from; index < next; index++) {
-      previous = batch.events().get(index);
-      minTimeMs = Math.min(minTimeMs, previous.timeMs());
-      maxTimeMs = Math.max(maxTimeMs, previous.timeMs());
-    }
-    last += next - from;
-    lastTimeMs = previous.timeMs();
-    lastLatE7 = previous.latE7();
-    lastLonE7 = previous.lonE7();
-    return next;
+  /** Takes events until it is full or the source is empty. */
+  void addEvents(EventRun.Source events) {
+    last += run.take(events, FULL_BYTES);
   }
 
-  void add(Marker marker) {
-    marker.write(payload);
+  void addMarker(EncodedBatch marker) {
+    payload().raw(marker.bytes(), marker.offset(), marker.length());
     last++;
   }
 
   ByteWriter payload() {
-    return payload;
-  }
-
-  private boolean isFull() {
-    return payload.size() >= FULL_BYTES;
+    return run.rows();
   }
 
   @Override
@@ -83,11 +54,11 @@ final class OpenBlock implements Block {
 
   @Override
   public long minTimeMs() {
-    return minTimeMs;
+    return log == Log.EVENTS ? run.minTimeMs() : 0;
   }
 
   @Override
   public long maxTimeMs() {
-    return maxTimeMs;
+    return run.maxTimeMs();
   }
 }

@@ -8,7 +8,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventColumns;
-import jigsaw.core.log.Marker;
 import jigsaw.host.sim.ParserFuzzer;
 import org.junit.jupiter.api.Test;
 
@@ -19,8 +18,8 @@ class ParserFuzzTest {
   @Test
   void journalFrames() {
     JournalFrame sound = new JournalFrame();
-    sound.add(Logs.batch(0, 1, 40), false);
-    sound.add(Logs.marker(0, 9, 40), true);
+    sound.add(EncodedBatch.of(Logs.batch(0, 1, 40)), false);
+    sound.add(EncodedBatch.of(Logs.marker(0, 9, 40)), true);
     ByteBuffer frame = sound.seal(SALT);
     frame.position(Long.BYTES + Integer.BYTES);
     byte[] records = new byte[frame.remaining() - Checksums.BYTES];
@@ -31,7 +30,7 @@ class ParserFuzzTest {
           int length = Long.BYTES + Integer.BYTES + content.length + Checksums.BYTES;
           byte[] journal =
               Checksums.seal(new ByteWriter().int64(SALT).int32(length).raw(content), 0).toBytes();
-          JournalFrame.replay(journal, SALT, new Rewrite());
+          JournalFrame.replay(journal, SALT, new AgentBlocks()::add);
         });
   }
 
@@ -45,8 +44,7 @@ class ParserFuzzTest {
 
   @Test
   void segmentBlocks() {
-    OpenBlock block = new OpenBlock(Log.EVENTS, 1);
-    block.add(Logs.batch(0, 1, 64), 0);
+    OpenBlock block = blockOf(Logs.batch(0, 1, 64));
     ParserFuzzer.fuzz(
         List.of(block.payload().toBytes()),
         payload -> {
@@ -60,24 +58,16 @@ class ParserFuzzTest {
 
   @Test
   void packedBlocks() {
-    OpenBlock block = new OpenBlock(Log.EVENTS, 1);
-    block.add(Logs.batch(0, 1, 80), 0);
+    OpenBlock block = blockOf(Logs.batch(0, 1, 80));
     EventColumns columns = new EventColumns();
     ByteWriter packed = new ByteWriter();
     columns.pack(block.payload().array(), block.payload().size(), packed);
     ParserFuzzer.fuzz(List.of(packed.toBytes()), bytes -> columns.unpack(new ByteReader(bytes)));
   }
 
-  /** Recovery writes again what it reads. */
-  private static final class Rewrite implements JournalFrame.Records {
-    @Override
-    public void add(EventBatch batch, boolean supersedes) {
-      new OpenBlock(Log.EVENTS, batch.firstSeq()).add(batch, 0);
-    }
-
-    @Override
-    public void add(Marker marker, boolean supersedes) {
-      new OpenBlock(Log.MARKERS, marker.window()).add(marker);
-    }
+  private static OpenBlock blockOf(EventBatch batch) {
+    AgentBlocks built = new AgentBlocks();
+    built.add(EncodedBatch.of(batch), false);
+    return built.blocks.getFirst();
   }
 }

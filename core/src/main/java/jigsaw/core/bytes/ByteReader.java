@@ -112,6 +112,11 @@ public final class ByteReader {
     return raw(count());
   }
 
+  public void skip(int length) {
+    require(length);
+    position += length;
+  }
+
   /** Passes over a blob or a text. */
   public void skipBlob() {
     int length = count();

@@ -1,4 +1,7 @@
-"""Records a cluster's history under faults in FOLDER, and judges it. Exits 1 on a failure."""
+"""Records a cluster's history under faults in FOLDER, and judges it.
+
+Exits 1 on a wrong answer, else 4 if the run was not whole, else 3 if an answer was late.
+"""
 
 import argparse
 import gc
@@ -22,7 +25,7 @@ def main() -> int:
     parser.add_argument("--duration", default="300s", help="the faults take 170 s or more")
     parser.add_argument("--start", default="+140s", help="the time in which to get ready")
     parser.add_argument("--seed", default="1")
-    parser.add_argument("--base-port", type=int, default=18000, help="the first of 100")
+    parser.add_argument("--base-port", type=int, default=18000, help="the first of 70")
     parser.add_argument("--record-only", action="store_true", help="leave judging for later")
     options = parser.parse_args()
     if options.folder.exists():
@@ -40,7 +43,7 @@ def main() -> int:
     judge = Judge(options.folder)
     judge.judge()
     report(judge)
-    return 1 if judge.failures else 0
+    return judge.exit_code()
 
 
 def report(judge: Judge) -> None:
@@ -50,6 +53,7 @@ def report(judge: Judge) -> None:
         print(f"{check:9}{outcome} in {judge.tried[check]:,} cases: {promise}")
         for failure in failures[:5]:
             print(f"    {failure}")
+    print(f"the machine's load was {judge.run.get('load', 0):.1f} for each core of this run")
     starts = [fault["from"] for fault in judge.run["faults"]]
     kinds = [fault["kind"] for fault in judge.run["faults"]]
     for kind, began, ended in zip(

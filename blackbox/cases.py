@@ -6,12 +6,14 @@ import shutil
 import subprocess
 import time
 import unittest
+from collections.abc import Mapping
 from pathlib import Path
 from tempfile import mkdtemp
 
 from .cluster import NODES, Cluster, now_ms, wait_until
 from .fleet import epoch_ms
-from .logs import Json, point
+from .logs import Json, Point, point
+from .place import is_settled
 from .wire import BUSY, COLLECT, EMIT, WINDOW_MS, Agent, Event, Refused
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
@@ -41,8 +43,11 @@ def pieces(t: int, kind: str) -> list[Event]:
     ]
 
 
-class Cases(unittest.TestCase):
-    """Half an hour is sealed. In it, only `a` has entered the place, at `self.visit`."""
+class ThreeAgents(unittest.TestCase):
+    """A mission that began half an hour ago."""
+
+    tolerance = ""
+    homes = dict.fromkeys("abc", 0.99999)  # Longitudes.
 
     def setUp(self) -> None:
         folder = Path(mkdtemp())
@@ -51,10 +56,15 @@ class Cases(unittest.TestCase):
         self.starts = self.sealed - PAST_MS
         self.visit = self.starts + 103_000
         self.a, self.b, self.c = self.agents = [Agent(folder, "m", name) for name in "abc"]
-        rows = [f"{a.name},s,r,1.0005,0.99999,20,x y,100,{a.public_key()}\n" for a in self.agents]
+        rows = [
+            f"{a.name},s,r,1.0005,{self.homes[a.name]},20,x y,100,{a.public_key()}\n"
+            for a in self.agents
+        ]
         place = {"type": "Feature", "id": "p", "properties": {}, "geometry": SQUARE}
         (fleet := folder / "fleet").mkdir()
-        (fleet / "mission.yaml").write_text(f"name: m\nstarts: {self.starts}\ntolerance: none{RULES}")
+        (fleet / "mission.yaml").write_text(
+            f"name: m\nstarts: {self.starts}\n{self.tolerance}{RULES}"
+        )
         columns = "agent,squad,region,lat,lon,max_speed,kinds,sensor_range,key\n"
         (fleet / "roster.csv").write_text(columns + "".join(rows))
         places = {"type": "FeatureCollection", "features": [place]}
@@ -63,13 +73,6 @@ class Cases(unittest.TestCase):
         self.addCleanup(self.cluster.down)
         self.cluster.up()
         self.cluster.await_health()
-        for agent in self.agents:
-            self.connect(agent)
-            agent.record(Event(self.starts, OUTSIDE))
-        self.a.record(*pieces(self.visit, "x"))
-        for agent in self.agents:
-            agent.mark(self.starts, self.sealed)
-        wait_until(lambda: self.answers(self.starts, self.sealed) == {"clear"}, "the past")
 
     def connect(self, agent: Agent, version: int = 2) -> None:
         self.enterContext(agent.connected(self.cluster.folder / "ca.pem", BASE_PORT, version))
@@ -83,6 +86,61 @@ class Cases(unittest.TestCase):
 
     def answers(self, start: int, end: int) -> set[str]:
         return {r["answer"] for r in self.verdicts(start, end) if r["rule"] != "limits"}
+
+
+class ToleranceCases(ThreeAgents):
+    """The mission names no tolerance. `a` stands in the cell, which has no room for another."""
+
+    homes = {"a": 1.00001, "b": 0.999, "c": 0.999}
+
+    def cell_while_b_goes(self, fixes: Mapping[int, Point | None]) -> list[tuple[str, set[str]]]:
+        """Each of three windows' answer and causes. `b` is 110 m away, but for these seconds."""
+        end = self.starts + 3 * WINDOW_MS
+        far = dict.fromkeys(range(31), point(0.999, 1.0005))
+        tracks = (
+            dict.fromkeys(far, INSIDE),
+            {s: at for s, at in {**far, **fixes}.items() if at},
+            far,
+        )
+        for agent, track in zip(self.agents, tracks, strict=True):
+            self.connect(agent)
+            agent.record(*(Event(self.starts + s * 1000, at) for s, at in track.items()))
+            agent.mark(self.starts, end)
+
+        def cell() -> list[Json]:
+            return self.verdicts(self.starts, end, "--rule", "cell")
+
+        wait_until(lambda: all(map(is_settled, cell())), "the verdicts")
+        return [
+            (record["answer"], {entry["cause"] for entry in record.get("missing", ())})
+            for record in cell()
+            for _ in range(epoch_ms(record["from"]), epoch_ms(record["to"]), WINDOW_MS)
+        ]
+
+    def test_a_pass_beside_a_full_cell_is_too_close(self) -> None:
+        approach = {s: point(0.99992 - abs(s - 15) * 0.00017, 1.0005) for s in range(10, 21)}
+        expected = [("clear", set()), ("unknown", {"too_close"}), ("clear", set())]
+        self.assertEqual(self.cell_while_b_goes(approach), expected)
+
+    def test_a_silence_within_reach_is_no_fix(self) -> None:
+        expected = [("clear", set()), ("unknown", {"no_fix"}), ("clear", set())]
+        self.assertEqual(self.cell_while_b_goes(dict.fromkeys(range(11, 19))), expected)
+
+
+class Cases(ThreeAgents):
+    """The half hour is sealed. In it, only `a` has entered the place, at `self.visit`."""
+
+    tolerance = "tolerance: none"
+
+    def setUp(self) -> None:
+        super().setUp()
+        for agent in self.agents:
+            self.connect(agent)
+            agent.record(Event(self.starts, OUTSIDE))
+        self.a.record(*pieces(self.visit, "x"))
+        for agent in self.agents:
+            agent.mark(self.starts, self.sealed)
+        wait_until(lambda: self.answers(self.starts, self.sealed) == {"clear"}, "the past")
 
     def test_a_backdated_piece_contradicts_old_clears(self) -> None:
         self.backdate_and_expect_contradictions()

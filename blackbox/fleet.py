@@ -25,6 +25,15 @@ def epoch_ms(text: str) -> int:
     return round(datetime.fromisoformat(text).timestamp() * 1000)
 
 
+def metres_between(a: Point, b: Point) -> float:
+    squeeze = math.cos(math.radians(a[1] / 1e7))
+    return math.hypot((a[0] - b[0]) * squeeze, a[1] - b[1]) * METRES_PER_UNIT
+
+
+def read_settings(mission: Path) -> dict[str, str]:
+    return _sections(mission)[0]
+
+
 @dataclass
 class Place:
     """A point, or a polygon without holes. `limit` is its `under` or `at_most`."""
@@ -89,6 +98,10 @@ class Fleet:
         self.starts, self.ends = epoch_ms(settings["starts"]), epoch_ms(settings["ends"])
         self.window = _length_ms(settings["window"])
         self.position_error = float(settings["position_error"].removesuffix("m"))
+        self.is_tolerant = "clock" in settings
+        self.clock = int(settings.get("clock", "0").removesuffix("ms"))
+        self.fix = float(settings.get("fix", "0").removesuffix("m"))
+        self.silence = _length_ms(settings.get("silence", "0s"))
         self.rules = {rule["name"]: _rule(folder, rule) for rule in rules}
         with (folder / settings["roster"]).open() as rows:
             self.agents = {row["agent"]: _agent(row) for row in csv.DictReader(rows)}

@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from .fleet import NEVER, Fleet, epoch_ms, json_lines
+from .keys import GUARD_RULE
 from .logs import Json, Log, read_logs
 from .parallel import in_parallel
-from .place import DEADLINE_MS, Outcome, PlaceJudge
+from .place import DEADLINE_MS, Outcome, PlaceJudge, is_settled
 from .records import Records, read_feed, read_queries
-from .rules import Subject, events_by_place, jams_of, pieces_of
+from .rules import Subject, events_by_place, jams_of
 from .tally import CHECKS, Tally
 
 RECOVERY_MS = 20_000  # After a fault of several machines, for which no deadline is promised.
@@ -39,9 +40,17 @@ class Judge(Tally):
         self._check_run(outcomes)
         self._check_waits(outcomes)
         self._check_progress(outcomes)
-        for check in CHECKS:
-            if not self.tried[check]:
-                self.failures[check].append("the history has no case of this")
+        for check in CHECKS.keys() - self._not_called_on():
+            self.expect("run", self.tried[check] > 0, "the history has no case of", check)
+
+    def _not_called_on(self) -> set[str]:
+        script = self.run["script"]
+        return {
+            *(() if self._fleet.is_tolerant else ["tolerant"]),
+            *(() if script == "keys" else ["revoked"]),
+            *(() if script in ("faults", "retention", "upgrade") else ["copies"]),
+            *(() if script == "faults" else ["progress"]),
+        }
 
     def _file(self, name: str) -> Path:
         path = self._history / f"{name}.jsonl"
@@ -69,7 +78,7 @@ class Judge(Tally):
                 if at < times[i]:
                     times[i] = at
         for fault in self.run["faults"]:
-            if len(fault["nodes"]) != 2:
+            if fault["kind"] != "pause" or len(fault["nodes"]) != 2:
                 continue
             for name, agent in self._fleet.agents.items():
                 times = agent.log.times
@@ -124,8 +133,8 @@ class Judge(Tally):
 
         def judge_place(subject: Subject) -> Outcome:
             rule = fleet.rules[subject[0]]
-            pieces = pieces_of(fleet, rule, events[subject])
-            judge = PlaceJudge(fleet, rule, rule.places[subject[1]], pieces, jams, self._acked)
+            place = rule.places[subject[1]]
+            judge = PlaceJudge(fleet, rule, place, events[subject], jams, self._acked)
             return judge.judge(
                 {name: feed.of(subject) for name, feed in feeds.items()},
                 [poll | {"lines": poll["lines"].of(subject)} for poll in polls],
@@ -140,9 +149,29 @@ class Judge(Tally):
         for records in *feeds.values(), *(query["lines"] for query in polls + finals):
             for subject in records.packed.keys() - outcomes.keys():
                 answers = {record["answer"] for record in records.of(subject)}
-                is_right = subject[0] == "limits" and "violation" not in answers
+                is_right = subject[0] in ("limits", GUARD_RULE) and "violation" not in answers
                 self.expect("right", is_right, "no such place, or an honest agent:", subject)
+        for revocation in self.run["revocations"]:
+            guarded = GUARD_RULE, revocation["place"]
+            told = [record for feed in feeds.values() for record in feed.of(guarded)]
+            for query in polls + finals:
+                told += [r | {"shown": query["shown"]} for r in query["lines"].of(guarded)]
+            self._check_revocation(revocation, told)
         return outcomes
+
+    def _check_revocation(self, revocation: Json, records: list[Json]) -> None:
+        """Until `renewed`, only the revoked key had signed the windows that end after `revoked`."""
+        shown = [
+            record["shown"]
+            for record in records
+            if record["answer"] == "clear" and epoch_ms(record["to"]) > revocation["revoked"]
+        ]
+        place, restarted = revocation["place"], revocation.get("restarted", NEVER)
+        self.expect("revoked", bool(shown), place, "is never Clear by the new key")
+        first = min(shown, default=NEVER)
+        self.expect("revoked", first >= revocation["renewed"], place, "is Clear at", first)
+        let_in = [called for called in revocation["welcomed"] if called >= restarted]
+        self.expect("revoked", not let_in, "the old key of", place, "was let in at", let_in)
 
     def _read_polls(self) -> list[Json]:
         polls = read_queries(self._file("polls"))
@@ -155,7 +184,8 @@ class Judge(Tally):
         for final in self._lines("final"):
             self.expect("right", final["exit"] == 0, "the last query exited", final["exit"])
             for record in final["lines"]:
-                self.expect("right", record.get("evidence") == "complete", "at the end:", record)
+                is_over = is_settled(record) and record["evidence"] != "incomplete"
+                self.expect("right", is_over, "at the end:", record)
                 for run in record.get("events", ()):
                     self._named[run["agent"]].add((run["first"], run["last"]))
             finals.append(final | {"lines": Records(final["lines"])})

@@ -3,16 +3,22 @@
 import json
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from .fleet import NEVER, Fleet, Place, Rule, epoch_ms
 from .logs import Json
-from .rules import Jam, Piece, broken_windows, jams_in_reach
+from .rules import Jam, Piece, Seqs, broken_windows, jams_in_reach, pieces_of
 from .tally import Tally
+from .tolerance import at_most, surely
 
 DECIDED = "clear", "violation"
 DEADLINE_MS = 5000
+
+
+def is_settled(record: Json) -> bool:
+    """Nothing more is awaited. The generated fleets lose nothing, so `lost` means too close."""
+    return record["answer"] in DECIDED or record.get("evidence") == "lost"
 
 
 class Outcome(NamedTuple):
@@ -31,17 +37,22 @@ class PlaceJudge:
         fleet: Fleet,
         rule: Rule,
         place: Place,
-        pieces: list[Piece],
+        near: Seqs,
         jams: list[Jam],
         acked: Mapping[str, Sequence[int]],
     ) -> None:
         self._fleet = fleet
         self._rule = rule
         self._place = place
-        self._pieces = pieces
+        self._pieces = pieces_of(fleet, rule, place, near)
         self._jams = list(jams_in_reach(fleet, jams, rule, place))
         self._acked = acked
-        self._broken = self._broken_by(pieces)
+        self._broken = self._broken_by(self._pieces)
+        self._doubtful: set[int] = set()
+        self._may_be_doubted: set[int] = set()
+        if fleet.is_tolerant:
+            self._doubtful = self._broken_by(surely(fleet, rule, place, near)) - self._broken
+            self._may_be_doubted = self._broken_by(at_most(fleet, rule, place, near))
         self._tally = Tally()
         self._first_shown: dict[int, int] = {}
         self._proved_by: dict[str, set[int]] = {}
@@ -55,12 +66,12 @@ class PlaceJudge:
         for name in told.keys() - {"steady"}:
             self._expect("feed", told[name] == told["steady"], "differs in", name)
         for poll in polls:
-            answered = self._read_answer(poll)
+            answered = self._read_answer(poll, lambda record: record["answer"] in DECIDED)
             for window, shown in self._first_shown.items():
                 if shown < poll["began"] and window < poll["to"]:
                     self._expect("final", window in answered, window, "reopened at", poll["began"])
         for final in finals:
-            answered = self._read_answer(final)
+            answered = self._read_answer(final, is_settled)
             for window in self._fleet.windows():
                 self._expect("right", window in answered, window, "is undecided at the end")
         self._check_times()
@@ -78,23 +89,26 @@ class PlaceJudge:
         return broken_windows(self._fleet, self._rule, self._place, pieces)
 
     def _read_feed(self, name: str, records: list[Json]) -> dict[int, int]:
-        decided: dict[int, int] = {}
+        settled: dict[int, int] = {}
+        decided: set[int] = set()
         for record in records:
             shown = record["shown"]
             for window in self._check_record(record, shown):
+                if is_settled(record):
+                    settled.setdefault(window, shown)
                 if record["answer"] in DECIDED:
-                    decided.setdefault(window, shown)
+                    decided.add(window)
                 else:
                     self._expect("final", window not in decided, window, "reopened in", name, shown)
-        return decided
+        return settled
 
-    def _read_answer(self, poll: Json) -> set[int]:
-        """Returns the windows that are decided, or that the command's exit code owns up to."""
+    def _read_answer(self, poll: Json, counts: Callable[[Json], bool]) -> set[int]:
+        """Returns the windows whose records count, or that the command's exit code owns up to."""
         answered: set[int] = set()
         for record in poll["lines"]:
             windows = self._check_record(record, poll["shown"])
             is_owned_up_to = record["answer"] == "unavailable" and poll["exit"] == 4
-            if record["answer"] in DECIDED or is_owned_up_to:
+            if counts(record) or is_owned_up_to:
                 answered.update(windows)
         return answered
 
@@ -103,6 +117,8 @@ class PlaceJudge:
         windows = range(epoch_ms(record["from"]), epoch_ms(record["to"]), self._fleet.window)
         if answer == "unknown":
             self._check_blockers(record, windows[-1], shown)
+            if is_settled(record):
+                self._check_doubt(record, windows)
         if answer == "violation":
             proved = self._windows_proved_by(record["events"])
             for window in windows:
@@ -113,7 +129,16 @@ class PlaceJudge:
                 is_right = (window in self._broken) == (answer == "violation")
                 self._expect("right", is_right, window, "is shown as", answer, "at", shown)
                 self._first_shown[window] = min(shown, self._first_shown.get(window, NEVER))
+                if answer == "clear" and self._fleet.is_tolerant:
+                    self._expect("tolerant", window not in self._doubtful, window, "is Clear")
         return windows
+
+    def _check_doubt(self, record: Json, windows: range) -> None:
+        causes = {entry.get("cause") for entry in record["missing"]}
+        self._expect("tolerant", causes == {"too_close"}, record["from"], "is lost by", causes)
+        for window in windows:
+            self._expect("right", window not in self._broken, window, "is broken, not too close")
+            self._expect("tolerant", window in self._may_be_doubted, window, "is not too close")
 
     def _jammed_in_reach(self, window: int, shown: int) -> Iterator[Jam]:
         """The agents whose marker for this window cannot have left by `shown`."""
@@ -123,8 +148,9 @@ class PlaceJudge:
     def _check_blockers(self, record: Json, window: int, shown: int) -> None:
         first_named: dict[str, int] = {}
         for entry in record["missing"]:
-            agent = entry["agent"]
-            first_named[agent] = min(entry["first"], first_named.get(agent, NEVER))
+            if entry.get("cause") != "too_close":
+                agent = entry["agent"]
+                first_named[agent] = min(entry["first"], first_named.get(agent, NEVER))
         for jam in self._jammed_in_reach(window, shown):
             is_named = first_named.get(jam.agent, NEVER) <= jam.first_unsent
             self._expect("blockers", is_named, window, "at", shown, "omits", jam)

@@ -1,13 +1,16 @@
 """Plays a load into a cluster under faults, and writes down all that its clients are told."""
 
 import json
+import os
 import random
 import re
 import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event, Timer
+from urllib.parse import urlencode
 
 from .cluster import JIGSAW, Cluster, now_ms, wait_until
 from .fleet import epoch_ms
@@ -25,10 +28,12 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
     fleet = history / "fleet"
     subprocess.run([JIGSAW, "generate", fleet, "--preset", "standard", *workload], check=True)
     live_from = epoch_ms(json.loads((fleet / "workload.json").read_text())["live_from"])
-    _drop_tolerance(fleet, known=script != "upgrade")
+    if script == "upgrade":
+        _drop_tolerance(fleet)
     if script == "retention":
         _shorten_lookback(fleet)
     run: Json = {"script": script, "live_from": live_from, "faults": cluster.faults, "errors": []}
+    run["revocations"] = cluster.revocations
     try:
         cluster.create()
         clients = Clients(history, cluster)
@@ -45,6 +50,7 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
                 run["errors"].append(str(error))
             finally:
                 clients.done.set()
+        run["load"] = os.getloadavg()[1] / len(os.sched_getaffinity(0))
         run["errors"] += [repr(reader.exception()) for reader in readers if reader.exception()]
         clients.read_everything()
     finally:
@@ -52,11 +58,10 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
         cluster.down()
 
 
-def _drop_tolerance(fleet: Path, known: bool) -> None:
-    """The checker takes the log as recorded. So does an old release, which refuses the key."""
+def _drop_tolerance(fleet: Path) -> None:
+    """An old release refuses the key, and its missions are judged as recorded."""
     mission = fleet / "mission.yaml"
-    line = "tolerance: none\n" if known else ""
-    mission.write_text(re.sub(r"tolerance:\n(  .*\n)+", line, mission.read_text()))
+    mission.write_text(re.sub(r"tolerance:\n(  .*\n)+", "", mission.read_text()))
 
 
 def _shorten_lookback(fleet: Path) -> None:
@@ -75,12 +80,16 @@ def _play(history: Path, cluster: Cluster, live_from: int, script: str) -> None:
     try:
         time.sleep(max(0, live_from + FIRST_FAULT_MS - now_ms()) / 1000)
         SCRIPTS[script](cluster)
-        if swarm.wait(timeout=600) != 0:
+        if swarm.wait(timeout=300) != 0:
             raise RuntimeError(f"swarm exited {swarm.returncode}")
     finally:
         swarm.terminate()
-    wait_until(lambda: not cluster.await_health()["blockers"], "the last verdicts")
+    wait_until(lambda: not _awaited(cluster.await_health()), "the last verdicts")
     time.sleep(DRAIN_S)
+
+
+def _awaited(status: Json) -> bool:
+    return any(m["cause"] != "too_close" for b in status["blockers"] for m in b["missing"])
 
 
 class Clients:
@@ -124,27 +133,41 @@ class Clients:
         watch.kill()
 
     def poll_verdicts(self) -> None:
-        while not self.done.wait(1):
+        for node in self._nodes_in_turn():
             to = now_ms() // WINDOW_MS * WINDOW_MS
-            self._ask("polls.jsonl", {"to": to}, "verdicts", "--to", str(to))
+            self._ask(node, "polls.jsonl", {"to": to}, "verdicts")
 
     def poll_evidence(self) -> None:
         rows = (self._history / "fleet" / "roster.csv").read_text().splitlines()[1:]
         chance = random.Random(0)
-        while not self.done.wait(1):
-            agent = chance.choice(rows).split(",")[0]
-            self._ask("lookups.jsonl", {"agent": agent}, "evidence", "--agent", agent)
+        for node in self._nodes_in_turn():
+            self._ask(
+                node, "lookups.jsonl", {"agent": chance.choice(rows).split(",")[0]}, "evidence"
+            )
+
+    def _nodes_in_turn(self) -> Iterator[str]:
+        """Also one that is cut off, or has only just started. It rests as long as it was busy."""
+        while not self.done.is_set():
+            began = time.monotonic()
+            yield from list(self._cluster.members)
+            self.done.wait(max(0.5, min(5, time.monotonic() - began)))
 
     def read_everything(self) -> None:
-        self._ask("final.jsonl", {}, "verdicts")
+        began = now_ms()
+        answer = subprocess.run(self._cluster.command("verdicts"), capture_output=True, text=True)
+        self._note("final.jsonl", {}, began, answer.returncode, answer.stdout.splitlines())
         with (self._history / "evidence.jsonl").open("w") as out:
             evidence = subprocess.Popen(self._cluster.command("evidence"), stdout=out)
         self.follow("replayed", None)
         evidence.wait()
 
-    def _ask(self, file: str, question: Json, *words: str) -> None:
+    def _ask(self, node: str, file: str, question: Json, route: str) -> None:
+        """An answer that is not whole gets the exit code that the commands give it."""
         began = now_ms()
-        answer = subprocess.run(self._cluster.command(*words), capture_output=True, text=True)
-        head = json.dumps(question | {"began": began, "shown": now_ms(), "exit": answer.returncode})
+        lines, is_whole = self._cluster.api(node).stream(f"{route}?{urlencode(question)}")
+        self._note(file, question | {"node": node}, began, 0 if is_whole else 4, lines)
+
+    def _note(self, file: str, question: Json, began: int, exit: int, lines: list[str]) -> None:
+        head = json.dumps(question | {"began": began, "shown": now_ms(), "exit": exit})
         with (self._history / file).open("a") as out:
-            out.write(f'{head[:-1]},"lines":[{",".join(answer.stdout.splitlines())}]}}\n')
+            out.write(f'{head[:-1]},"lines":[{",".join(lines)}]}}\n')

@@ -13,18 +13,24 @@ class Relay:
     """
 
     def __init__(self, port: int, target: int) -> None:
+        self.port = port
         self._target = target
         self._listener = socket.create_server(("127.0.0.1", port))
         processes = get_context("fork")
         self._whole = processes.Event()
         self._whole.set()
+        self._cuts = 0
         processes.Process(target=self._accept, daemon=True).start()
 
     def cut(self) -> None:
+        self._cuts += 1
         self._whole.clear()
 
     def heal(self) -> None:
-        self._whole.set()
+        """Both of its ends may have been cut off."""
+        self._cuts -= 1
+        if not self._cuts:
+            self._whole.set()
 
     def _accept(self) -> None:
         while True:

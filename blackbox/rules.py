@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import product
 from typing import NamedTuple
 
-from .fleet import METRES_PER_UNIT, Fleet, Place, Rule
+from .fleet import METRES_PER_UNIT, Agent, Fleet, Place, Rule, metres_between
 from .logs import DETAILS, Point
 from .parallel import in_parallel
 
@@ -42,20 +42,22 @@ class Jam(NamedTuple):
 
 
 def events_by_place(fleet: Fleet) -> dict[Subject, Seqs]:
-    """The events that count for each place."""
+    """The events that count for each place, and those near enough to matter to the tolerance."""
     grid = _grid(fleet)
     collections = [rule for rule in fleet.rules.values() if rule.type == "collection"]
 
     def sort_out(name: str) -> dict[Subject, "array[int]"]:
         seqs: dict[Subject, array[int]] = defaultdict(lambda: array("i"))
-        for seq, (_, x, y, key) in enumerate(fleet.agents[name].log.rows(), 1):
+        agent = fleet.agents[name]
+        for seq, (_, x, y, key) in enumerate(agent.log.rows(), 1):
             details = DETAILS[key]
             if details.site:
                 for rule in collections:
                     if details.kind in rule.kinds:
                         seqs[rule.name, details.site].append(seq)
-            for rule, place in grid.get((x // GRID, y // GRID), ()):
-                if (rule.type == "occupancy" or details.amount) and place.holds((x, y)):
+            for rule, place, gap in grid.get((x // GRID, y // GRID), ()):
+                counts = rule.type == "occupancy" or details.amount
+                if counts and (not gap or gap <= radius_at_most(fleet, rule, agent, seq)):
                     seqs[rule.name, place.name].append(seq)
         return dict(seqs)
 
@@ -67,21 +69,49 @@ def events_by_place(fleet: Fleet) -> dict[Subject, Seqs]:
     return found
 
 
-def pieces_of(fleet: Fleet, rule: Rule, events: Seqs) -> list[Piece]:
+def next_time(fleet: Fleet, agent: Agent, seq: int) -> int:
+    return agent.log.times[seq] if seq < len(agent.log) else fleet.ends
+
+
+def radius_at_most(fleet: Fleet, rule: Rule, agent: Agent, seq: int) -> float:
+    """How far from its fix an event may be taken to matter."""
+    if rule.type == "budget":
+        return _rounded_out(fleet.fix)
+    t, _, _, key = agent.log.row(seq)
+    unseen = next_time(fleet, agent, seq) - (DETAILS[key].until or t)
+    if fleet.is_tolerant and unseen > fleet.silence:
+        raise ValueError(f"the checker cannot judge a silence, as after {t}")
+    return _rounded_out(fleet.fix + agent.max_speed * (max(0, unseen) + fleet.clock) / 1000)
+
+
+def _rounded_out(metres: float) -> float:
+    """As for reach, with 1% for the plane's error."""
+    return metres * 1.03 + 10
+
+
+def pieces_of(fleet: Fleet, rule: Rule, place: Place, near: Seqs) -> list[Piece]:
+    """What the log itself shows."""
     pieces: list[Piece] = []
-    for name, seqs in events.items():
+    for name, seqs in near.items():
         log = fleet.agents[name].log
         for seq in seqs:
-            t, details = log.times[seq - 1], DETAILS[log.details[seq - 1]]
-            if rule.type == "occupancy":
-                pieces += _stays(fleet, name, seq)
-            elif rule.type == "collection":
-                pieces.append(Piece(t, t + rule.within + 1, name, seq, seq, details.kind or ""))
-            else:
-                # The sum for the second that ends at s belongs to the instant s - 1000.
-                second, amount = t - t % 1000, details.amount or 0
-                pieces.append(Piece(second, second + rule.within, name, seq, seq, "", amount))
+            if rule.type == "collection" or place.holds((log.xs[seq - 1], log.ys[seq - 1])):
+                if rule.type == "occupancy":
+                    pieces += _stays(fleet, name, seq)
+                else:
+                    pieces.append(counted_for(fleet, rule, name, seq, 0))
     return pieces
+
+
+def counted_for(fleet: Fleet, rule: Rule, name: str, seq: int, slack: int) -> Piece:
+    """A collect or an emit that happened within `slack` of its stamp."""
+    t, _, _, key = fleet.agents[name].log.row(seq)
+    details, first, last = DETAILS[key], t - slack, t + slack
+    if rule.type == "collection":
+        return Piece(first, last + rule.within + 1, name, seq, seq, details.kind or "")
+    # The sum for the second that ends at s belongs to the instant s - 1000.
+    first, last = first - first % 1000, last - last % 1000
+    return Piece(first, last + rule.within, name, seq, seq, "", details.amount or 0)
 
 
 def _stays(fleet: Fleet, name: str, seq: int) -> Iterator[Piece]:
@@ -96,14 +126,22 @@ def _stays(fleet: Fleet, name: str, seq: int) -> Iterator[Piece]:
         yield Piece(t, fleet.window_of(left), name, seq, seq, needs_marker=True)
 
 
-def _grid(fleet: Fleet) -> dict[Point, list[tuple[Rule, Place]]]:
+def _grid(fleet: Fleet) -> dict[Point, list[tuple[Rule, Place, float]]]:
+    """The places near each square, and the least metres from it to each one's bounding box."""
     grid = defaultdict(list)
+    fastest = max(agent.max_speed for agent in fleet.agents.values())
+    margin = _rounded_out(fleet.fix + fastest * (fleet.silence + fleet.clock) / 1000)
     for rule in fleet.rules.values():
         for place in () if rule.type == "collection" else rule.places.values():
-            axes = zip(*place.ring, strict=True)
-            xs, ys = (range(min(axis) // GRID, max(axis) // GRID + 1) for axis in axes)
-            for square in product(xs, ys):
-                grid[square].append((rule, place))
+            x, y = place.ring[0]
+            sides = metres_between((x, y), (x + GRID, y)), GRID * METRES_PER_UNIT
+            gaps = []
+            for axis, side in zip(zip(*place.ring, strict=True), sides, strict=True):
+                low, high, extra = min(axis) // GRID, max(axis) // GRID, int(margin / side) + 1
+                squares = range(low - extra, high + extra + 1)
+                gaps.append([(i, max(0, low - i - 1, i - high - 1) * side) for i in squares])
+            for (column, across), (row, along) in product(*gaps):
+                grid[column, row].append((rule, place, math.hypot(across, along) * 0.99))
     return grid
 
 

@@ -3,8 +3,12 @@
 import shutil
 import time
 from collections.abc import Callable
+from functools import partial
 
+from .clocks import clocks
 from .cluster import JIGSAW, NODES, Cluster
+from .keys import keys
+from .moves import drain, rebalance, revoke
 
 FAULT_S = 12  # Longer than a window, so that verdicts fall due during each fault.
 
@@ -26,9 +30,7 @@ def faults(cluster: Cluster) -> None:
 
     cluster.await_health()
     with cluster.noted("old disk", copied):
-        cluster.stop(copied)
-        shutil.rmtree(cluster.data(copied))
-        copy.rename(cluster.data(copied))
+        cluster.put_back(copied, copy)
     cluster.up()
 
     _pause_two(cluster, cluster.await_leader())
@@ -53,34 +55,18 @@ def upgrade(cluster: Cluster) -> None:
     _pause_two(cluster, cluster.await_leader())
 
 
-def operations(cluster: Cluster) -> None:
-    """Backs up, rebalances, revokes and drains. Only one of the first nodes remains."""
-    _pause_two(cluster, cluster.await_leader())
-    _kill(cluster, cluster.await_leader())
-    cluster.await_health()
-    with cluster.noted("backup"):
-        cluster.order("cluster", "backup", str(cluster.folder.with_name("backup")))
-    with cluster.noted("rebalance"):
-        cluster.add("n4")
-        cluster.order("cluster", "rebalance")
-    stolen = cluster.await_leader()
-    with cluster.noted("revoke", stolen):
-        cluster.remove("revoke", stolen)
-        cluster.await_health()
-    drained = next(node for node in NODES if node != stolen)
-    with cluster.noted("drain"):
-        cluster.add("n5")
-        cluster.remove("drain", drained)
-    _kill(cluster, cluster.await_leader())
-
-
 def retention(cluster: Cluster) -> None:
     cluster.order("retention", "5s")
+    with cluster.noted("backup"):
+        cluster.order("cluster", "backup", str(cluster.folder.with_name("backup")))
     faults(cluster)
 
 
 SCRIPTS: dict[str, Callable[[Cluster], None]] = {
-    script.__name__: script for script in (faults, upgrade, operations, retention)
+    **{script.__name__: script for script in (faults, retention, upgrade, clocks, keys)},
+    **{f"drain-{role}": partial(drain, role=role) for role in ("leaver", "survivor", "learner")},
+    **{f"rebalance-{role}": partial(rebalance, role=role) for role in ("old", "learner")},
+    **{f"revoke-{role}": partial(revoke, role=role) for role in ("survivor", "learner")},
 }
 
 
@@ -92,11 +78,8 @@ def _kill(cluster: Cluster, node: str) -> None:
 
 
 def _cut_and_empty(cluster: Cluster, node: str) -> None:
-    """Whatever the node acknowledged on its own is lost."""
-    with cluster.noted("cut, then empty disk", node), cluster.isolated(node):
-        time.sleep(3)
-        cluster.stop(node)
-        shutil.rmtree(cluster.data(node))
+    with cluster.noted("cut, then empty disk", node):
+        cluster.cut_and_kill(node, keep_disk=False)
     cluster.up()
 
 

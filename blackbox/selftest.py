@@ -9,9 +9,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
-from .judge import Judge
+from .judge import FEEDS, Judge
 from .logs import Json, in_chunks
-from .tally import CHECKS
+from .tally import INCOMPLETE, LATE, WRONG, Tally
 
 History = dict[str, list[Json]]
 MISSION = """starts: 1970-01-01T00:00:00Z
@@ -95,19 +95,22 @@ def right_history() -> History:
     return {name: deepcopy(lines) for name, lines in history.items()}
 
 
-def failed_checks(history: History, script: str = "faults") -> set[str]:
+def failed_checks(
+    history: History, script: str = "faults", mission: str = MISSION, events: list[Json] = EVENTS
+) -> set[str]:
     faults = [
         {"kind": "kill", "nodes": ["n1"], "from": 36_000, "to": 48_000},
         {"kind": "pause", "nodes": ["n1", "n2"], "from": 51_000, "to": 53_000},
     ]
     places = {"features": [{"id": "p", "properties": {}, "geometry": SQUARE}]}
+    run = {"script": script, "live_from": 0, "faults": faults, "errors": []}
     files = {
-        "run.json": json.dumps({"script": script, "live_from": 0, "faults": faults, "errors": []}),
-        "fleet/mission.yaml": MISSION,
+        "run.json": json.dumps(run | {"revocations": history.get("revocations", [])}),
+        "fleet/mission.yaml": mission,
         "fleet/roster.csv": ROSTER,
         "fleet/places.geojson": json.dumps(places),
     }
-    for name, lines in (history | {"fleet/trace": EVENTS + LINKS, "fleet/planted": []}).items():
+    for name, lines in (history | {"fleet/trace": events + LINKS, "fleet/planted": []}).items():
         files[f"{name}.jsonl"] = "".join(json.dumps(line) + "\n" for line in lines)
     with TemporaryDirectory() as folder:
         Path(folder, "fleet").mkdir()
@@ -193,4 +196,96 @@ class SelfTest(unittest.TestCase):
 
     def test_an_empty_history_fails(self) -> None:
         empty: History = {name: [] for name in right_history()}
-        self.assertEqual(failed_checks(empty), set(CHECKS) - {"copies"})
+        self.assertEqual(failed_checks(empty), {"run", "stored", "feed", "prompt", "progress"})
+
+    def test_a_wrong_answer_outranks_a_broken_run_and_lateness(self) -> None:
+        tally = Tally()
+        for check, code in ("prompt", LATE), ("run", INCOMPLETE), ("tolerant", WRONG):
+            tally.expect(check, False)
+            self.assertEqual(tally.exit_code(), code)
+
+
+class RevocationTest(unittest.TestCase):
+    """The key is revoked at 15 s, a node restarts at 18 s, and the new key signs at 33 s."""
+
+    def failed_checks(self, clear_at: int | None = 33_500, welcomed_at: int = 14_000) -> set[str]:
+        history = right_history()
+        times = {"revoked": 15_000, "restarted": 18_000, "renewed": 33_000}
+        history["revocations"] = [{"place": "p", "welcomed": [welcomed_at], **times}]
+        history["feed-steady"].append(verdict("guard", 0, "clear", 10_500))
+        if clear_at:
+            history["feed-steady"].append(verdict("guard", 10, "clear", clear_at))
+        return failed_checks(history, "keys")
+
+    def test_a_right_history_passes(self) -> None:
+        self.assertEqual(self.failed_checks(), set())
+
+    def test_a_clear_by_the_old_key_fails(self) -> None:
+        self.assertEqual(self.failed_checks(clear_at=20_500), {"revoked"})
+
+    def test_no_clear_by_the_new_key_fails(self) -> None:
+        self.assertEqual(self.failed_checks(clear_at=None), {"revoked"})
+
+    def test_a_restarted_node_that_takes_the_old_key_fails(self) -> None:
+        self.assertEqual(self.failed_checks(welcomed_at=18_001), {"revoked"})
+
+    def test_a_run_with_no_revocation_fails(self) -> None:
+        self.assertEqual(failed_checks(right_history(), "keys"), {"run"})
+
+
+class ToleranceTest(unittest.TestCase):
+    """Both agents stand 45 m outside the place, with a fix every 100 ms, but for each case's."""
+
+    MISSION = MISSION.replace(
+        "roster:", "tolerance:\n clock: 250ms\n fix: 5m\n silence: 3s\nroster:"
+    )
+    INSIDE, NEAR, BESIDE, FAR = 1.0001, 0.99997, 0.9999, 0.9996  # 3 m, 11 m and 45 m outside.
+    COLLECT, EMIT = {"type": "collect", "site": "p"}, {"type": "emit", "amount": 5}
+    # The rule, and what each agent does when. Each is too close in the window from 10 s.
+    CLOSE: list[tuple[str, dict[int, Json], dict[int, Json]]] = [
+        ("site", {2000: COLLECT | {"kind": "x"}}, {12_400: COLLECT | {"kind": "y"}}),
+        ("zone", {12_000: EMIT | {"lon": INSIDE}}, {14_000: EMIT | {"lon": NEAR}}),
+        ("zone", {11_900: EMIT | {"lon": INSIDE}}, {16_100: EMIT | {"lon": INSIDE}}),
+        ("cell", {12_000: {"lon": INSIDE}}, {12_000: {"lon": NEAR}}),
+        ("cell", {12_000: {"lon": INSIDE}}, {12_400: {"lon": INSIDE}}),
+        (
+            "cell",
+            {12_500: {"lon": INSIDE}},
+            {t: {} for t in range(12_100, 13_000, 100)}
+            | {12_000: {"lon": BESIDE}, 13_000: {"lon": BESIDE}},
+        ),
+    ]
+
+    def failed_checks(self, a: dict[int, Json], b: dict[int, Json], lost: str | None) -> set[str]:
+        """An empty change leaves that fix out. Only the rule `lost` is shown as too close."""
+        events: list[Json] = []
+        for agent, changes in ("a", a), ("b", b):
+            fix = {"agent": agent, "type": "position", "lat": 1.0005, "lon": self.FAR}
+            times = [t for t in range(0, 60_000, 100) if changes.get(t) != {}]
+            events += [
+                fix | {"seq": i, "t": t} | changes.get(t, {}) for i, t in enumerate(times, 1)
+            ]
+        records = [verdict(rule, s, "clear", 70_000) for rule in PROOFS for s in range(0, 60, 10)]
+        if lost:
+            missing = [{"agent": "a", "first": 1, "cause": "too_close"}]
+            doubt = {"answer": "unknown", "evidence": "lost", "missing": missing}
+            records[records.index(verdict(lost, 10, "clear", 70_000))].update(doubt)
+        history = right_history() | {f"feed-{name}": records for name in FEEDS}
+        history |= {"polls": [], "final": [{"shown": 70_000, "exit": 0, "lines": records}]}
+        return failed_checks(history, "faults", self.MISSION, events) & {"right", "tolerant"}
+
+    def test_what_is_too_close_must_be_shown_so(self) -> None:
+        for rule, a, b in self.CLOSE:
+            with self.subTest(rule, b=b):
+                self.assertEqual(self.failed_checks(a, b, lost=rule), set())
+                self.assertEqual(self.failed_checks(a, b, lost=None), {"tolerant"})
+
+    def test_what_has_room_must_be_clear(self) -> None:
+        for rule, a, _ in self.CLOSE:
+            with self.subTest(rule):
+                self.assertEqual(self.failed_checks(a, {}, lost=None), set())
+                self.assertEqual(self.failed_checks(a, {}, lost=rule), {"tolerant"})
+
+    def test_a_breach_must_not_be_shown_as_too_close(self) -> None:
+        inside = {12_000: {"lon": self.INSIDE}}
+        self.assertEqual(self.failed_checks(inside, inside, lost="cell"), {"right"})

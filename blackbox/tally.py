@@ -7,6 +7,8 @@ CHECKS = {
     "stored": "acknowledged events are stored once and unaltered",
     "copies": "one machine alone acknowledges nothing",
     "right": "no false Clear or Violation, and none missed",
+    "tolerant": "no Clear that the tolerance puts in doubt, and no doubt beyond it",
+    "revoked": "a revoked key seals nothing, and a restarted node does not let it in",
     "early": "no verdict before its time, and no Clear while a jammed agent is in reach",
     "blockers": "an Unknown names the jammed agents in reach, and their missing numbers",
     "final": "verdicts are final for every reader",
@@ -15,6 +17,8 @@ CHECKS = {
     "progress": "Clears go on while one machine is out",
     "feed": "the feed resumes with nothing missed or repeated",
 }
+TIMED = {"prompt", "progress"}  # A busy machine can fail these, and no others but `run`.
+WRONG, INCOMPLETE, LATE = 1, 4, 3  # Exit codes.
 
 
 class Tally:
@@ -28,6 +32,12 @@ class Tally:
         self.tried[check] += cases
         if not holds:
             self.failures[check].append(" ".join(map(str, about))[:400])
+
+    def exit_code(self) -> int:
+        failed = self.failures.keys()
+        if failed - TIMED - {"run"}:
+            return WRONG
+        return INCOMPLETE if "run" in failed else LATE if failed else 0
 
     def add(self, other: "Tally") -> None:
         self.tried += other.tried

@@ -33,12 +33,12 @@ class Event(NamedTuple):
 
 
 class Agent:
-    def __init__(self, folder: Path, mission: str, name: str) -> None:
+    def __init__(self, folder: Path, mission: str, name: str, seed: str = "") -> None:
         self.name = name
         self.log: list[Event] = []
         self._identity = _text(mission) + _text(name)
         self._key = folder / f"{name}.der"
-        self._key.write_bytes(ED25519_SEED_HEADER + hashlib.sha256(name.encode()).digest())
+        self._key.write_bytes(ED25519_SEED_HEADER + hashlib.sha256(_text(name + seed)).digest())
         self._digest = bytes(32)
         self._marked = 0
 
@@ -53,11 +53,11 @@ class Agent:
         self._link = tls.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=10))
         self._link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._input = self._link.makefile("rb")
-        binding = self._receive()[1:]
-        signature = self._sign(_text("jigsaw hello 1") + self._identity + _blob(binding))
-        self._send(bytes([1, version]) + self._identity + _varint(now_ms()) + signature)
-        self._await(WELCOME)
         with self._link, self._input:
+            binding = self._receive()[1:]
+            signature = self._sign(_text("jigsaw hello 1") + self._identity + _blob(binding))
+            self._send(bytes([1, version]) + self._identity + _varint(now_ms()) + signature)
+            self._await(WELCOME)
             yield
 
     def send(self, *events: Event, urgent: bool = True) -> None:

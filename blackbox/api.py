@@ -1,0 +1,42 @@
+"""Asks one node over HTTP, so that no other node's answer can stand in for its own."""
+
+import json
+import ssl
+import weakref
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+
+PATIENCE_S = 4  # A living node sends a heartbeat each second.
+NO_RECORD = '{"heartbeat"', '{"end"'
+
+
+class Api:
+    """One connection, kept for as long as it works."""
+
+    def __init__(self, cluster_folder: Path, port: int) -> None:
+        tls = ssl.create_default_context(cafile=cluster_folder / "ca.pem")
+        token = (cluster_folder / "secrets" / "read.token").read_text().strip()
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._link = HTTPSConnection("127.0.0.1", port, timeout=PATIENCE_S, context=tls)
+        weakref.finalize(self, self._link.close)
+
+    def get(self, route: str) -> str:
+        """Empty if the node does not answer."""
+        try:
+            self._link.request("GET", f"/v1/{route}", headers=self._headers)
+            answer = self._link.getresponse()
+            body = answer.read().decode()
+        except (OSError, HTTPException):
+            self._link.close()
+            return ""
+        if answer.status not in (200, 503):
+            raise RuntimeError(f"{route} gave {answer.status}: {body}")
+        return body if answer.status == 200 else ""
+
+    def stream(self, route: str) -> tuple[list[str], bool]:
+        """The records of an answer that ended, and whether it claims to be whole."""
+        lines = self.get(route).splitlines()
+        if not lines or not lines[-1].startswith('{"end"'):
+            return [], False
+        is_whole = not json.loads(lines[-1])["end"].get("unavailable")
+        return [line for line in lines if not line.startswith(NO_RECORD)], is_whole

@@ -41,10 +41,16 @@ public final class Closeness {
 
   /** Whether agents that kept their limits, and that any monitor awaited, could have broken it. */
   public boolean surely(int place, long window) {
+    return surely(place, window, _ -> true);
+  }
+
+  /** The same for only some of the agents. */
+  public boolean surely(int place, long window, IntPredicate counted) {
     int offset = (int) (window - mission.firstWindow());
     IntPredicate awaited =
         agent ->
-            blockers.alwaysReached(agent, window - 1, place, window)
+            counted.test(agent)
+                && blockers.alwaysReached(agent, window - 1, place, window)
                 && oracle.breaches(agent).isEmpty();
     return windowsOf(place).surely.get(offset)
         && reaching(

@@ -150,12 +150,14 @@ final class ChangeHearing {
         IntStream.range(0, mission.agents().size())
             .allMatch(agent -> keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window));
     Closeness closeness = reference.delivered.closeness(there.rule);
-    // The oracle lets an agent linger after its service.
+    // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
+    // actions still count for their lookback.
+    boolean presence = mission.rules().get(cell.rule).type().equals("occupancy");
     return (limitsHeld
-            && closeness.surely(there.place, cell.window)
-            && closeness
-                .suspects(there.place, cell.window)
-                .noneMatch(agent -> mission.service(agent).isOverBy(startMs)))
+            && closeness.surely(
+                there.place,
+                cell.window,
+                agent -> !presence || !mission.service(agent).isOverBy(startMs)))
         || reference
             .oracle
             .blockers(there.rule)

@@ -1,5 +1,7 @@
 # Pieces that come after their window's state is dropped
 
+This was the design of 0.2.0. [The archive](archive.md) has replaced it, with the third option below.
+
 A shard drops a window's state once every agent's markers are three windows past it. A piece behind its agent's own
 marker, or after its retirement, can come later than that. It raised `limits`, but the Clear that it broke stood unmarked.
 

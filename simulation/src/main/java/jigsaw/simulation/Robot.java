@@ -106,7 +106,14 @@ final class Robot implements GroupListener {
             && agent != null
             && toDo.isEmpty()
             && log.markers().ceilingKey(mission.lastWindow()) != null
-            && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0 || wasSentAway));
+            && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0
+                || (wasSentAway && isAcknowledgedBefore(mission.endsMs()))));
+  }
+
+  private boolean isAcknowledgedBefore(long endsMs) {
+    SentLog log = stage.logs().get(index);
+    return log.events().values().stream()
+        .allMatch(event -> event.timeMs() >= endsMs || log.acknowledged().contains(event.seq()));
   }
 
   @Override

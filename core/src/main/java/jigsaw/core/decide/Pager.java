@@ -98,7 +98,9 @@ final class Pager {
   /** The first window that {@link #pageOut} would leave to be judged from memory. */
   long horizon(Calendar now) {
     long horizon =
-        Math.max(findings.keptFrom(), Math.min(now.ended(), latestWindow) - OPEN_WINDOWS_HELD);
+        Math.min(
+            now.ended(),
+            Math.max(findings.keptFrom(), Math.min(now.ended(), latestWindow) - OPEN_WINDOWS_HELD));
     // A state forgets nothing within its lookback, so that much may be left unsaved.
     long reached = horizon >= savedTo + pageWindows ? horizon : savedTo + lookbackWindows;
     return Math.max(findings.residentFrom(), Math.min(horizon, reached));

@@ -9,17 +9,17 @@ import static jigsaw.judge.sample.Field.lat;
 import static jigsaw.judge.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.sample.Field;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,18 +178,7 @@ class LateEvidenceTest {
         shard.follow(Amendment.end(shard.mission(), "a", at(120), true));
       } else if (second == Math.max(590, givenUp + 20)) {
         Mission now = shard.mission();
-        List<RuleSpec> noCells = now.rules().subList(0, CELLS);
-        Mission stated =
-            new Mission(
-                now.name(),
-                1,
-                now.startsMs(),
-                now.endsMs(),
-                now.windowMs(),
-                now.positionErrorM(),
-                now.agents(),
-                now.areas(),
-                noCells);
+        Mission stated = withRules(now, CELLS);
         shard.follow(Amendment.apply(now, stated, at(second + 10)));
       }
       shard.expire();
@@ -216,6 +205,35 @@ class LateEvidenceTest {
 
     assertThat(shard.verdict(ZONES, 10).answer()).isEqualTo(Answer.CLEAR);
     assertThat(shard.verdict(ZONES, 10).isAllClear()).isFalse();
+  }
+
+  /** Seed 2000000176 of the simulation with retention found this. */
+  @Test
+  void aRemovedZoneIsArchivedWhenNoAgentIsAwaitedAnyMore() {
+    Mission first = Field.mission(agent("a", 30)).endingAt(Mission.NO_END);
+    ScriptedShard shard = new ScriptedShard(first.withTolerance(new Tolerance(250, 5, 3000)));
+    shard.follow(Amendment.apply(shard.mission(), withRules(shard.mission(), ZONES), at(20)));
+    shard.follow(Amendment.end(shard.mission(), "a", at(30), false));
+
+    shard.run(10, 200, LATE);
+
+    assertThat(shard.verdict(ZONES, 10).isAllClear()).isTrue();
+    assertThat(shard.verdict(SITES, 190).isAllClear()).isTrue();
+  }
+
+  /** The mission with only so many of its rules. */
+  private static Mission withRules(Mission now, int count) {
+    return new Mission(
+            now.name(),
+            1,
+            now.startsMs(),
+            now.endsMs(),
+            now.windowMs(),
+            now.positionErrorM(),
+            now.agents(),
+            now.areas(),
+            now.rules().subList(0, count))
+        .withTolerance(now.tolerance());
   }
 
   private static ScriptedShard afterAnEmissionHasExpired(AgentSpec other) {

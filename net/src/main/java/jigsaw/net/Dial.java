@@ -1,7 +1,6 @@
 package jigsaw.net;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -21,25 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to connect to a node: TCP, TLS, a check of its name, and its greeting. */
 final class Dial implements Link.Handler {
-  /**
-   * What agents and peers do differently. The deadline covers the whole attempt.
-   *
-   * @param preamble sent in the clear before TLS, for a proxy to read
-   */
-  record Terms(
-      Supplier<SslContext> tls,
-      int maxFrameBytes,
-      int connectTimeoutMs,
-      int deadlineMs,
-      byte[] preamble) {
-    Terms(Supplier<SslContext> tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {
-      this(tls, maxFrameBytes, connectTimeoutMs, deadlineMs, new byte[0]);
-    }
-
-    Terms after(byte[] newPreamble) {
-      return new Terms(tls, maxFrameBytes, connectTimeoutMs, deadlineMs, newPreamble);
-    }
-  }
+  /** What agents and peers do differently. The deadline covers the whole attempt. */
+  record Terms(Supplier<SslContext> tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {}
 
   private final Terms terms;
   private final String nodeName;
@@ -106,9 +88,6 @@ final class Dial implements Link.Handler {
     connecting.addListener(
         outcome -> {
           if (outcome.isSuccess()) {
-            if (terms.preamble.length > 0) {
-              ChannelFuture _ = channel.writeAndFlush(Unpooled.wrappedBuffer(terms.preamble));
-            }
             // Only now, so that redialling a dead node costs no TLS engine.
             channel.pipeline().addLast(attempt).addFirst(Tls.newHandler(terms.tls.get(), channel));
             if (!abandoned) {

@@ -24,14 +24,12 @@ public final class TlsDialer implements Dialer {
   private final Dial.Terms terms;
   private final Map<Integer, Known> nodes;
   private final @Nullable IntFunction<SocketAddress> addresses;
-  private final IntFunction<byte[]> preambles;
 
   public TlsDialer(ClusterTrust trust, List<Placement.Node> nodes) {
     this(
         new Dial.Terms(Tls.toNodes(trust), Link.MAX_FRAME_BYTES, DEADLINE_MS, DEADLINE_MS),
         new ConcurrentHashMap<>(),
-        null,
-        _ -> new byte[0]);
+        null);
     for (int node = 0; node < nodes.size(); node++) {
       Placement.Node at = nodes.get(node);
       learn(node, at.name(), at.host(), at.agentPort());
@@ -39,11 +37,7 @@ public final class TlsDialer implements Dialer {
   }
 
   private TlsDialer(
-      Dial.Terms terms,
-      Map<Integer, Known> nodes,
-      @Nullable IntFunction<SocketAddress> addresses,
-      IntFunction<byte[]> preambles) {
-    this.preambles = preambles;
+      Dial.Terms terms, Map<Integer, Known> nodes, @Nullable IntFunction<SocketAddress> addresses) {
     this.terms = terms;
     this.nodes = nodes;
     this.addresses = addresses;
@@ -51,20 +45,14 @@ public final class TlsDialer implements Dialer {
 
   /** A cheap copy that reaches each node at another address, such as a proxy's. */
   public TlsDialer through(IntFunction<SocketAddress> otherAddresses) {
-    return through(otherAddresses, preambles);
-  }
-
-  /** The same, for a proxy that is told where to go by some bytes ahead of TLS. */
-  public TlsDialer through(
-      IntFunction<SocketAddress> otherAddresses, IntFunction<byte[]> otherPreambles) {
-    return new TlsDialer(terms, nodes, otherAddresses, otherPreambles);
+    return new TlsDialer(terms, nodes, otherAddresses);
   }
 
   /** The loop must come from {@link NettyHost#newLoop}, and the result must be run on it. */
   @Override
   public Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler) {
     return Dial.start(
-        terms.after(preambles.apply(node)),
+        terms,
         known(node).name,
         addresses == null ? addressOf(node) : addresses.apply(node),
         NettyLoop.requireSockets(loop),

@@ -6,19 +6,13 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.DomainSocketAddress;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.UUID;
 import jigsaw.host.Loop;
 
 /** Epoll where its native library loads, and the JDK's selectors elsewhere. */
@@ -35,25 +29,11 @@ public final class Transport {
     return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  /** A socket of the address's own family. */
-  public static Channel newSocket(SocketAddress to) {
-    return to instanceof DomainSocketAddress ? new EpollDomainSocketChannel() : newSocket();
+  static Channel newSocket(SocketAddress to) {
+    return to instanceof InProcessAddress relay ? relay.newChannel() : newSocket();
   }
 
-  public static ServerChannel newServerSocket(SocketAddress at) {
-    return at instanceof DomainSocketAddress
-        ? new EpollServerDomainSocketChannel()
-        : newServerSocket();
-  }
-
-  /** A free address for callers on this machine: on Linux a Unix socket, far cheaper than TCP. */
-  public static SocketAddress newLocalAddress() {
-    return EPOLL
-        ? new DomainSocketAddress("\0jigsaw-" + UUID.randomUUID())
-        : new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-  }
-
-  static ServerChannel newServerSocket() {
+  public static ServerChannel newServerSocket() {
     return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 

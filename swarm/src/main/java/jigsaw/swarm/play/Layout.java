@@ -15,8 +15,8 @@ record Layout(Portion portion, int agents, int processes, int shares) {
   /** Each process compiles the same code again, which a small machine feels for a minute. */
   private static final int AGENTS_PER_PROCESS = 3 * AGENTS_PER_SHARE;
 
-  /** Two links of three sockets each, the proxy's included, and room for those being replaced. */
-  private static final double FILES_PER_AGENT = 6.5;
+  /** Two links, and room for those being replaced. */
+  private static final double FILES_PER_AGENT = 2.5;
 
   private static final int FILES_RESERVED = 200;
 

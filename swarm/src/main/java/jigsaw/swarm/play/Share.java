@@ -1,9 +1,7 @@
 package jigsaw.swarm.play;
 
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,19 +63,12 @@ final class Share implements GroupListener {
     this.index = index;
     Loop loop = stage.host().newLoop("agents-" + index);
     FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
-    SocketAddress entrance = proxy.listenForTickets(Transport.newLocalAddress());
 
     List<Member> members = new ArrayList<>();
     List<ProxyLink> links = new ArrayList<>();
     for (int agent : stage.run().layout().agentsOf(index)) {
       ProxyLink link = proxy.newLink();
-      Map<Integer, byte[]> tickets = new HashMap<>();
-      Dialer dialer =
-          stage
-              .dialer()
-              .through(
-                  _ -> entrance,
-                  node -> tickets.computeIfAbsent(node, _ -> proxy.ticket(link, resolved(node))));
+      Dialer dialer = stage.dialer().through(node -> proxy.entrance(link, resolved(node)));
       links.add(link);
       members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
     }

@@ -14,7 +14,6 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import jigsaw.core.bytes.ByteWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,12 +56,8 @@ class FaultProxyTest {
   @Test
   void aCallDuringAJamReachesTheTargetOnlyAfterIt() throws IOException {
     link.set(Conditions.JAM).join();
-    caller.connect(
-        (InetSocketAddress)
-            proxy.listenForTickets(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
-    caller
-        .getOutputStream()
-        .write(new ByteWriter().raw(proxy.ticket(link, target)).u8(7).toBytes());
+    caller.connect(proxy.listen(0, link, target));
+    caller.getOutputStream().write(7);
     server.setSoTimeout(QUIET_MS);
     assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
 

@@ -101,8 +101,10 @@ class MissionChangeTest {
       assertThat(
               Jigsaw.succeed("evidence", "--cluster", dir, "--agent", "gone", "--log", 1, "--json")
                   .lines())
-          .anyMatch(line -> line.contains("\"type\":\"position\""))
-          .allMatch(line -> Json.MAPPER.readTree(line).path("t").asLong() < goneMs);
+          .allMatch(line -> Json.MAPPER.readTree(line).path("t").asLong() < goneMs)
+          .filteredOn(line -> !line.contains("\"type\":\"blind\""))
+          .singleElement()
+          .matches(line -> line.contains("\"type\":\"position\""));
       int firstLog = new Roster(folder.mission()).agentNamed("gone");
       assertThat(client.signedLog(firstLog, Long.MAX_VALUE))
           .as("the earlier log, from which its verdicts are proved")

@@ -21,8 +21,12 @@ lines wait for the next pong too. Welcome has a time, but its round trip include
 days. Hence the timed ping. As an optional field of the old frame it failed the test that a frame cut short is malformed, so
 it has its own tag.
 
-Not done: letting lines wait once the last pong is 20 minutes old, to catch drift in a long jam. Waiting lines take about 25
-bytes for the log's 10, and a restart in that jam would turn all of them into doubt.
+At first, drift in a long jam and slow round trips were left to the choice of tolerance. Both could give a false Clear, so the
+clock now keeps a bound on its error: half a round trip, growing by 50 parts in a million. When the bound reaches the
+tolerance in a jam, lines wait, and the next pong's correction is spread over them linearly. Recording doubt instead would
+have made every jam of over 83 minutes `lost`, though the drift is then known exactly. The price: waiting lines take about 25
+bytes for the log's 10, and a restart in that jam turns them into doubt. A link whose round trips are all too slow cannot
+wait, or nothing would ever flow, so it records doubt.
 
 ## Several feeds
 
@@ -43,6 +47,8 @@ bytes for the log's 10, and a restart in that jam would turn all of them into do
   a picture there, and the gap in the numbers was dated by the wrong clock too. All of that time is now blind.
 - That the quickest of four pongs is good enough. In seed 974 all four had sat out one jam, and a picture was dated 49 s late.
   Round trips that overlap now count as one.
+- That a try may count only if it began after the last pong. On a link slower than the pings' 250 ms none ever did, and nothing
+  was logged at all. It must begin after the last *counted* one.
 - That a line with no time happens when it is read. After the agent itself is stopped for 5 s, a pipe's worth arrives at once.
 - That a fix from before `starts` could be the anchor of reach. Limits are not checked before `starts`, so a Clear would have
   rested on a speed that nobody promised. It anchors only doubt.

@@ -99,6 +99,11 @@ final class Feeds {
     }
   }
 
+  /** Nothing from the last moment vouched for until that time can be relied on. */
+  void doubtUntil(long untilMs) {
+    doubt(Event.blind(Math.min(recorder.vouchedMs(), untilMs), 0, 0, untilMs));
+  }
+
   /** Records a blind as soon as its turn comes. */
   private void doubt(Event blind) {
     if (staging.first() == null && blind.timeMs() <= throughMs()) {

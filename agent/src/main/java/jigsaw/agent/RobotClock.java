@@ -29,6 +29,9 @@ public final class RobotClock {
   /** A busy link needs no pings, so the time is asked for this often. */
   private static final long FRESH_MS = 30_000;
 
+  /** The steady clock is taken to drift by at most one part in so many: 50 in a million. */
+  private static final long MS_PER_DRIFT_MS = 20_000;
+
   private static final long NEVER = Long.MIN_VALUE;
 
   /** The offset lay in this range, as one round trip showed. */
@@ -45,6 +48,19 @@ public final class RobotClock {
       return leastMs <= other.mostMs && other.leastMs <= mostMs;
     }
 
+    /** How wrong that offset can be. */
+    long errorMs(long offsetMs) {
+      return Math.max(offsetMs - leastMs, mostMs - offsetMs);
+    }
+
+    /** The offset in this range that is nearest to the guess, and cannot be wrong by more. */
+    long nearestMs(long guessMs, long errorMs) {
+      return widthMs() > 2 * errorMs
+          ? leastMs + widthMs() / 2
+          : Math.clamp(
+              guessMs, Math.max(leastMs, mostMs - errorMs), Math.min(mostMs, leastMs + errorMs));
+    }
+
     long bestMs(long guessMs) {
       return missMs(guessMs) == 0 ? guessMs : leastMs + widthMs() / 2;
     }
@@ -54,6 +70,8 @@ public final class RobotClock {
   public enum Reading {
     UNSURE,
     SURE,
+    /** Sure again after a long silence, in which the steady clock has drifted. */
+    DRIFTED,
     /** Sure again, of another time than before. The stamps since the last check may be wrong. */
     STEPPED
   }
@@ -62,7 +80,14 @@ public final class RobotClock {
   private final LongSupplier uptimeMs;
   private final long originMs;
   private final long toleranceMs;
+  private final boolean bounded;
   private long offsetMs;
+
+  /** How wrong the offset could be when it was last checked. */
+  private long checkedErrorMs = Long.MAX_VALUE / 2;
+
+  private long checkedMs;
+  private long staleFromMs = Long.MAX_VALUE;
   private long freshUntilMs;
   private boolean sure;
   private int tries;
@@ -80,6 +105,7 @@ public final class RobotClock {
   /** On a machine with these two clocks, of which the second never steps. */
   public RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance) {
     toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
+    bounded = !tolerance.isNone();
     this.systemMs = systemMs;
     this.uptimeMs = uptimeMs;
     originMs = systemMs.getAsLong() - uptimeMs.getAsLong();
@@ -117,7 +143,25 @@ public final class RobotClock {
       systemLeapt = true;
       sure = false;
     }
-    return sure;
+    return sure && steadyMs() < staleFromMs;
+  }
+
+  boolean wasEverSure() {
+    return everSure;
+  }
+
+  /** When drift could have used up the tolerance, on the steady clock. */
+  long staleFromMs() {
+    return staleFromMs;
+  }
+
+  /** How wrong a stamp can be, if the link is too slow to hold it within the tolerance; else 0. */
+  long looseByMs() {
+    return bounded && errorMs() > toleranceMs ? errorMs() : 0;
+  }
+
+  private long errorMs() {
+    return checkedErrorMs + (steadyMs() - checkedMs) / MS_PER_DRIFT_MS;
   }
 
   /**
@@ -135,36 +179,55 @@ public final class RobotClock {
       }
     }
     if (!everSure) {
-      return settle(sample.bestMs(0), Reading.SURE);
+      return settle(sample, aim(sample, sample.bestMs(0)), Reading.SURE);
+    }
+    if (steadyMs() >= staleFromMs && !systemLeapt && sample.missMs(offsetMs) <= errorMs()) {
+      return settle(sample, aim(sample, offsetMs), Reading.DRIFTED);
     }
     if (sample.missMs(offsetMs) <= toleranceMs) {
       // In small steps, so that no line falls behind the one before it.
-      long errorMs = Math.clamp(offsetMs, sample.leastMs, sample.mostMs) - offsetMs;
-      settle(offsetMs + Math.clamp(errorMs, -SLACK_MS / 2, SLACK_MS / 2), Reading.SURE);
-      freshUntilMs = sample.missMs(offsetMs) == 0 ? freshUntilMs : NEVER;
+      boolean saysNothingNew = sample.missMs(offsetMs) == 0 && errorMs() < sample.widthMs() / 2;
+      long aimMs = saysNothingNew ? offsetMs : aim(sample, offsetMs);
+      long stepMs = Math.clamp(aimMs - offsetMs, -SLACK_MS / 2, SLACK_MS / 2);
+      settle(sample, offsetMs + stepMs, Reading.SURE);
+      freshUntilMs = offsetMs == aimMs ? freshUntilMs : NEVER;
       return Reading.SURE;
     }
     long systemOffsetMs = -steadyMinusSystemMs();
     if (systemLeapt && sample.missMs(systemOffsetMs) == 0) {
-      return settle(systemOffsetMs, Reading.SURE);
+      return settle(sample, systemOffsetMs, Reading.SURE);
     }
     disputedSinceMs = disputedSinceMs == NEVER ? steadyMs() : disputedSinceMs;
     return steadyMs() - disputedSinceMs < CONFIRM_MS
         ? Reading.UNSURE
-        : settle(sample.bestMs(systemOffsetMs), Reading.STEPPED);
+        : settle(sample, aim(sample, sample.bestMs(systemOffsetMs)), Reading.STEPPED);
   }
 
   /** Pings that sat out a jam are all answered at once, so trips that overlap are one try. */
   private Sample quickestWith(Sample sample, long roundTripMs) {
-    tries += steadyMs() - roundTripMs >= triedMs ? 1 : 0;
-    triedMs = steadyMs();
+    if (steadyMs() - roundTripMs >= triedMs) {
+      tries++;
+      triedMs = steadyMs();
+    }
     if (quickest == null || sample.widthMs() <= quickest.widthMs() || !sample.overlaps(quickest)) {
       quickest = sample;
     }
     return quickest;
   }
 
-  private Reading settle(long newOffsetMs, Reading reading) {
+  /** It leaves a third of the tolerance for drift. */
+  private long aim(Sample sample, long guessMs) {
+    return sample.nearestMs(guessMs, toleranceMs * 2 / 3);
+  }
+
+  private Reading settle(Sample sample, long newOffsetMs, Reading reading) {
+    boolean earlierHolds = everSure && !systemLeapt && sample.missMs(offsetMs) == 0;
+    long earlierMs = earlierHolds ? errorMs() + Math.abs(newOffsetMs - offsetMs) : Long.MAX_VALUE;
+    checkedErrorMs = Math.min(earlierMs, sample.errorMs(newOffsetMs));
+    checkedMs = steadyMs();
+    // A link that is too slow anyway is no reason to wait: its stamps carry doubt.
+    long spareMs = toleranceMs - checkedErrorMs;
+    staleFromMs = bounded && spareMs > 0 ? checkedMs + spareMs * MS_PER_DRIFT_MS : Long.MAX_VALUE;
     everSure = true;
     quickest = null;
     tries = 0;

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
 
 /**
@@ -13,6 +14,9 @@ import jigsaw.host.Loop;
 final class Timekeeper {
   /** A sign of life must not pass events that are on their way, unless they take longer. */
   private static final long MAX_LAG_MS = 2000;
+
+  /** While stamps may be off by more than the tolerance, doubt is recorded this far ahead. */
+  private static final long LOOSE_AHEAD_MS = 5000;
 
   private final RobotClock clock;
   private final Stalls stalls;
@@ -31,6 +35,20 @@ final class Timekeeper {
   private boolean overflowed;
   private long waitingEvents;
   private long lagMs;
+  private long looseUntilMs;
+
+  /**
+   * {@code dated} says that its run had had the cluster's time, so it is at least roughly right.
+   */
+  private record Waiting(Line line, boolean dated) {
+    byte[] encode() {
+      return new ByteWriter().raw(line.encode()).bool(dated).toBytes();
+    }
+
+    static Waiting read(ByteReader in) {
+      return new Waiting(Line.read(in), in.bool());
+    }
+  }
 
   Timekeeper(Loop loop, RobotClock clock, Staging staging, Feeds feeds, Recorder recorder) {
     this.clock = clock;
@@ -41,7 +59,7 @@ final class Timekeeper {
     startSteadyMs = clock.steadyMs();
     earlierBytes = staging.undatedBytes();
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
-      waitingEvents += Line.read(in).kind() == Line.Kind.EVENT ? 1 : 0;
+      waitingEvents += Waiting.read(in).line.kind() == Line.Kind.EVENT ? 1 : 0;
     }
     // Their blind takes a number too.
     waitingEvents += earlierBytes > 0 ? 1 : 0;
@@ -90,6 +108,7 @@ final class Timekeeper {
   /** Returns whether the clock is sure now. */
   boolean heard(long clusterMs, long roundTripMs) {
     long oldOffsetMs = clock.offsetMs();
+    long staleFromMs = clock.staleFromMs();
     RobotClock.Reading reading = clock.sample(clusterMs, roundTripMs);
     if (reading == RobotClock.Reading.UNSURE) {
       return false;
@@ -98,7 +117,7 @@ final class Timekeeper {
       feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
     }
     if (!begun || staging.undatedBytes() > 0 || overflowed) {
-      release(oldOffsetMs);
+      release(oldOffsetMs, reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE);
     }
     return true;
   }
@@ -106,7 +125,7 @@ final class Timekeeper {
   private Receipt pass(Line steady) {
     Line line = steady.shifted(clock.offsetMs());
     if (clock.isSure()) {
-      return feeds.take(line);
+      return log(line);
     }
     if (overflowed || !recorder.hasRoomToWait()) {
       overflowed = true;
@@ -116,11 +135,11 @@ final class Timekeeper {
     if (!line.isNumbered()
         && line.kind() == Line.Kind.EVENT
         && line.timeMs() < floorMs - RobotClock.SLACK_MS) {
-      staging.addUndated(doubtOf(line, floorMs, clock.nowMs()).encode());
+      stage(doubtOf(line, floorMs, clock.nowMs()));
       return Receipt.late(floorMs - line.timeMs());
     }
     latestMs.put(line.feed(), Math.max(floorMs, line.timeMs()));
-    staging.addUndated(line.encode());
+    stage(line);
     if (line.kind() != Line.Kind.EVENT && line.kind() != Line.Kind.LOST) {
       return Receipt.NOTED;
     }
@@ -128,13 +147,29 @@ final class Timekeeper {
     return Receipt.of(feeds.forecastSeq(line) + waitingEvents);
   }
 
+  private void stage(Line line) {
+    staging.addUndated(new Waiting(line, clock.wasEverSure()).encode());
+  }
+
+  private Receipt log(Line line) {
+    long looseMs = clock.looseByMs();
+    if (looseMs > 0 && line.kind() != Line.Kind.END && line.timeMs() + looseMs >= looseUntilMs) {
+      looseUntilMs = line.timeMs() + looseMs + LOOSE_AHEAD_MS;
+      feeds.doubtUntil(looseUntilMs);
+    }
+    return feeds.take(line);
+  }
+
   /** It takes the number of the refused line, whose feed has then lost nothing else. */
   private static Line doubtOf(Line refused, long fromMs, long untilMs) {
     return refused.with(Feeds.doubtOf(refused.event(), fromMs, untilMs));
   }
 
-  /** What waits was dated with the offset of its time, which was 0 at an earlier run's start. */
-  private void release(long oldOffsetMs) {
+  /**
+   * What waits was dated with the offset of its time, which was 0 at an earlier run's start. Drift
+   * is steady, so its correction grows from nothing at {@code driftFromMs} on the steady clock.
+   */
+  private void release(long oldOffsetMs, long driftFromMs) {
     byte[] lines = staging.undated();
     staging.clearUndated();
     if (!begun) {
@@ -144,7 +179,13 @@ final class Timekeeper {
     }
     ByteReader in = new ByteReader(lines, earlierBytes, lines.length - earlierBytes);
     while (in.remaining() > 0) {
-      feeds.take(Line.read(in).shifted(clock.offsetMs() - oldOffsetMs));
+      Line line = Waiting.read(in).line;
+      long byMs = clock.offsetMs() - oldOffsetMs;
+      if (driftFromMs < clock.steadyMs()) {
+        long driftedMs = Math.max(0, line.timeMs() - oldOffsetMs - driftFromMs);
+        byMs = byMs * driftedMs / (clock.steadyMs() - driftFromMs);
+      }
+      log(line.shifted(byMs));
     }
     if (overflowed) {
       feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
@@ -167,7 +208,8 @@ final class Timekeeper {
     long fromMs = recorder.vouchedMs();
     feeds.doubtBeforeStart();
     while (in.remaining() > 0) {
-      Line line = Line.read(in).shifted(clock.offsetMs());
+      Waiting waiting = Waiting.read(in);
+      Line line = waiting.line.shifted(waiting.dated ? 0 : clock.offsetMs());
       if (line.timeMs() >= fromMs && line.timeMs() <= startMs) {
         feeds.take(line);
       }

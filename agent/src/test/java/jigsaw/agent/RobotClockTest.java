@@ -3,13 +3,16 @@ package jigsaw.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Offset.offset;
 
+import java.util.stream.IntStream;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.verdict.Answer;
 import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a robot's system clock shows, its events get the cluster's time. */
@@ -104,6 +107,59 @@ class RobotClockTest {
 
     assertPictureAt(actedMs);
     assertThat(robot.squad.blinds()).isEmpty();
+  }
+
+  @Tag("slow")
+  @ParameterizedTest
+  @ValueSource(ints = {-45, 45})
+  void driftInALongJamMovesNoStampBeyondTheTolerance(int partsPerMillion) {
+    robot.work(5);
+    robot.rig.robot.radio().jam();
+    IntStream.range(0, 3).forEach(node -> robot.world.machine(node).driftClock(partsPerMillion));
+    long jammedMs = robot.world.wallMs();
+    robot.work(4 * 3600);
+    long actedMs =
+        robot.world.wallMs() + (robot.world.wallMs() - jammedMs) * partsPerMillion / 1_000_000;
+    robot.tell(robot.picture(0));
+    robot.work(600);
+    robot.rig.robot.radio().up();
+    robot.work(30);
+
+    assertPictureAt(actedMs);
+    assertThat(robot.squad.blinds()).isEmpty();
+  }
+
+  @Test
+  void whatWaitedInALongJamSurvivesARebootWithAWrongClock() {
+    robot.work(5);
+    robot.rig.robot.radio().jam();
+    robot.work(2 * 3600);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(5);
+    robot.reboot(1000, -5 * HOUR);
+    robot.rig.robot.radio().up();
+    robot.work(30);
+
+    assertPictureAt(actedMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, false", "900, true"})
+  void aLinkTooSlowToHoldTheStampsGivesDoubt(long roundTripMs, boolean inDoubt) {
+    robot.squad.pongDelayMs = roundTripMs;
+    robot.squad.welcomeDelayMs = roundTripMs;
+    robot.reboot(0, 700);
+    robot.work(40);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(5);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(
+            robot.squad.blinds().stream()
+                .anyMatch(blind -> blind.timeMs() <= actedMs && actedMs < blind.value()))
+        .isEqualTo(inDoubt);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
+import jigsaw.store.EncodedBatch;
 
 /** What this replica knows of one agent's logs, beyond what the store holds. */
 final class AgentReplica {
@@ -21,14 +22,14 @@ final class AgentReplica {
   /** Stored here, known to be synced on two machines, and folded. */
   Holdings durable = Holdings.none();
 
-  /** Stored here, not known to be durable, and waiting to be offered from the disk. */
+  /** Stored here, not known to be durable, and waiting to be replicated from the disk. */
   Holdings unconfirmed = Holdings.none();
 
   /** The version of its base in the store. */
   long baseVersion;
 
-  /** Offers of what was {@link #unconfirmed} that have no answer yet. */
-  int offersFromDisk;
+  /** Batches of what was {@link #unconfirmed} that have no answer yet. */
+  int reconfirming;
 
   /** What each peer's present run says is durable there. Never a reason to acknowledge. */
   final Map<Peer, Holdings> durableAt = new LinkedHashMap<>(4);
@@ -50,6 +51,12 @@ final class AgentReplica {
   AgentReplica(int index, SquadReplica squad) {
     this.index = index;
     this.squad = squad;
+    squad.hasUnconfirmed = true;
+  }
+
+  void markUnconfirmed(EncodedBatch batch) {
+    unconfirmed.of(Log.of(batch)).add(batch.first(), batch.last());
+    squad.hasUnconfirmed = true;
   }
 
   /**
@@ -57,7 +64,7 @@ final class AgentReplica {
    * What a learner once vouched for was handed over when it left.
    */
   boolean isConfirmed() {
-    return squad.isLearner() || (offersFromDisk == 0 && unconfirmed.isEmpty());
+    return squad.isLearner() || (reconfirming == 0 && unconfirmed.isEmpty());
   }
 
   /** The latest problem of each cause, and a wrong digest for as long as it holds up sealing. */

@@ -4,33 +4,38 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventReader;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.store.EncodedBatch;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's way from agents' frames to durable evidence. Only so much is under way at once; other
  * frames are {@link WaitingFrames}.
  */
-final class Intake {
+final class Intake implements StreamEntry.Outcome {
   /** How far ahead of this node's clock input may be dated and still count as due. */
   static final long CLOCK_SKEW_MS = 100;
 
   private static final long WAITING_BYTES = 32 << 20;
 
   /** What is under way is served in order, so more would only be a queue that nothing can pass. */
-  private static final int MOST_UNDER_WAY = 256;
+  private static final long LIVE_UNDER_WAY_BYTES = 2 << 20;
 
-  /** Urgent frames have room beyond that, so that they need not wait for a slot. */
-  private static final int MOST_UNDER_WAY_IF_URGENT = 1024;
+  private static final long REPLAY_UNDER_WAY_BYTES = 1 << 20;
 
-  private static final int STEP_TURNS = 32;
+  /** Urgent frames have this much room beyond that. */
+  private static final long URGENT_ROOM_BYTES = 256 << 10;
+
+  /** A frame costs at least as much as this many events. */
+  private static final int LEAST_FRAME_EVENTS = 16;
 
   /** A log with this many holes takes only events that join what it has. */
   private static final int MOST_RANGES = 16_384;
@@ -39,42 +44,47 @@ final class Intake {
   private final Lane lane;
   private final Priority priority;
   private final long underWayLimitBytes;
+  private final StoredLogs logs;
   private final Replicas replicas;
-  private final Offers offers;
+  private final LocalCopy copy;
+  private final ReplicationStream stream;
   private final Signatures signatures;
   private final Acknowledgements acknowledgements;
   private final WaitingFrames<Session> waiting;
-  private int underWay;
-  private int awaitingSignatures;
-  private long underWayBytes;
+  private final EventReader reader = new EventReader();
+  private final EncodedBatch view = new EncodedBatch();
+  private long uncheckedBytes;
   private boolean stepQueued;
+
+  /** The latest entry that the present frame has given. */
+  private @Nullable StreamEntry lastEntry;
 
   Intake(
       StripeContext stripe,
       Lane lane,
+      StoredLogs logs,
       Replicas replicas,
-      Offers offers,
+      Replication replication,
       Signatures signatures,
       Acknowledgements acknowledgements) {
+    boolean live = lane == Lane.LIVE;
     this.stripe = stripe;
     this.lane = lane;
-    this.priority = lane == Lane.LIVE ? Priority.LIVE : Priority.REPLAY;
-    this.underWayLimitBytes = lane == Lane.LIVE ? 2 << 20 : 256 << 10;
+    this.priority = live ? Priority.LIVE : Priority.REPLAY;
+    this.underWayLimitBytes = live ? LIVE_UNDER_WAY_BYTES : REPLAY_UNDER_WAY_BYTES;
     this.waiting = new WaitingFrames<>(lane);
+    this.logs = logs;
     this.replicas = replicas;
-    this.offers = offers;
+    this.copy = replication.copy;
+    this.stream = live ? replication.live : replication.replay;
     this.signatures = signatures;
     this.acknowledgements = acknowledgements;
-  }
-
-  boolean isBusy() {
-    return underWay > 0;
   }
 
   /** Takes a frame of events or markers for which the session had credit. */
   void take(Session session, byte[] frame) {
     if (lane == Lane.LIVE && waiting.isEmpty() && hasRoom(FromAgent.isUrgent(frame))) {
-      start(session, List.of(frame));
+      start(session, frame);
     } else if (waiting.bytes() >= WAITING_BYTES) {
       session.refuse(ToAgent.Refused.Cause.BUSY, "this node is overloaded");
     } else {
@@ -86,8 +96,8 @@ final class Intake {
   }
 
   private boolean hasRoom(boolean urgent) {
-    return underWay - awaitingSignatures < (urgent ? MOST_UNDER_WAY_IF_URGENT : MOST_UNDER_WAY)
-        && underWayBytes < underWayLimitBytes;
+    return stream.unfinishedBytes() + uncheckedBytes
+        < underWayLimitBytes + (urgent ? URGENT_ROOM_BYTES : 0);
   }
 
   private boolean canStep() {
@@ -102,195 +112,235 @@ final class Intake {
   }
 
   private int step() {
-    int entries = 0;
-    for (int turn = 0; turn < STEP_TURNS && entries < Parcel.STEP_EVENTS && canStep(); turn++) {
-      entries += waiting.serve(this::start);
+    int events = 0;
+    while (events < Scheduler.STEP_EVENTS && canStep()) {
+      events += Math.max(LEAST_FRAME_EVENTS, waiting.serve(this::startAll));
     }
     stepQueued = false;
     queueStep();
-    return entries;
+    return Scheduler.costOf(events);
   }
 
-  private int start(Session session, List<byte[]> frames) {
-    return session.isOpen() ? new Delivery(session).start(frames) : 0;
+  private int startAll(Session session, List<byte[]> frames) {
+    int events = 0;
+    for (byte[] frame : frames) {
+      events += start(session, frame);
+    }
+    return events;
   }
 
-  /** Some frames of one link, until all their parcels have finished. */
-  private final class Delivery implements Offers.Outcome {
-    private final Session session;
-    private int bytes;
-    private boolean urgent;
-
-    /** Whether it is worth three syncs of its own. */
-    private boolean pressing;
-
-    private int unfinished = 1;
-
-    Delivery(Session session) {
-      this.session = session;
+  /** Returns how many entries the frame had. */
+  private int start(Session session, byte[] frame) {
+    if (!isServed(session)) {
+      return 0;
     }
-
-    int start(List<byte[]> frames) {
-      for (byte[] frame : frames) {
-        bytes += frame.length;
-      }
-      underWay++;
-      underWayBytes += bytes;
-      int entries = 0;
-      try {
-        for (FromAgent message : withinQuota(FromAgent.decodeJoined(session.agent.index, frames))) {
-          if (message instanceof FromAgent.Events events) {
-            urgent |= events.urgent();
-            pressing =
-                events.urgent()
-                    && (session.isHinted() || session.agent.squad.fold.isNews(events.batch()));
-            entries += events.batch().events().size();
-            takeEvents(events.batch());
-          } else if (message instanceof FromAgent.Markers markers) {
-            entries += markers.markers().size();
-            takeMarkers(markers.markers());
-          }
-        }
-      } catch (MalformedException e) {
-        noteProblem(Problem.Cause.MALFORMED, "it sent an unreadable frame: " + e.getMessage());
-        session.refuse(ToAgent.Refused.Cause.PROTOCOL, String.valueOf(e.getMessage()));
-      }
-      finished(true);
-      return entries;
-    }
-
-    /** All of them, or none if they have events beyond the agent's quota. */
-    private List<FromAgent> withinQuota(List<FromAgent> messages) {
-      long spanMs = 0;
-      boolean anyEvents = false;
-      for (FromAgent message : messages) {
-        if (message instanceof FromAgent.Events events) {
-          anyEvents = true;
-          spanMs += events.batch().last().timeMs() - events.batch().first().timeMs();
-        }
-      }
-      if (!anyEvents || session.agent.quota.take(bytes, spanMs, stripe.nowMs())) {
-        return messages;
-      }
-      String detail = "it records more than " + Quota.BYTES_PER_MS + " kB a second";
-      noteProblem(Problem.Cause.FLOODING, detail);
-      session.refuse(ToAgent.Refused.Cause.BUSY, detail);
-      return List.of();
-    }
-
-    private void takeEvents(EventBatch batch) {
-      stripe.count(Counters.Name.BATCHES_FROM_AGENTS, 1);
-      stripe.count(Counters.Name.URGENT_BATCHES_FROM_AGENTS, urgent ? 1 : 0);
-      stripe.count(Counters.Name.PRESSING_BATCHES_FROM_AGENTS, pressing ? 1 : 0);
-      stripe.count(Counters.Name.EVENTS_FROM_AGENTS, batch.events().size());
-      RangeSet durable = session.agent.durable.events();
-      if (durable.intersects(batch.firstSeq(), batch.lastSeq())) {
-        stripe.count(Counters.Name.DUPLICATE_BATCHES_FROM_AGENTS, 1);
-      }
-      if (durable.rangeCount() >= MOST_RANGES
-          && !durable.intersects(batch.firstSeq() - 1, batch.lastSeq() + 1)) {
-        noteProblem(Problem.Cause.MALFORMED, "its log has " + MOST_RANGES + " holes");
-        session.refuse(ToAgent.Refused.Cause.BUSY, "fill some holes in the log first");
-        return;
-      }
-      long lastDue = batch.lastSeq();
-      long wallMs = stripe.loop().wallMs();
-      for (Event event : batch.events()) {
-        if (event.timeMs() > wallMs + CLOCK_SKEW_MS) {
-          lastDue = event.seq() - 1;
-          rejectFuture(Log.EVENTS, event.seq(), batch.lastSeq(), event.timeMs() - wallMs);
-          break;
-        }
-      }
-      for (long from = batch.firstSeq(); from <= lastDue; from += Parcel.STEP_EVENTS) {
-        long through = Math.min(lastDue, from + Parcel.STEP_EVENTS - 1);
-        submit(new Parcel.OfEvents(batch.slice(from, through)));
-      }
-    }
-
-    private void takeMarkers(List<Marker> markers) {
-      Mission mission = stripe.mission();
-      List<Marker> due = new ArrayList<>();
-      for (Marker marker : markers) {
-        long window = marker.window();
-        if (window < mission.firstWindow() || window > mission.lastWindow()) {
-          noteProblem(Problem.Cause.MALFORMED, "it marked a window outside the mission");
-          reject(ToAgent.Reject.Cause.OUTSIDE_MISSION, marker);
-          continue;
-        }
-        long aheadMs = mission.endOf(window) - stripe.loop().wallMs();
-        if (aheadMs > CLOCK_SKEW_MS) {
-          rejectFuture(Log.MARKERS, window, window, aheadMs);
-        } else {
-          due.add(marker);
-        }
-      }
-      unfinished++;
-      awaitingSignatures++;
-      signatures.check(lane, due, this::takeChecked);
-    }
-
-    private void takeChecked(Map<Boolean, List<Marker>> bySigned) {
-      awaitingSignatures--;
-      for (Marker forged : bySigned.getOrDefault(false, List.of())) {
-        noteProblem(
-            Problem.Cause.BAD_SIGNATURE,
-            "its marker for the window that ends at "
-                + Instant.ofEpochMilli(stripe.mission().endOf(forged.window()))
-                + " is not signed with its roster key for this mission");
-        reject(ToAgent.Reject.Cause.BAD_SIGNATURE, forged);
-      }
-      bySigned.getOrDefault(true, List.of()).forEach(marker -> submit(new Parcel.OfMarker(marker)));
-      finished(true);
-    }
-
-    private void reject(ToAgent.Reject.Cause cause, Marker marker) {
-      session.reject(cause, Log.MARKERS, RangeSet.of(marker.window(), marker.window()));
-    }
-
-    private void rejectFuture(Log log, long first, long last, long aheadMs) {
-      String subject = log == Log.EVENTS ? "event " + first : "marker";
+    try {
+      return (frame[0] & ~3) == FromAgent.EVENTS
+          ? takeEvents(session, frame)
+          : takeMarkers(session, frame);
+    } catch (MalformedException e) {
       noteProblem(
-          Problem.Cause.FUTURE_DATED,
-          "its "
-              + subject
-              + " is dated "
-              + aheadMs
-              + " ms in the future, and waits until it is due");
-      session.reject(ToAgent.Reject.Cause.FUTURE_DATED, log, RangeSet.of(first, last));
+          session, Problem.Cause.MALFORMED, "it sent an unreadable frame: " + e.getMessage());
+      session.refuse(ToAgent.Refused.Cause.PROTOCOL, String.valueOf(e.getMessage()));
+      return 0;
     }
+  }
 
-    private void noteProblem(Problem.Cause cause, String detail) {
-      replicas.noteProblem(session.agent, cause, detail);
+  private static boolean isServed(Session session) {
+    if (!session.agent.squad.votes() || session.agent.squad.dropped) {
+      refuseForLackOfCopy(session);
     }
+    return session.isOpen();
+  }
 
-    private void submit(Parcel parcel) {
-      unfinished++;
-      offers.submit(session.agent, parcel, priority, pressing, this);
-    }
-
-    @Override
-    public void durable(Parcel part) {
-      session.noteDurable(part);
-    }
-
-    @Override
-    public void contradicted(Log log, RangeSet numbers) {
-      session.reject(ToAgent.Reject.Cause.CONFLICT, log, numbers);
-    }
-
-    @Override
-    public void finished(boolean answered) {
-      if (!answered) {
-        session.refuse(ToAgent.Refused.Cause.BUSY, "this node could not make a second copy");
+  private int takeEvents(Session session, byte[] frame) {
+    long wallMs = stripe.loop().wallMs();
+    reader.open(frame, 1, frame.length - 1).next();
+    long firstMs = reader.timeMs();
+    long firstFuture = 0;
+    long aheadMs = 0;
+    do {
+      if (reader.timeMs() > wallMs + CLOCK_SKEW_MS && firstFuture == 0) {
+        firstFuture = reader.seq();
+        aheadMs = reader.timeMs() - wallMs;
       }
-      if (--unfinished == 0) {
-        underWay--;
-        underWayBytes -= bytes;
-        boolean shortOfCredit = session.release(lane, bytes);
-        acknowledgements.queue(session, urgent || shortOfCredit || lane == Lane.REPLAY);
-        queueStep();
+    } while (reader.next());
+    if (reader.position() < frame.length) {
+      throw new MalformedException(frame.length - reader.position() + " bytes follow its events");
+    }
+    EncodedBatch batch = view.wrap(session.agent.index, false, frame, 1, frame.length - 1);
+    boolean urgent = FromAgent.isUrgent(frame);
+    if (!admits(session, batch, reader.timeMs() - firstMs, urgent)) {
+      return batch.count();
+    }
+    if (firstFuture == 0) {
+      submit(session, batch, urgent);
+    } else {
+      rejectFuture(session, Log.EVENTS, firstFuture, batch.last(), aheadMs);
+      if (firstFuture > batch.first()) {
+        submit(session, Parcel.of(batch).slice(batch.first(), firstFuture - 1).encoded(), urgent);
       }
     }
+    endFrame(session, frame.length, urgent);
+    return batch.count();
+  }
+
+  /** Counts the batch, or refuses the link if the agent is past one of its bounds. */
+  private boolean admits(Session session, EncodedBatch batch, long spanMs, boolean urgent) {
+    if (!session.agent.quota.take(batch.length() + 1, spanMs, stripe.nowMs())) {
+      String detail = "it records more than " + Quota.BYTES_PER_MS + " kB a second";
+      noteProblem(session, Problem.Cause.FLOODING, detail);
+      session.refuse(ToAgent.Refused.Cause.BUSY, detail);
+      return false;
+    }
+    stripe.count(Counters.Name.BATCHES_FROM_AGENTS, 1);
+    stripe.count(Counters.Name.URGENT_BATCHES_FROM_AGENTS, urgent ? 1 : 0);
+    stripe.count(Counters.Name.EVENTS_FROM_AGENTS, batch.count());
+    RangeSet durable = session.agent.durable.events();
+    if (durable.intersects(batch.first(), batch.last())) {
+      stripe.count(Counters.Name.DUPLICATE_BATCHES_FROM_AGENTS, 1);
+    }
+    if (durable.rangeCount() >= MOST_RANGES
+        && !durable.intersects(batch.first() - 1, batch.last() + 1)) {
+      noteProblem(session, Problem.Cause.MALFORMED, "its log has " + MOST_RANGES + " holes");
+      session.refuse(ToAgent.Refused.Cause.BUSY, "fill some holes in the log first");
+      return false;
+    }
+    return true;
+  }
+
+  private int takeMarkers(Session session, byte[] frame) {
+    if (!(FromAgent.decode(session.agent.index, frame) instanceof FromAgent.Markers sent)) {
+      throw new MalformedException("its tag " + frame[0] + " is out of turn");
+    }
+    Mission mission = stripe.mission();
+    List<Marker> due = new ArrayList<>();
+    for (Marker marker : sent.markers()) {
+      long window = marker.window();
+      if (window < mission.firstWindow() || window > mission.lastWindow()) {
+        noteProblem(session, Problem.Cause.MALFORMED, "it marked a window outside the mission");
+        reject(session, ToAgent.Reject.Cause.OUTSIDE_MISSION, marker);
+        continue;
+      }
+      long aheadMs = mission.endOf(window) - stripe.loop().wallMs();
+      if (aheadMs > CLOCK_SKEW_MS) {
+        rejectFuture(session, Log.MARKERS, window, window, aheadMs);
+      } else {
+        due.add(marker);
+      }
+    }
+    int bytes = frame.length;
+    uncheckedBytes += bytes;
+    signatures.check(lane, due, bySigned -> takeChecked(session, bySigned, bytes));
+    return sent.markers().size();
+  }
+
+  private void takeChecked(Session session, Map<Boolean, List<Marker>> bySigned, int frameBytes) {
+    uncheckedBytes -= frameBytes;
+    for (Marker forged : bySigned.getOrDefault(false, List.of())) {
+      noteProblem(
+          session,
+          Problem.Cause.BAD_SIGNATURE,
+          "its marker for the window that ends at "
+              + Instant.ofEpochMilli(stripe.mission().endOf(forged.window()))
+              + " is not signed with its roster key for this mission");
+      reject(session, ToAgent.Reject.Cause.BAD_SIGNATURE, forged);
+    }
+    if (isServed(session)) {
+      for (Marker marker : bySigned.getOrDefault(true, List.of())) {
+        submit(session, EncodedBatch.of(marker), false);
+      }
+      endFrame(session, frameBytes, false);
+    }
+    queueStep();
+  }
+
+  private void submit(Session session, EncodedBatch batch, boolean urgent) {
+    if (copy.storeIfNew(batch)) {
+      replicate(session, batch, urgent);
+    } else {
+      submitOverlapping(session, Parcel.of(batch), urgent);
+    }
+  }
+
+  /** Replicates as much of it as agrees with what is stored. */
+  private void submitOverlapping(Session session, Parcel parcel, boolean urgent) {
+    RangeSet differing = copy.store(session.agent, parcel);
+    if (differing == null) {
+      refuseForLackOfCopy(session);
+      return;
+    }
+    if (!differing.isEmpty()) {
+      session.reject(ToAgent.Reject.Cause.CONFLICT, parcel.log(), differing);
+    }
+    RangeSet agreed = parcel.numbers().minus(differing);
+    RangeSet readable = agreed.minus(logs.expired(parcel.agent(), parcel.log()));
+    // The rest was durable and folded before it expired, and no peer could confirm it now.
+    for (Parcel run : parcel.only(agreed.minus(readable))) {
+      session.noteDurable(run.log(), run.first(), run.last());
+    }
+    parcel.only(readable).forEach(run -> replicate(session, run.encoded(), urgent));
+  }
+
+  private void replicate(Session session, EncodedBatch batch, boolean urgent) {
+    lastEntry = stream.append(session.agent, batch, urgent, this);
+    lastEntry.session = session;
+    lastEntry.creditBytes = 0;
+  }
+
+  /** The frame's credit is freed with its last entry, or now if it gave none. */
+  private void endFrame(Session session, int bytes, boolean urgent) {
+    if (lastEntry == null) {
+      release(session, bytes, urgent);
+    } else {
+      lastEntry.creditBytes = bytes;
+      lastEntry = null;
+    }
+  }
+
+  private void release(Session session, int bytes, boolean urgent) {
+    boolean shortOfCredit = session.release(lane, bytes);
+    acknowledgements.queue(session, urgent || shortOfCredit || lane == Lane.REPLAY);
+  }
+
+  @Override
+  public void durable(StreamEntry entry, Log log, long first, long last) {
+    Objects.requireNonNull(entry.session).noteDurable(log, first, last);
+  }
+
+  @Override
+  public void contradicted(StreamEntry entry, Log log, RangeSet numbers) {
+    Objects.requireNonNull(entry.session).reject(ToAgent.Reject.Cause.CONFLICT, log, numbers);
+  }
+
+  @Override
+  public void finished(StreamEntry entry, boolean answered) {
+    Session session = Objects.requireNonNull(entry.session);
+    if (!answered) {
+      refuseForLackOfCopy(session);
+    }
+    release(session, entry.creditBytes, entry.urgent);
+    queueStep();
+  }
+
+  private static void refuseForLackOfCopy(Session session) {
+    session.refuse(ToAgent.Refused.Cause.BUSY, "this node could not make a second copy");
+  }
+
+  private static void reject(Session session, ToAgent.Reject.Cause cause, Marker marker) {
+    session.reject(cause, Log.MARKERS, RangeSet.of(marker.window(), marker.window()));
+  }
+
+  private void rejectFuture(Session session, Log log, long first, long last, long aheadMs) {
+    String subject = log == Log.EVENTS ? "event " + first : "marker";
+    noteProblem(
+        session,
+        Problem.Cause.FUTURE_DATED,
+        "its " + subject + " is dated " + aheadMs + " ms in the future, and waits until it is due");
+    session.reject(ToAgent.Reject.Cause.FUTURE_DATED, log, RangeSet.of(first, last));
+  }
+
+  private void noteProblem(Session session, Problem.Cause cause, String detail) {
+    replicas.noteProblem(session.agent, cause, detail);
   }
 }

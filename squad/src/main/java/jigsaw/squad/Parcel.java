@@ -9,8 +9,9 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.store.EncodedBatch;
 
-/** The unit of replication: consecutive entries of one of an agent's logs. */
+/** Consecutive entries of one of an agent's logs, decoded for comparison or repair. */
 sealed interface Parcel {
   /** The most events that are handled in one step, so that no step holds up the loop. */
   int STEP_EVENTS = 1024;
@@ -52,6 +53,17 @@ sealed interface Parcel {
 
   default List<Parcel> without(RangeSet numbers) {
     return numbers.isEmpty() ? List.of(this) : only(numbers().minus(numbers));
+  }
+
+  default EncodedBatch encoded() {
+    return switch (this) {
+      case OfEvents(EventBatch batch) -> EncodedBatch.of(batch);
+      case OfMarker(Marker marker) -> EncodedBatch.of(marker);
+    };
+  }
+
+  static Parcel of(EncodedBatch batch) {
+    return batch.isMarker() ? new OfMarker(batch.marker()) : new OfEvents(batch.events());
   }
 
   static Parcel read(ByteReader in) {

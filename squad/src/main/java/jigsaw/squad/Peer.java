@@ -12,15 +12,6 @@ final class Peer {
 
   long lastHeardMs = Long.MIN_VALUE / 2;
 
-  /** By lane, the id of the latest offer that was made to it. */
-  final long[] latestOffered = new long[2];
-
-  /** By lane, the highest id that it has answered. */
-  final long[] latestAnswered = new long[2];
-
-  /** By lane, when it last answered. */
-  final long[] answeredMs = {Long.MIN_VALUE / 2, Long.MIN_VALUE / 2};
-
   /** Whether it last said that it is steady, under the placement that this stripe follows. */
   boolean steady;
 

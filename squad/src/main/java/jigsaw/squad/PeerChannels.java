@@ -99,6 +99,10 @@ final class PeerChannels {
     channels.keySet().retainAll(nodes);
   }
 
+  List<Peer> peers() {
+    return channels.values().stream().map(channel -> channel.peer).toList();
+  }
+
   long placementVersion() {
     return placementVersion;
   }

@@ -1,12 +1,15 @@
 package jigsaw.squad;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.FoldExtent;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.RangeSet;
 import jigsaw.wire.report.StreamPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the replicas of a squad say to each other. An id is chosen at random, so no answer meant for
@@ -16,9 +19,10 @@ sealed interface PeerMessage {
   void write(ByteWriter out);
 
   static PeerMessage read(ByteReader in) {
-    return switch (in.index(10)) {
-      case 0 -> new Offer(in.int64(), in.bool(), Parcel.read(in));
-      case 1 -> new Receipt(in.int64(), RangeSet.read(in));
+    return switch (in.index(11)) {
+      case 0 -> Append.read(in);
+      case 1 -> Ack.read(in);
+      case 10 -> new Rewind(in.int64(), in.varint(), in.varint());
       case 2 -> Summary.readBody(in);
       case 3 -> new Fetch(in.int64(), in.list(Want::read));
       case 4 -> new Supply(in.int64(), in.list(Parcel::read));
@@ -31,19 +35,85 @@ sealed interface PeerMessage {
     };
   }
 
-  /** The sender has synced this content. */
-  record Offer(long id, boolean urgent, Parcel parcel) implements PeerMessage {
+  /**
+   * A block of a {@link ReplicationStream}: the receiver's share of the entries from one position
+   * up to another. It may be empty.
+   *
+   * @param answered the sender wants no answer for earlier entries
+   * @param synced the sender has synced all earlier entries
+   * @param prompt sync at once
+   * @param probe answer at once
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Append(
+      long streamId,
+      long attempt,
+      long answered,
+      long from,
+      long through,
+      long synced,
+      boolean prompt,
+      boolean probe,
+      byte[] records,
+      int length)
+      implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      parcel.write(out.u8(0).int64(id).bool(urgent));
+      out.u8(0).int64(streamId).varint(length).raw(records, 0, length).varint(attempt);
+      out.varint(answered).varint(from).varint(through).varint(synced).bool(prompt).bool(probe);
+    }
+
+    private static Append read(ByteReader in) {
+      long streamId = in.int64();
+      byte[] records = in.blob();
+      return new Append(
+          streamId,
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.bool(),
+          in.bool(),
+          records,
+          records.length);
     }
   }
 
-  /** The sender has synced the offered content, but has another account of the refused numbers. */
-  record Receipt(long id, RangeSet refused) implements PeerMessage {
+  /**
+   * The entries before a position are durable at the sender, with two kinds of exception.
+   *
+   * @param idle whether it has answered all that it has received
+   * @param declined the positions of the entries that it could not take
+   * @param conflicts by position, the numbers of which it has another account
+   */
+  record Ack(
+      long streamId, long through, boolean idle, RangeSet declined, Map<Long, RangeSet> conflicts)
+      implements PeerMessage {
+    @Nullable RangeSet refusedAt(long position) {
+      return conflicts.isEmpty() ? null : conflicts.get(position);
+    }
+
     @Override
     public void write(ByteWriter out) {
-      refused.write(out.u8(1).int64(id));
+      declined.write(out.u8(1).int64(streamId).varint(through).bool(idle));
+      out.list(conflicts.entrySet(), (at, to) -> at.getValue().write(to.varint(at.getKey())));
+    }
+
+    private static Ack read(ByteReader in) {
+      Ack ack = new Ack(in.int64(), in.varint(), in.bool(), RangeSet.read(in), new TreeMap<>());
+      for (int left = in.count(); left > 0; left--) {
+        ack.conflicts.put(in.varint(), RangeSet.read(in));
+      }
+      return ack;
+    }
+  }
+
+  /** A block of that attempt has not come. The stream is to go on from this position. */
+  record Rewind(long streamId, long attempt, long position) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(10).int64(streamId).varint(attempt).varint(position);
     }
   }
 

@@ -41,6 +41,7 @@ final class Repair {
   private final Priority priority;
   private final StoredLogs logs;
   private final Replicas replicas;
+  private final LocalCopy copy;
   private final PeerChannels channels;
   private final int requestsPerPeer;
   private final long patienceMs;
@@ -54,11 +55,13 @@ final class Repair {
       Priority priority,
       StoredLogs logs,
       Replicas replicas,
+      LocalCopy copy,
       PeerChannels channels) {
     this.stripe = stripe;
     this.priority = priority;
     this.logs = logs;
     this.replicas = replicas;
+    this.copy = copy;
     this.channels = channels;
     this.requestsPerPeer = priority == Priority.LIVE ? 2 : 8;
     this.patienceMs = priority == Priority.LIVE ? 200 : 1000;
@@ -191,7 +194,7 @@ final class Repair {
 
   private int adopt(Peer peer, Parcel parcel, List<Parcel> adopted) {
     AgentReplica agent = replicas.sharedWith(peer, parcel.agent());
-    if (agent != null && replicas.adopt(agent, parcel)) {
+    if (agent != null && copy.adopt(agent, parcel)) {
       adopted.add(parcel);
     }
     return parcel.count();
@@ -217,7 +220,7 @@ final class Repair {
   private int settle(Parcel parcel) {
     AgentReplica agent = replicas.agent(parcel.agent());
     if (agent != null
-        && replicas.settle(agent, parcel, priority == Priority.LIVE) != null
+        && copy.settle(agent, parcel.encoded(), priority == Priority.LIVE) != null
         && parcel.log() == Log.EVENTS) {
       stripe.count(Counters.Name.EVENTS_REPAIRED, parcel.count());
     }

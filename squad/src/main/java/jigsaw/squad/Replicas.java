@@ -13,15 +13,12 @@ import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
-import jigsaw.core.log.RangeSet;
+import jigsaw.store.EncodedBatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The squads of one stripe, and the two steps that all evidence takes: it is <i>admitted</i> to the
- * store, and <i>settled</i> once the same content is synced on two machines.
- */
+/** The squads of one stripe, and what they do with evidence once it is durable. */
 final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final long PROBLEM_LOG_INTERVAL_MS = 60_000;
@@ -29,24 +26,17 @@ final class Replicas {
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Reports reports;
-  private final PeerChannels channels;
   private final Signatures signatures;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
   private @Nullable AgentReplica[] agents;
 
   private long parcelsFolded;
 
-  Replicas(
-      StripeContext stripe,
-      StoredLogs logs,
-      Reports reports,
-      PeerChannels channels,
-      Signatures signatures) {
+  Replicas(StripeContext stripe, StoredLogs logs, Reports reports, Signatures signatures) {
     this.signatures = signatures;
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
-    this.channels = channels;
     this.agents = new AgentReplica[stripe.mission().agents().size()];
   }
 
@@ -186,115 +176,29 @@ final class Replicas {
     squad.agents.forEach(agent -> agents[agent.index] = null);
   }
 
-  /**
-   * Stores what is new in the parcel, and keeps as proof what contradicts the store.
-   *
-   * @return the numbers that were contradicted, or null if nothing could be done now
-   */
-  @Nullable RangeSet admit(AgentReplica agent, Parcel parcel) {
-    RangeSet differing = logs.differing(parcel);
-    if (differing != null) {
-      if (!differing.isEmpty()) {
-        keepAsProof(agent, parcel.slice(differing.first(0), differing.last(0)));
-      }
-      logs.append(parcel);
-    }
-    return differing;
-  }
-
-  /** Stores a parcel that is durable elsewhere, in place of any account here that is not. */
-  boolean adopt(AgentReplica agent, Parcel durable) {
-    RangeSet differing = logs.differing(durable);
-    if (differing == null) {
-      return false;
-    }
-    if (!differing.isEmpty()) {
-      Parcel ours = logs.read(agent.index, durable.log(), differing.first(0), differing.last(0));
-      if (ours == null) {
-        return false;
-      }
-      durable.only(differing.minus(agent.durable.of(durable.log()))).forEach(logs::supersede);
-      keepAsProof(agent, ours);
-    }
-    logs.append(durable);
-    return true;
-  }
-
-  /** Keeps a peer's proof of two accounts, if it contradicts what is stored here too. */
-  void witness(AgentReplica agent, Parcel proof) {
-    RangeSet differing = logs.differing(proof);
-    if (differing != null && !differing.isEmpty()) {
-      keepAsProof(agent, proof.slice(differing.first(0), differing.last(0)));
-    }
-  }
-
-  /**
-   * Records and folds a parcel that was admitted and synced here, and is synced on a peer.
-   *
-   * @return the numbers that are not durable after all, as the store has another account of them;
-   *     or null if nothing was settled because the store cannot tell
-   */
-  @Nullable RangeSet settle(AgentReplica agent, Parcel parcel, boolean urgent) {
-    RangeSet held = logs.held(agent.index, parcel.log());
-    RangeSet differing = agent.contested ? logs.differing(parcel) : new RangeSet();
-    if (differing == null
-        || agent.squad.dropped
-        || !held.containsAll(parcel.first(), parcel.last())) {
-      stripe.steadiness().upset();
-      agent.unconfirmed.add(parcel);
-      return null;
-    }
+  /** Folds a batch that has become durable. It may overlap what is folded. */
+  void onDurable(AgentReplica agent, EncodedBatch batch, boolean urgent) {
+    SquadFold fold = agent.squad.fold;
+    Parcel parcel = Parcel.of(batch);
     if (urgent) {
-      agent.squad.fold.foldDeferredOf(agent.index);
+      fold.foldDeferredOf(agent.index);
     }
     reports.beginFolding(urgent, parcel.firstTimeMs(stripe.mission()));
-    for (Parcel run : parcel.without(differing)) {
-      fold(agent, run, urgent);
-    }
-    reports.endFolding();
-    return differing;
-  }
-
-  private void fold(AgentReplica agent, Parcel parcel, boolean urgent) {
-    RangeSet durable = agent.durable.of(parcel.log());
-    if (durable.containsAll(parcel.first(), parcel.last())) {
-      return;
-    }
     switch (parcel) {
-      case Parcel.OfEvents(EventBatch batch) -> {
-        long known =
-            durable.max() < parcel.first()
-                ? 0
-                : durable.within(parcel.first(), parcel.last()).size();
-        stripe.count(Counters.Name.EVENTS_DURABLE, parcel.count() - known);
+      case Parcel.OfEvents(EventBatch events) -> {
         if (urgent || agent.squad.reports.isSpeaking()) {
-          agent.squad.fold.fold(batch);
+          fold.fold(events);
         } else {
-          agent.squad.fold.foldLater(batch);
+          fold.foldLater(events);
         }
       }
-      case Parcel.OfMarker(Marker marker) -> agent.squad.fold.fold(marker);
+      case Parcel.OfMarker(Marker marker) -> fold.fold(marker);
     }
-    agent.durable.add(parcel);
+    reports.endFolding();
     parcelsFolded++;
-
-    noteChange(agent);
   }
 
-  private void keepAsProof(AgentReplica agent, Parcel other) {
-    agent.contested = true;
-    logs.keepAsProof(other);
-    logs.whenSynced(
-        Priority.LIVE,
-        true,
-        () -> {
-          if (dispute(agent, disputedNumber(other))) {
-            channels.send(agent.squad.peers, Priority.LIVE, new PeerMessage.Proof(other));
-          }
-        });
-  }
-
-  private static long disputedNumber(Parcel proof) {
+  static long disputedNumber(Parcel proof) {
     return proof.log() == Log.EVENTS ? proof.first() : 0;
   }
 

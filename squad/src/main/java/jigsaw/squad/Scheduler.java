@@ -23,6 +23,9 @@ final class Scheduler {
     BULK
   }
 
+  /** The most events that a job handles in their encoded form. */
+  static final int STEP_EVENTS = 4096;
+
   /** A job that takes longer than this for each event is charged for its time instead. */
   private static final int EVENT_NANOS = 1000;
 
@@ -39,6 +42,11 @@ final class Scheduler {
 
   Scheduler(Loop loop) {
     this.loop = loop;
+  }
+
+  /** What a job returns for events that it never turns into objects, which cost much less. */
+  static int costOf(int encodedEvents) {
+    return encodedEvents / 8;
   }
 
   /** While this holds, work on backlogs waits. {@link #tick} takes it up again. */

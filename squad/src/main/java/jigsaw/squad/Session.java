@@ -109,8 +109,8 @@ final class Session {
     return new Credit(grantedBytes[Lane.LIVE.ordinal()], grantedBytes[Lane.REPLAY.ordinal()]);
   }
 
-  void noteDurable(Parcel parcel) {
-    unacknowledged.add(parcel);
+  void noteDurable(Log log, long first, long last) {
+    unacknowledged.of(log).add(first, last);
   }
 
   void acknowledge() {

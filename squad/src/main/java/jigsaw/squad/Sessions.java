@@ -44,7 +44,7 @@ final class Sessions {
       StoredLogs logs,
       Replicas replicas,
       Reports reports,
-      Offers offers,
+      Replication replication,
       Signatures signatures,
       Placement placement) {
     this.placement = placement;
@@ -56,8 +56,10 @@ final class Sessions {
     this.reports = reports;
     this.signatures = signatures;
     this.acknowledgements = new Acknowledgements(stripe.loop(), reports);
-    this.live = new Intake(stripe, Lane.LIVE, replicas, offers, signatures, acknowledgements);
-    this.replay = new Intake(stripe, Lane.REPLAY, replicas, offers, signatures, acknowledgements);
+    this.live =
+        new Intake(stripe, Lane.LIVE, logs, replicas, replication, signatures, acknowledgements);
+    this.replay =
+        new Intake(stripe, Lane.REPLAY, logs, replicas, replication, signatures, acknowledgements);
   }
 
   Link.Handler accept(Link link, FromAgent.Hello hello) {
@@ -106,10 +108,6 @@ final class Sessions {
   boolean isConnected(AgentReplica agent) {
     Deque<Session> sessions = byAgent.get(agent);
     return sessions != null && sessions.stream().anyMatch(Session::isOpen);
-  }
-
-  boolean isBusyWithReplay() {
-    return replay.isBusy();
   }
 
   void tick() {

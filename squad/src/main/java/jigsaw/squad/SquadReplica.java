@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.wire.Membership;
+import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one squad. */
 final class SquadReplica {
@@ -28,6 +29,9 @@ final class SquadReplica {
   /** The peers with any one of which this replica is a quorum. None if it has no vote. */
   List<Peer> partners = List.of();
 
+  /** The replica that gets urgent batches first, or null if that is this one. */
+  @Nullable Peer primary;
+
   /** Whether this is the replica that reports for all three while they are steady. */
   boolean speaker;
 
@@ -48,6 +52,11 @@ final class SquadReplica {
 
   boolean catchingUp;
 
+  /** Whether some agent may have unconfirmed entries, and when they may next be replicated. */
+  boolean hasUnconfirmed;
+
+  long reconfirmAtMs = Long.MIN_VALUE;
+
   SquadReplica(int index, int self, SquadFold fold, SquadReports reports) {
     this.self = self;
     this.reports = reports;
@@ -60,6 +69,7 @@ final class SquadReplica {
     peers = next.holders().stream().filter(node -> node != self).map(peerOf::apply).toList();
     partners = next.voters().contains(self) ? peersAmong(next.voters()) : List.of();
     speaker = next.voters().getFirst() == self;
+    primary = speaker ? null : peerOf.apply(next.voters().getFirst());
     agents.forEach(agent -> agent.durableAt.keySet().retainAll(peers));
   }
 

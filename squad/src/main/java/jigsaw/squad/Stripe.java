@@ -41,9 +41,8 @@ final class Stripe implements PeerChannels.Listener {
   private final Reports reports;
   private final Replicas replicas;
   private final Speakers speakers;
-  private final Offers offers;
-  private final Receipts receipts;
-  private final Reoffers reoffers;
+  private final Replication replication;
+  private final Reconfirmer reconfirmer;
   private final Repair liveRepair;
   private final Repair bulkRepair;
   private final Supplies supplies;
@@ -72,18 +71,17 @@ final class Stripe implements PeerChannels.Listener {
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
-    replicas = new Replicas(context, logs, reports, channels, signatures);
+    replicas = new Replicas(context, logs, reports, signatures);
     speakers = new Speakers(context, replicas, reports, channels);
-    offers = new Offers(context, logs, replicas, channels);
-    receipts = new Receipts(context, logs, replicas, channels);
-    reoffers = new Reoffers(context, logs, replicas, offers);
-    liveRepair = new Repair(context, Priority.LIVE, logs, replicas, channels);
-    bulkRepair = new Repair(context, Priority.BULK, logs, replicas, channels);
+    replication = new Replication(context, logs, replicas, channels);
+    reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
+    liveRepair = new Repair(context, Priority.LIVE, logs, replicas, replication.copy, channels);
+    bulkRepair = new Repair(context, Priority.BULK, logs, replicas, replication.copy, channels);
     supplies = new Supplies(context, logs, replicas, channels);
     summaries = new Summaries(context, replicas, channels, List.of(liveRepair, bulkRepair));
     reconciler = new Reconciler(context, replicas, channels, summaries);
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
-    sessions = new Sessions(context, logs, replicas, reports, offers, signatures, placement);
+    sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
     nudges = new Nudges(context, replicas, sessions);
     census = new Census(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
@@ -160,6 +158,7 @@ final class Stripe implements PeerChannels.Listener {
       }
     }
     channels.follow(placement.version(), peerNodes);
+    replication.followPeers();
     eraser.follow(placement);
   }
 
@@ -210,14 +209,17 @@ final class Stripe implements PeerChannels.Listener {
     boolean tookOver = speakers.tick();
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
+      replication.tick();
+      reconfirmer.tick();
     }
     sessions.tick();
-    if (offers.tick() || slowDisk) {
+    if (replication.live.longestWaitMs() > Steadiness.USUAL_WAIT_MS || slowDisk) {
+      context.steadiness().upset();
       nudges.onSlowness();
     }
     summaries.tick();
     liveRepair.tick(false);
-    bulkRepair.tick(sessions.isBusyWithReplay() || receipts.isBusyWithReplay());
+    bulkRepair.tick(replication.isBusyWithReplay());
     reconciler.tick();
     replicas.catchUp();
     checkpointer.tick();
@@ -233,7 +235,6 @@ final class Stripe implements PeerChannels.Listener {
     if (ticks % TICKS_PER_REPORT == 0 || tookOver) {
       reports.streams().forEach(ReportStream::sendBatch);
       speakers.vouch();
-      reoffers.tick();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
       sessions.sweep();
@@ -244,8 +245,9 @@ final class Stripe implements PeerChannels.Listener {
   @Override
   public void receive(Peer peer, Priority priority, PeerMessage message) {
     switch (message) {
-      case PeerMessage.Offer offer -> receipts.onOffer(peer, priority, offer);
-      case PeerMessage.Receipt receipt -> offers.onReceipt(peer, receipt);
+      case PeerMessage.Append append -> replication.onAppend(peer, priority, append);
+      case PeerMessage.Ack ack -> replication.onAck(peer, ack);
+      case PeerMessage.Rewind rewind -> replication.onRewind(peer, rewind);
       case PeerMessage.Summary summary -> {
         summaries.onSummary(peer, summary);
         bases.onSummary(peer, summary);
@@ -260,7 +262,7 @@ final class Stripe implements PeerChannels.Listener {
       case PeerMessage.Proof proof -> {
         AgentReplica agent = replicas.sharedWith(peer, proof.other().agent());
         if (agent != null) {
-          replicas.witness(agent, proof.other());
+          replication.copy.witness(agent, proof.other());
         }
       }
     }
@@ -269,6 +271,7 @@ final class Stripe implements PeerChannels.Listener {
   @Override
   public void restarted(Peer peer) {
     summaries.forget(peer);
+    replication.onRestart(peer);
   }
 
   void expire(ExpiryTerms terms, Consumer<Map<Integer, Long>> done) {

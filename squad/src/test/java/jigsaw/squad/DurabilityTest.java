@@ -48,7 +48,7 @@ class DurabilityTest {
   }
 
   @Test
-  void lostOffersAreRepeated() {
+  void aLostBlockIsSentAgain() {
     world.network().cut(0, 1);
     world.network().cut(0, 2);
     link.sendUrgent(cluster.emission(0, 1, 1));
@@ -67,11 +67,11 @@ class DurabilityTest {
       world.runFor(10);
     }
     cluster.await(() -> link.ackedEvents.containsAll(1, 100), 1500);
-    assertThat(cluster.counter(0, Counters.Name.OFFERS_REPEATED)).isLessThan(10);
+    assertThat(cluster.counter(0, Counters.Name.STREAM_REWINDS)).isZero();
   }
 
   @Test
-  void anOfferDoesNotExpireWhileItsPeersAnswerEarlierOnes() {
+  void aBatchIsNotGivenUpWhileItsPeersAnswerEarlierOnes() {
     cluster.store(0, cluster.emission(1, 1, 0));
     world.runFor(100);
     cluster.node(1).disk().syncTime(3_000_000, 3_000_001);
@@ -86,8 +86,16 @@ class DurabilityTest {
   }
 
   @Test
-  void liveFramesThatHadToWaitAreStoredAsOneBatch() {
+  void liveFramesThatComeTogetherShareTheirMessagesToPeers() {
     TestLink other = cluster.connect(1, 0);
+    int[] messages = {0};
+    world
+        .network()
+        .dropIf(
+            (from, to, topic, _) -> {
+              messages[0] += from == 0 && to == 1 && topic.startsWith("squad-") ? 1 : 0;
+              return false;
+            });
     cluster.node(0).disk().holdSyncs(500);
     for (int seq = 1; seq <= 700; seq++) {
       link.send(TestCluster.positions(0, seq, seq));
@@ -95,7 +103,7 @@ class DurabilityTest {
     }
     cluster.await(
         () -> link.ackedEvents.containsAll(1, 700) && other.ackedEvents.containsAll(1, 700), 2000);
-    assertThat(cluster.counter(0, Counters.Name.BATCHES_FROM_AGENTS)).isLessThan(300);
+    assertThat(messages[0]).isLessThan(50);
     assertThat(cluster.evidence(2, 1)).isEqualTo(TestCluster.positions(1, 1, 700).events());
   }
 
@@ -130,7 +138,7 @@ class DurabilityTest {
   }
 
   @Test
-  void anOfferCountsForNothingOnceItsSenderHasRestarted() {
+  void aBlockCountsForNothingOnceItsSenderHasRestarted() {
     world.network().cut(0, 2);
     world.network().cut(1, 2);
     cluster.node(1).disk().holdSyncs(1000);

@@ -22,12 +22,13 @@ class RepairTest {
   }
 
   @Test
-  void aPeerWhoseDiskHangsDropsOffersBeyondItsBudgetAndCatchesUpLater() {
+  void aPeerWhoseDiskHangsIsLeftBehindAndCatchesUpLater() {
     cluster.node(2).disk().holdSyncs(20_000);
     cluster.store(0, TestCluster.positions(0, 1, 600_000));
-    assertThat(cluster.counter(2, Counters.Name.OFFERS_DROPPED)).isPositive();
 
     cluster.world.runFor(30_000);
+    assertThat(cluster.counter(0, Counters.Name.BATCHES_LEFT_TO_REPAIR)).isPositive();
+    assertThat(cluster.counter(0, Counters.Name.STREAM_REWINDS)).isZero();
     assertThat(cluster.counter(2, Counters.Name.EVENTS_DURABLE)).isEqualTo(600_000);
   }
 

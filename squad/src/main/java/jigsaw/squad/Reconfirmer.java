@@ -1,0 +1,107 @@
+package jigsaw.squad;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds the replay stream from the disk with what is stored and not known to be durable: all that
+ * is newer than the checkpoint after a restart, and whatever no partner answered for.
+ */
+final class Reconfirmer implements StreamEntry.Outcome {
+  /** About as much as agents' replay has under way, so that the two share the peers evenly. */
+  private static final int MOST_UNFINISHED_BYTES = 512 << 10;
+
+  /** A read costs at least as much as this many events. */
+  private static final int LEAST_EVENTS = 64;
+
+  private static final long RETRY_MS = 500;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final ReplicationStream stream;
+  private final Deque<AgentReplica> waiting = new ArrayDeque<>();
+  private int unfinishedBytes;
+  private boolean stepQueued;
+
+  Reconfirmer(StripeContext stripe, StoredLogs logs, Replicas replicas, ReplicationStream stream) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.stream = stream;
+  }
+
+  /** Looks for work, unless it still has some. */
+  void tick() {
+    long nowMs = stripe.nowMs();
+    if (waiting.isEmpty()) {
+      for (SquadReplica squad : replicas.squads()) {
+        if (squad.hasUnconfirmed && mayTry(squad, nowMs)) {
+          squad.hasUnconfirmed = false;
+          // When all three restart, each begins with other squads and so spares its peers those.
+          squad.agents.stream()
+              .filter(agent -> !agent.unconfirmed.isEmpty())
+              .forEach(squad.primary == null ? waiting::addFirst : waiting::addLast);
+        }
+      }
+    }
+    queueStep();
+  }
+
+  private static boolean mayTry(SquadReplica squad, long nowMs) {
+    return !squad.dropped && nowMs >= squad.reconfirmAtMs && squad.partnersHeard(nowMs) > 0;
+  }
+
+  private void queueStep() {
+    if (!stepQueued && !waiting.isEmpty() && unfinishedBytes < MOST_UNFINISHED_BYTES) {
+      stepQueued = true;
+      stripe.scheduler().defer(Priority.REPLAY, this::step);
+    }
+  }
+
+  private int step() {
+    int events = 0;
+    while (events < Scheduler.STEP_EVENTS && !waiting.isEmpty()) {
+      events += Math.max(LEAST_EVENTS, appendNext());
+    }
+    stepQueued = false;
+    queueStep();
+    return Scheduler.costOf(events);
+  }
+
+  private int appendNext() {
+    AgentReplica agent = waiting.getFirst();
+    agent.unconfirmed = agent.unconfirmed.minus(agent.durable).sharedWith(logs.held(agent.index));
+    Parcel parcel = mayTry(agent.squad, stripe.nowMs()) ? readOldest(agent) : null;
+    if (parcel == null) {
+      agent.squad.hasUnconfirmed |= !agent.unconfirmed.isEmpty();
+      waiting.removeFirst();
+      return 0;
+    }
+    agent.unconfirmed.of(parcel.log()).remove(parcel.first(), parcel.last());
+    agent.reconfirming++;
+    unfinishedBytes += stream.append(agent, parcel.encoded(), false, this).length;
+    stripe.count(Counters.Name.EVENTS_RECONFIRMED, parcel.log() == Log.EVENTS ? parcel.count() : 0);
+    return parcel.count();
+  }
+
+  private @Nullable Parcel readOldest(AgentReplica agent) {
+    Log log = agent.unconfirmed.events().isEmpty() ? Log.MARKERS : Log.EVENTS;
+    RangeSet numbers = agent.unconfirmed.of(log);
+    return numbers.isEmpty()
+        ? null
+        : logs.read(agent.index, log, numbers.first(0), numbers.last(0));
+  }
+
+  @Override
+  public void finished(StreamEntry entry, boolean answered) {
+    entry.agent.reconfirming--;
+    unfinishedBytes -= entry.length;
+    if (!answered) {
+      entry.agent.squad.reconfirmAtMs = stripe.nowMs() + RETRY_MS;
+    }
+    queueStep();
+  }
+}

@@ -24,6 +24,21 @@ The price is disk. `check` on 300 agents of the standard load for 400 s archived
 sites, whose pages are half an hour long. That is about 0.4 GB a day beside 80 GB of evidence. It never expires, and the
 check of the ledger at a start reads it. The first design rejected this cost without measuring it.
 
+## The dark week
+
+Three node processes on four cores of an overloaded machine. One agent's picture sighted 2,000 sites in each of 60,480
+back-dated windows, with a lookback of six hours. It also emitted in a zone and stayed in a cell. Two agents were jammed
+throughout, and delivered their spools at the end. The mission had no tolerance.
+
+| after day | 1 | 2 | 3 | 4 | 5 | 6 | 7 | the spools |
+|---|---|---|---|---|---|---|---|---|
+| one node's live heap, MB | 40 | 43 | 45 | 46 | 50 | 50 | 49 | 76 |
+| its ledger, MB | 3 | 5 | 8 | 11 | 13 | 17 | 19 | 20 |
+
+Between two class histograms, on days 4 and 5, only byte arrays grew; there were 42,000 sightings in both. The spools' rise was
+byte arrays too, and who held them was not traced. Every window ended complete, and the 128,838 broken ones were exactly those
+that the trace was made to break.
+
 ## What the archive does not cover
 
 - **A squad's total is a maximum, not an increment.** A late emission needs the rest of its squad's second. Squads kept
@@ -42,6 +57,8 @@ check of the ledger at a start reads it. The first design rejected this cost wit
   replica's copy went through the log and into a page again. Two sightings now stand for a whole lookback from the squad
   on, and late facts are thinned before they are saved. The same trace then had 16,670 acknowledged after 70 s.
 - The verifier of proofs folds from bases, and would have waited for a recount that nobody ran. Reading found that; no test did.
+- With no agent awaited, a removed zone's horizon overflowed and would have stopped every member of its shard. Seed
+  2000000176 found it.
 - Each marker of a parked agent repeats its whole stay, which would have recalled all of it in every window.
 - A dark agent's verdicts differed from timely ones under a tolerance in 7 of 30 seeds. They did so with paging off too: a
   timely Clear does not wait for the next window's fixes.

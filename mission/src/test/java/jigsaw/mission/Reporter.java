@@ -153,7 +153,7 @@ final class Reporter implements FoldSink {
         Inquiry inquiry = Inquiry.read(new ByteReader(ask.inquiry()));
         for (int squad : inquiry.squads()) {
           ByteWriter out = new ByteWriter();
-          folds.get(squad).testify(inquiry).write(out);
+          folds.get(squad).testify(inquiry).answering(inquiry).write(out);
           peers.send(
               node,
               ToShard.topic(ask.shard()),

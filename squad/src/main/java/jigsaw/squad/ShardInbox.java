@@ -112,7 +112,7 @@ final class ShardInbox implements Peers.Receiver {
     // A budget's proof is sound however little of it is told.
     if (squad != null) {
       ByteWriter testimony = new ByteWriter();
-      squad.fold.testify(question.inquiry()).write(testimony);
+      squad.fold.testify(question.inquiry()).answering(question.inquiry()).write(testimony);
       ToShard answer =
           new ToShard.Answer(stripe.index(), stripe.mission().version(), testimony.toBytes());
       byte[] message = answer.toBytes();

@@ -196,26 +196,37 @@ public final class Decider {
   }
 
   /**
-   * The same for all that new facts and testimony prove, but for only about a millisecond's work of
-   * the rest. While more is left, {@link #nextDueMs} is at once. The longer since the last call,
-   * the more is done, so that a log with long round trips keeps up too.
+   * The same for all that new facts and testimony prove. Routine work is left to {@link #doChores}.
+   * For an entry of an earlier release, some of it is done here, exactly as that release paced it:
+   * its records have been shown, and must come again in the same order.
    */
-  public List<Verdict> decideSome(long nowMs) {
-    return decide(nowMs, effortAt(nowMs), false);
+  public List<Verdict> decideNews(long nowMs) {
+    long effort =
+        decidesAs > 2
+            ? 0
+            : Effort.allowedFormerly(mission, agenda.isEmpty() ? nowMs : now.nowMs(), nowMs);
+    return decide(nowMs, effort, false);
   }
 
   /**
-   * The same for an entry of release 0.1.0. Its records have been shown, so they must come again in
-   * the same order, and members must agree whichever of that release's snapshots they had.
+   * The same for an entry of release 0.1.0. Members must agree whichever of that release's
+   * snapshots they had.
    */
-  public List<Verdict> decideSomeAsVersionOne(long nowMs) {
-    List<Verdict> records = decide(nowMs, effortAt(nowMs), true);
+  public List<Verdict> decideAsVersionOne(long nowMs) {
+    long effort = Effort.allowedFormerly(mission, agenda.isEmpty() ? nowMs : now.nowMs(), nowMs);
+    List<Verdict> records = decide(nowMs, effort, true);
     dockets.allToChange().forEach(Docket::forgetSettledRecords);
     return records;
   }
 
-  private long effortAt(long nowMs) {
-    return Effort.allowed(mission, agenda.isEmpty() ? nowMs : now.nowMs(), nowMs);
+  /** Whether Clears, Unknowns or the next window's proofs wait for {@link #doChores}. */
+  public boolean hasChores() {
+    return !agenda.isEmpty();
+  }
+
+  /** Does that much routine work. A place with nothing to say takes four units. */
+  public List<Verdict> doChores(long effort) {
+    return decide(now.nowMs(), effort, false);
   }
 
   private List<Verdict> decide(long nowMs, long effort, boolean asVersionOne) {
@@ -318,11 +329,9 @@ public final class Decider {
     agenda.addToAll(Agenda.JUDGE | Agenda.SETTLE);
   }
 
-  /** When {@link #decide} next has work without new input, or {@link Long#MAX_VALUE}. */
+  /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
   public long nextDueMs() {
-    return agenda.isEmpty()
-        ? now.nextChangeMs(mission)
-        : Math.max(now.nowMs() + 1, Effort.resumesMs(mission, now.nowMs()));
+    return now.nextChangeMs(mission);
   }
 
   /** The report without the facts and breaches that this state already has. */
@@ -339,10 +348,10 @@ public final class Decider {
     return new Report(facts, report.doubts(), breaches, report.coverage(), report.outlines());
   }
 
-  /** Whether these facts, all of one owned place, may break it or make it hot right now. */
-  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+  /** What these facts, all of one owned place, would do to it right now. It changes no record. */
+  public Outlook outlook(List<Fact> unmerged, long nowMs) {
     Fact first = unmerged.getFirst();
-    return hints.isPressedBy(dockets.numberOf(first.rule(), first.place()), unmerged, nowMs);
+    return hints.outlook(dockets.numberOf(first.rule(), first.place()), unmerged, nowMs);
   }
 
   /** The inquiries that testimony has not yet settled. */
@@ -358,12 +367,6 @@ public final class Decider {
   public boolean needs(Testimony testimony) {
     Gathering open = gatheringFor(testimony.rule(), testimony.place(), testimony.window());
     return open != null && open.gains(testimony);
-  }
-
-  /** The squads that have not answered an open inquiry at all. */
-  public List<Integer> unheard(Inquiry inquiry) {
-    Gathering open = gatheringFor(inquiry.rule(), inquiry.place(), inquiry.window());
-    return open == null ? List.of() : open.unheard();
   }
 
   private @Nullable Gathering gatheringFor(int rule, int place, long window) {

@@ -42,6 +42,9 @@ final class Findings {
 
   private final NavigableMap<Long, Gathering> gatherings = new TreeMap<>();
 
+  /** Testimony that came with the facts of its total. It is kept only until they are judged. */
+  private final List<Testimony> early = new ArrayList<>(0);
+
   /** Settled windows that a lost agent's spool could still decide. */
   private final RangeSet reserved = new RangeSet();
 
@@ -157,6 +160,8 @@ final class Findings {
     Gathering gathering = gatherings.get(testimony.window());
     if (gathering != null) {
       gathering.accept(testimony);
+    } else if (testimony.toMs() != Testimony.AS_ASKED) {
+      early.add(testimony);
     }
   }
 
@@ -228,6 +233,7 @@ final class Findings {
   List<Proof> judge(
       long limit, Past.@Nullable Results recalled, long settledTo, LongPredicate atHand) {
     if (gatherings.isEmpty() && recalled == null && changed.nextPresent(residentFrom) >= limit) {
+      early.clear();
       return List.of();
     }
     NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
@@ -249,6 +255,12 @@ final class Findings {
         }
       }
     }
+    for (Testimony testimony : early) {
+      if (gatherings.containsKey(testimony.window())) {
+        accept(testimony);
+      }
+    }
+    early.clear();
     gatherings.forEach(
         (window, gathering) -> {
           List<EventRange> events = proofOf(gathering, settledTo);

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,49 +13,75 @@ import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
 /** An inquiry, and the best testimony from each squad so far. */
-final class Gathering {
+public final class Gathering {
   private final Inquiry inquiry;
   private final NavigableMap<Integer, Testimony> bySquad = new TreeMap<>();
 
-  Gathering(Inquiry inquiry) {
+  /**
+   * The end of the lookback that the testimonies are about. A leader that asked before the commit
+   * may have chosen another second of the window, and two lookbacks must never be added up.
+   */
+  private long toMs;
+
+  private long amount;
+
+  public Gathering(Inquiry inquiry) {
     this.inquiry = inquiry;
+    this.toMs = inquiry.toMs();
   }
 
-  Inquiry inquiry() {
+  public Inquiry inquiry() {
     return inquiry;
   }
 
-  void accept(Testimony testimony) {
-    if (gains(testimony)) {
-      bySquad.put(testimony.squad(), testimony);
+  public Collection<Testimony> testimonies() {
+    return bySquad.values();
+  }
+
+  public void accept(Testimony testimony) {
+    if (!gains(testimony)) {
+      return;
     }
+    if (endOf(testimony) != toMs) {
+      toMs = endOf(testimony);
+      bySquad.clear();
+      amount = 0;
+    }
+    Testimony before = bySquad.put(testimony.squad(), testimony);
+    amount = Amounts.plus(amount, testimony.amount() - (before == null ? 0 : before.amount()));
   }
 
   boolean gains(Testimony testimony) {
     Testimony held = bySquad.get(testimony.squad());
     return held == null
+        || endOf(testimony) != toMs
         || testimony.amount() > held.amount()
         || (testimony.amount() == held.amount() && testimony.expired() && !held.expired());
   }
 
-  List<Integer> unheard() {
+  public List<Integer> unheard() {
     return inquiry.squads().stream().filter(squad -> !bySquad.containsKey(squad)).toList();
   }
 
   /**
-   * Events that add up to at least the limit, or null if those gathered do not yet.
+   * Whether the testimonies add up to at least the limit.
    *
    * @param orRemains whether less will do once all have answered and some of it has expired
    */
-  @Nullable List<EventRange> proof(long limit, boolean orRemains) {
-    if (bySquad.values().stream().mapToLong(Testimony::amount).reduce(0, Amounts::plus) < limit
-        && !(orRemains
+  public boolean suffices(long limit, boolean orRemains) {
+    return amount >= limit
+        || (orRemains
+            && bySquad.size() >= inquiry.squads().size()
             && unheard().isEmpty()
-            && bySquad.values().stream().anyMatch(Testimony::expired))) {
-      return null;
-    }
-    return EventRange.joined(
-        bySquad.values().stream().flatMap(testimony -> testimony.events().stream()).toList());
+            && bySquad.values().stream().anyMatch(Testimony::expired));
+  }
+
+  /** The events, if they {@link #suffices suffice}. */
+  @Nullable List<EventRange> proof(long limit, boolean orRemains) {
+    return suffices(limit, orRemains)
+        ? EventRange.joined(
+            bySquad.values().stream().flatMap(testimony -> testimony.events().stream()).toList())
+        : null;
   }
 
   void write(ByteWriter out) {
@@ -66,5 +93,9 @@ final class Gathering {
     Gathering gathering = new Gathering(Inquiry.read(in));
     in.list(from -> Testimony.read(from, version)).forEach(gathering::accept);
     return gathering;
+  }
+
+  private long endOf(Testimony testimony) {
+    return testimony.toMs() == Testimony.AS_ASKED ? inquiry.toMs() : testimony.toMs();
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,9 @@ final class Hints {
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long LEAD_MS = 1000;
 
+  /** The breach of a window that begins this soon cannot wait for an ordinary commit. */
+  private static final long IMMINENT_MS = 200;
+
   /**
    * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
    */
@@ -29,9 +33,7 @@ final class Hints {
   private final List<Docket> dockets;
   private final BitSet maybeHot = new BitSet();
 
-  /**
-   * The places found crowded in the present second. Counting is too slow to do after each entry.
-   */
+  /** The places found crowded in the present second. Counting is too slow to do for each report. */
   private final BitSet crowded = new BitSet();
 
   private long countedInSecond;
@@ -50,12 +52,31 @@ final class Hints {
     maybeHot.set(0, dockets.size());
   }
 
-  boolean isPressedBy(int docket, List<Fact> unmerged, long nowMs) {
-    Findings findings = dockets.get(docket).findings();
-    boolean broken =
-        findings.isBroken(mission.windowOf(nowMs))
-            && findings.isBroken(mission.windowOf(nowMs + LEAD_MS));
-    return !broken && findings.state().isPressedBy(unmerged, nowMs);
+  Outlook outlook(int number, List<Fact> unmerged, long nowMs) {
+    Docket docket = dockets.get(number);
+    PlaceState ahead =
+        canStillBreak(docket, nowMs) ? docket.findings().state().preview(unmerged, nowMs) : null;
+    if (ahead == null) {
+      return Outlook.NOTHING;
+    }
+    List<PlaceState.Finding> findings = new ArrayList<>();
+    long last = mission.windowOf(nowMs + IMMINENT_MS);
+    for (long window = mission.windowOf(nowMs - PlaceState.PREVIEW_MS); window <= last; window++) {
+      PlaceState.Finding finding =
+          docket.isInForce(window) && !docket.findings().isBroken(window)
+              ? ahead.judge(window)
+              : null;
+      if (finding != null) {
+        findings.add(finding);
+      }
+    }
+    // A place that these facts break needs no more pieces, unless the next window is near.
+    boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
+    boolean hot = open && !crowded.get(number) && ahead.nearLimit(nowMs);
+    if (hot && isCrowded(ahead, nowMs)) {
+      crowded.set(number);
+    }
+    return new Outlook(hot && !crowded.get(number), findings);
   }
 
   HotPlaces hotPlaces(long nowMs) {
@@ -67,7 +88,7 @@ final class Hints {
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
       Docket docket = dockets.get(i);
       PlaceState place = docket.findings().state();
-      // A broken place stays near its limit for a whole lookback, and this runs after every entry.
+      // A broken place stays near its limit for a whole lookback, and this runs often.
       if (crowded.get(i) || !canStillBreak(docket, nowMs)) {
         continue;
       }

@@ -10,6 +10,7 @@ import jigsaw.core.verdict.EventRange;
  * amount.
  *
  * @param expired whether some of the squad's evidence of that time may have expired
+ * @param toMs the end of the lookback that it is about, or {@link #AS_ASKED}
  */
 public record Testimony(
     int rule,
@@ -18,16 +19,24 @@ public record Testimony(
     int squad,
     long amount,
     List<EventRange> events,
-    boolean expired) {
+    boolean expired,
+    long toMs) {
+  /** It answers the inquiry that the decider has open. One that has travelled must say which. */
+  public static final long AS_ASKED = 0;
+
   private static final int VERSION = 3;
 
   public Testimony(
       int rule, int place, long window, int squad, long amount, List<EventRange> events) {
-    this(rule, place, window, squad, amount, events, false);
+    this(rule, place, window, squad, amount, events, false, AS_ASKED);
   }
 
   public Testimony ofWhatRemains() {
-    return new Testimony(rule, place, window, squad, amount, events, true);
+    return new Testimony(rule, place, window, squad, amount, events, true, toMs);
+  }
+
+  public Testimony answering(Inquiry inquiry) {
+    return new Testimony(rule, place, window, squad, amount, events, expired, inquiry.toMs());
   }
 
   public void write(ByteWriter out) {
@@ -37,7 +46,8 @@ public record Testimony(
         .varint(squad)
         .varint(amount)
         .list(events, EventRange::write)
-        .bool(expired);
+        .bool(expired)
+        .varint(toMs);
   }
 
   public static Testimony read(ByteReader in) {
@@ -53,6 +63,7 @@ public record Testimony(
         in.index(),
         in.varint(),
         in.list(EventRange::read),
-        version > 2 && in.bool());
+        version > 2 && in.bool(),
+        version > 2 ? in.varint() : AS_ASKED);
   }
 }

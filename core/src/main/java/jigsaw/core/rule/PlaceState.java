@@ -7,12 +7,15 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
+import jigsaw.core.report.Near;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
 /** All squads' partial state for one rule and place, and what it proves. */
 public interface PlaceState {
+  long PREVIEW_MS = 1000;
+
   /** Merges the fact, and tells {@code changed} the times whose windows it may have broken. */
   void merge(Fact fact, Span changed);
 
@@ -61,10 +64,11 @@ public interface PlaceState {
   Usage usage(long nowMs);
 
   /**
-   * False if merging these facts would neither break the rule nor bring the place near its limit
-   * now, so that they can wait a moment for company. It changes no verdict.
+   * A throwaway state with these facts merged, none of them {@link Near}, or null if they surely
+   * neither break the rule nor bring the place near its limit now. It need hold only what the last
+   * {@link #PREVIEW_MS} and the time to come rest on. This state does not change.
    */
-  boolean isPressedBy(List<Fact> unmerged, long nowMs);
+  @Nullable PlaceState preview(List<Fact> unmerged, long nowMs);
 
   /**
    * The pieces that end in {@code [fromMs, toMs)}, as facts of that rule and place which bring them

@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -110,9 +111,8 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
-  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
-    List<Fact> proved = unmerged.stream().filter(fact -> !(fact instanceof Near)).toList();
-    return !proved.isEmpty() && logged.isPressedBy(proved, nowMs);
+  public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
+    return logged.preview(unmerged, nowMs);
   }
 
   @Override

@@ -10,12 +10,17 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.wire.report.StreamPosition;
 
-/** One entry of a shard's log: its input since the last one, then a decision at this time. */
+/**
+ * One entry of a shard's log: its input since the last one, then a decision at this time.
+ *
+ * @param effort how much routine work follows that
+ */
 record Entry(
     long timeMs,
     List<StreamReport> reports,
     List<Testimony> testimonies,
-    List<Recall.Part> recalled) {
+    List<Recall.Part> recalled,
+    long effort) {
   static final int FIRST_FORMAT = 1;
 
   /** An entry says by its format how it is decided. */
@@ -71,6 +76,7 @@ record Entry(
         .list(reports, StreamReport::write)
         .list(testimonies, Testimony::write)
         .list(recalled, Recall.Part::write)
+        .varint(effort)
         .toBytes();
   }
 
@@ -81,6 +87,7 @@ record Entry(
         in.varint(),
         in.list(from -> StreamReport.read(format, rules, from)),
         in.list(from -> Testimony.read(from, format)),
-        format < 3 ? List.of() : in.list(Recall.Part::read));
+        format < 3 ? List.of() : in.list(Recall.Part::read),
+        format < 3 ? 0 : in.varint());
   }
 }

@@ -23,7 +23,11 @@ final class Intake {
   private static final int OVERHEAD_BYTES = 64;
 
   /** A report that waits for an entry. */
-  record Waiting(Entry.StreamReport report, boolean urgent, int bytes) {}
+  record Waiting(Entry.StreamReport report, int bytes) {
+    Waiting with(Report other) {
+      return new Waiting(report.with(other), bytes);
+    }
+  }
 
   private static final class Lane {
     StreamPosition taken;
@@ -77,7 +81,6 @@ final class Intake {
         new Waiting(
             new Entry.StreamReport(
                 source, sent.stream(), sent.replaces(), sent.base(), sent.number(), report),
-            sent.urgent(),
             bytes);
     if (!lane.early.isEmpty()
         && lane.early.firstEntry().getValue().report.stream() != sent.stream()) {

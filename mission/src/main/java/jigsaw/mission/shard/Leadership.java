@@ -5,8 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import jigsaw.consensus.Group;
-import jigsaw.core.decide.Recall;
-import jigsaw.core.report.Testimony;
+import jigsaw.core.report.Report;
 import jigsaw.host.Loop;
 import jigsaw.host.WallClock;
 import jigsaw.wire.report.FromShard;
@@ -22,14 +21,14 @@ final class Leadership {
   /** More does not linger, because an urgent report that joined it would wait for all of it. */
   private static final int LINGERING_BYTES = 10 << 10;
 
-  /** Input that arrives while this many entries commit shares the next one. */
-  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+  /** Enough that an urgent entry waits for no earlier commit, even between distant nodes. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 32;
 
   private static final int ENTRY_BYTES = 512 << 10;
-  private static final int MAX_TESTIMONY_BYTES = 8 << 20;
+  private static final int ENTRY_RANGES = 32 << 10;
   private static final long MAX_SLEEP_MS = 100;
 
-  private record Witnessed(Testimony testimony, int bytes) {}
+  private record Proposal(Entry entry, List<Intake.Waiting> taken, long atNanos) {}
 
   private final Group group;
   private final Loop loop;
@@ -38,20 +37,23 @@ final class Leadership {
   private final InputReader input;
   private final Intake intake;
   private final Briefings briefings;
+  private final Inquiries inquiries;
+  private final Lookahead lookahead;
+  private final Recalls recalls;
   private final Runnable onFailure;
   private final Stripes stripes;
   private final int shard;
   private final long term;
   private final Deque<Intake.Waiting> reports = new ArrayDeque<>();
-  private final Deque<Witnessed> testimonies = new ArrayDeque<>();
-  private final Triage triage;
-  private final Recalls recalls;
   private long reportBytes;
-  private long testimonyBytes;
   private int entriesInFlight;
+  private boolean choresInFlight;
   private long proposedTimeMs;
+
+  /** It falls at once and rises slowly, so that a busy moment does not lengthen the slices. */
+  private long commitNanos;
+
   private boolean pressed;
-  private boolean overdue;
   private boolean considering;
   private boolean ended;
   private Loop.@Nullable Timer linger;
@@ -76,10 +78,11 @@ final class Leadership {
     this.shard = self.shard();
     this.term = self.term();
     this.input = new InputReader(state);
-    this.triage = new Triage(state);
+    this.lookahead = new Lookahead(state);
+    this.inquiries = new Inquiries(shard, state, stripes, loop);
     this.recalls = new Recalls(state, loop, archive, this::considerSoon);
     this.intake = new Intake(self.shard(), input, state, stripes, this::enqueue);
-    this.briefings = new Briefings(self, state, stripes, loop.monotonicNanos());
+    this.briefings = new Briefings(self, state, stripes, lookahead, loop.monotonicNanos());
     loop.execute(this::wake);
   }
 
@@ -100,12 +103,8 @@ final class Leadership {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Answer answer -> {
-        Testimony testimony = input.testimony(answer);
-        if (testimonyBytes < MAX_TESTIMONY_BYTES && state.decider().needs(testimony)) {
-          testimonies.add(new Witnessed(testimony, answer.testimony().length));
-          testimonyBytes += answer.testimony().length;
-          considerSoon();
-        }
+        inquiries.accept(input.testimony(answer));
+        considerSoon();
       }
     }
   }
@@ -124,20 +123,19 @@ final class Leadership {
     }
   }
 
-  private void enqueue(Intake.Waiting waiting) {
-    reports.add(waiting);
-    reportBytes += waiting.bytes();
-    if (triage.admit(waiting.report().report(), waiting.urgent(), this::timeMs)
-        || reportBytes > LINGERING_BYTES) {
-      pressed = true;
-      considerSoon();
-    }
+  private void enqueue(Intake.Waiting arrived) {
+    Report news = state.decider().withoutKnown(arrived.report().report());
+    reports.add(arrived.with(news));
+    reportBytes += arrived.bytes();
+    lookahead.add(news);
+    pressed |= reportBytes > LINGERING_BYTES;
+    considerSoon();
     if (linger == null) {
       linger =
           loop.schedule(
               LINGER_MICROS,
               () -> {
-                overdue = true;
+                pressed = true;
                 consider();
               });
     }
@@ -156,53 +154,57 @@ final class Leadership {
   }
 
   private void consider() {
-    while (!ended && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
-      long nowMs = timeMs();
-
+    if (ended) {
+      return;
+    }
+    long nowMs = timeMs();
+    pressed |= lookahead.weigh(nowMs, briefings::heat, inquiries::askEarly);
+    briefings.sendNews();
+    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       long dueMs = state.decider().nextDueMs();
-      boolean timeIsDue =
-          nowMs >= dueMs
-              && (entriesInFlight == 0 ? nowMs > state.timeMs() : proposedTimeMs < dueMs);
-      if (!pressed && !overdue && !timeIsDue && testimonies.isEmpty() && !recalls.hasParts()) {
+      boolean timeIsDue = nowMs >= dueMs && proposedTimeMs < dueMs;
+      boolean choresAreDue = !choresInFlight && nowMs >= choresDueMs(nowMs);
+      if (!pressed
+          && !timeIsDue
+          && !choresAreDue
+          && !inquiries.hasProofs()
+          && !recalls.hasParts()) {
         return;
       }
-      propose(nowMs);
+      propose(nowMs, choresAreDue ? state.pace().effort(commitNanos) : 0);
     }
   }
 
-  private void propose(long nowMs) {
-    int bytes = 0;
-    List<Testimony> witnessed = new ArrayList<>();
-    while (!testimonies.isEmpty() && bytes < ENTRY_BYTES) {
-      Witnessed next = testimonies.remove();
-      witnessed.add(next.testimony);
-      bytes += next.bytes;
-    }
-    testimonyBytes -= bytes;
+  private long choresDueMs(long nowMs) {
+    return state.decider().hasChores()
+        ? Pace.resumesMs(state.edition().rules().mission(), nowMs)
+        : Long.MAX_VALUE;
+  }
+
+  private void propose(long nowMs, long effort) {
     List<Intake.Waiting> taken = new ArrayList<>();
     List<Entry.StreamReport> news = new ArrayList<>();
-    while (!reports.isEmpty() && bytes < ENTRY_BYTES) {
+    for (int bytes = 0; !reports.isEmpty() && bytes < ENTRY_BYTES; ) {
       Intake.Waiting next = reports.remove();
       taken.add(next);
-      news.add(next.report().with(state.decider().withoutKnown(next.report().report())));
+      news.add(next.report());
       bytes += next.bytes();
       reportBytes -= next.bytes();
     }
-    List<Recall.Part> recalled = recalls.takeParts();
-    overdue = !reports.isEmpty();
-    pressed = false;
+    pressed = !reports.isEmpty();
     if (linger != null) {
       linger.cancel();
       linger = null;
     }
     entriesInFlight++;
+    choresInFlight |= effort > 0;
     proposedTimeMs = nowMs;
-    group.propose(
-        new Entry(nowMs, news, witnessed, recalled).toBytes(),
-        committed -> onOutcome(committed, taken));
+    Entry entry = new Entry(nowMs, news, inquiries.take(ENTRY_RANGES), recalls.takeParts(), effort);
+    Proposal proposal = new Proposal(entry, taken, loop.monotonicNanos());
+    group.propose(entry.toBytes(), committed -> onOutcome(committed, proposal));
   }
 
-  private void onOutcome(boolean committed, List<Intake.Waiting> taken) {
+  private void onOutcome(boolean committed, Proposal proposal) {
     if (ended) {
       return;
     }
@@ -211,12 +213,20 @@ final class Leadership {
       return;
     }
     entriesInFlight--;
-    taken.forEach(waiting -> triage.committed(waiting.report().report()));
-    briefings.update(loop.monotonicNanos());
+    if (proposal.entry.effort() > 0) {
+      choresInFlight = false;
+    } else {
+      long tookNanos = loop.monotonicNanos() - proposal.atNanos;
+      commitNanos = Math.min(tookNanos, commitNanos + (tookNanos - commitNanos) / 16);
+    }
+    proposal.entry.reports().forEach(report -> lookahead.committed(report.report()));
+    proposal.entry.testimonies().forEach(inquiries::committed);
+    inquiries.update();
     recalls.update();
-    intake.onCommitted(taken);
-    consider();
-    if (state.decider().nextDueMs() < alarmForMs) {
+    briefings.update(loop.monotonicNanos());
+    intake.onCommitted(proposal.taken);
+    considerSoon();
+    if (nextAlarmMs(timeMs()) < alarmForMs) {
       setAlarm();
     }
   }
@@ -228,11 +238,21 @@ final class Leadership {
 
   private void wake() {
     if (!ended) {
-      briefings.update(loop.monotonicNanos());
+      // The alarm is set by the earlier time, so that nothing falls due unseen in between.
+      setAlarm();
+      inquiries.update();
       recalls.update();
       consider();
-      setAlarm();
+      briefings.update(loop.monotonicNanos());
     }
+  }
+
+  /** What is due already has been proposed, and its commit brings the next step. */
+  private long nextAlarmMs(long nowMs) {
+    long dueMs = state.decider().nextDueMs();
+    long choresMs = choresDueMs(nowMs);
+    return Math.min(
+        dueMs > nowMs ? dueMs : Long.MAX_VALUE, choresMs > nowMs ? choresMs : Long.MAX_VALUE);
   }
 
   /** Wakes when the decider is due, and often enough for retries and for a clock that steps. */
@@ -241,13 +261,7 @@ final class Leadership {
       alarm.cancel();
     }
     long nowMs = timeMs();
-    long dueMs = state.decider().nextDueMs();
-    boolean awaitingCommit = dueMs <= nowMs && entriesInFlight > 0;
-    long sleepMs =
-        awaitingCommit || nowMs < state.timeMs()
-            ? MAX_SLEEP_MS
-            : Math.clamp(Math.max(dueMs, nowMs) - nowMs, 1, MAX_SLEEP_MS);
-    alarmForMs = nowMs + sleepMs;
-    alarm = loop.schedule(sleepMs * 1000, this::wake);
+    alarmForMs = Math.min(nextAlarmMs(nowMs), nowMs + MAX_SLEEP_MS);
+    alarm = loop.schedule((alarmForMs - nowMs) * 1000, this::wake);
   }
 }

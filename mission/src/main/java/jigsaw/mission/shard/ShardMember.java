@@ -150,7 +150,7 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
-    state.apply(entry, queries::onApplied);
+    state.apply(entry, group.loop()::monotonicNanos, queries::onApplied);
   }
 
   @Override
@@ -241,6 +241,10 @@ public final class ShardMember implements StateMachine {
       group.slices().repeat(this::prepare);
     }
     onRoleChange();
+    if (!placement.get().shardMembers().get(shard).contains(stripes.peers().self())) {
+      // It may leave before another snapshot, and those that stay may yet ask for its ledger.
+      sync(() -> {});
+    }
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
       repair.scrub();
     }

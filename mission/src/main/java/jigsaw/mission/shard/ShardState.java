@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -23,6 +24,7 @@ final class ShardState implements ShardView {
   private final Supplier<Edition> known;
   private final Ledger ledger;
   private final StreamHistory streams = new StreamHistory();
+  private final Pace pace = new Pace();
   private Decider decider;
   private long timeMs;
 
@@ -41,6 +43,11 @@ final class ShardState implements ShardView {
     this.ledger = ledger;
     this.edition = origin;
     this.decider = newDecider();
+  }
+
+  /** This member's own measure, which decides nothing. */
+  Pace pace() {
+    return pace;
   }
 
   Edition edition() {
@@ -82,7 +89,7 @@ final class ShardState implements ShardView {
         }
       }
     }
-    ledger.append(decider.decideSome(timeMs), timeMs);
+    ledger.append(decider.decideNews(timeMs), timeMs);
   }
 
   private void advanceTo(Edition next) {
@@ -145,7 +152,7 @@ final class ShardState implements ShardView {
   /**
    * Runs {@code show} whenever the ledger has grown by records that should not wait for the rest.
    */
-  void apply(byte[] encoded, Runnable show) {
+  void apply(byte[] encoded, LongSupplier nanos, Runnable show) {
     if (encoded[0] == Edict.FORMAT) {
       apply(Edict.read(encoded));
       show.run();
@@ -161,10 +168,18 @@ final class ShardState implements ShardView {
     entry.recalled().forEach(decider::accept);
     ledger.append(
         encoded[0] == Entry.FIRST_FORMAT
-            ? decider.decideSomeAsVersionOne(timeMs)
-            : decider.decideSome(timeMs),
+            ? decider.decideAsVersionOne(timeMs)
+            : decider.decideNews(timeMs),
         timeMs);
     show.run();
+    if (entry.effort() > 0) {
+      long startNanos = nanos.getAsLong();
+      ledger.append(decider.doChores(entry.effort()), timeMs);
+      show.run();
+      if (decider.hasChores()) {
+        pace.measured(entry.effort(), nanos.getAsLong() - startNanos);
+      }
+    }
   }
 
   /** The leader sends reports in order, but across leaders the log can repeat or skip one. */

@@ -58,7 +58,7 @@ class ParserFuzzTest {
     Testimony testimony =
         new Testimony(
             1, 0, rules.mission().firstWindow(), 0, 500, List.of(new EventRange(0, 2, 2)));
-    return new Entry(World.START_MS + 5000, List.of(report), List.of(testimony), List.of());
+    return new Entry(World.START_MS + 5000, List.of(report), List.of(testimony), List.of(), 100);
   }
 
   @Test
@@ -68,15 +68,15 @@ class ParserFuzzTest {
 
   @Test
   void snapshots() {
-    state.apply(entry.toBytes(), () -> {});
-    state.apply(entry.toBytes(), () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
     ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
   }
 
   @Test
   void ledgerBlocks() {
-    state.apply(entry.toBytes(), () -> {});
-    state.apply(entry.toBytes(), () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
     ParserFuzzer.fuzz(
         ledger.recentFrom(0).stream().map(FeedBlock::payload).toList(),
         payload -> FeedBlock.parse(payload).records());

@@ -39,7 +39,7 @@ class ReleasedLogTest {
     Disk disk = new World(1).addMachine().host().disk("shard");
     ShardState state = new ShardState(shard, origin, () -> origin, new Ledger(disk));
 
-    in.list(ByteReader::blob).forEach(entry -> state.apply(entry, () -> {}));
+    in.list(ByteReader::blob).forEach(entry -> state.apply(entry, () -> 0, () -> {}));
 
     assertThat(disk.readAll("verdicts.ledger")).isEqualTo(in.blob());
   }

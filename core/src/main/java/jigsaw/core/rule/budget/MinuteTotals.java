@@ -15,9 +15,25 @@ final class MinuteTotals {
   private final long[] sums = new long[SECONDS];
   private long sum;
 
+  /** Whether its squads' totals are shared with another, and must be copied to be raised. */
+  private boolean draft;
+
   /** Takes one squad's total for a second of the minute. */
   interface Totals {
     void accept(int squad, int second, long total);
+  }
+
+  /** One that can be raised without changing this, unless this is such a one already. */
+  MinuteTotals draft() {
+    if (draft) {
+      return this;
+    }
+    MinuteTotals copy = new MinuteTotals();
+    copy.squads.putAll(squads);
+    System.arraycopy(sums, 0, copy.sums, 0, SECONDS);
+    copy.sum = sum;
+    copy.draft = true;
+    return copy;
   }
 
   long totalOf(int squad, int second) {
@@ -31,6 +47,10 @@ final class MinuteTotals {
     long gain = total - totals[second];
     if (gain <= 0) {
       return false;
+    }
+    if (draft) {
+      totals = totals.clone();
+      squads.put(squad, totals);
     }
     totals[second] = total;
     sums[second] = Amounts.plus(sums[second], gain);

@@ -145,13 +145,25 @@ final class ZoneState implements PlaceState {
   }
 
   @Override
-  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
+  public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
     long gain = 0;
     for (Fact fact : unmerged) {
       gain = Amounts.plus(gain, Math.max(0, gainFrom((SquadTotal) fact)));
     }
     // The gain is both in the lookback and in the latest rate.
-    return nearLimit(nowMs, Amounts.times(gain, 1 + MARGIN_SECONDS));
+    if (!nearLimit(nowMs, Amounts.times(gain, 1 + MARGIN_SECONDS))) {
+      return null;
+    }
+    ZoneState ahead = new ZoneState(rule, zone);
+    ahead.minutes.putAll(minutes);
+    ahead.hours.putAll(hours);
+    large.forEach((start, minute) -> ahead.large.put(start, minute.draft()));
+    for (Fact fact : unmerged) {
+      ahead.minutes.computeIfPresent(
+          minuteOf(((SquadTotal) fact).second()), (_, minute) -> minute.draft());
+      ahead.merge(fact, (_, _) -> {});
+    }
+    return ahead;
   }
 
   private boolean nearLimit(long nowMs, long more) {

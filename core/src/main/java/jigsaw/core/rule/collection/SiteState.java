@@ -1,7 +1,6 @@
 package jigsaw.core.rule.collection;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +8,13 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
 import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
@@ -101,18 +100,22 @@ final class SiteState implements PlaceState {
   }
 
   @Override
-  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
-    BitSet fresh = new BitSet();
-    for (Fact fact : unmerged) {
-      Sightings sightings = (Sightings) fact;
-      Long earlier = kinds.get(sightings.kind()).floorKey(sightings.first().timeMs());
-      if (earlier == null || rule.lastAffectedMs(earlier) < sightings.last().timeMs()) {
-        fresh.set(sightings.kind());
-      }
+  public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
+    int unseen = 0;
+    for (NavigableMap<Long, Sighting> held : kinds) {
+      unseen += held.isEmpty() ? 1 : 0;
     }
-    return !fresh.isEmpty()
-        && IntStream.range(0, kinds.size())
-            .allMatch(kind -> fresh.get(kind) || !kinds.get(kind).isEmpty());
+    if (unseen > unmerged.size()) {
+      return null;
+    }
+    SiteState ahead = new SiteState(rule);
+    for (int kind = 0; kind < kinds.size(); kind++) {
+      NavigableMap<Long, Sighting> held = kinds.get(kind);
+      long fromMs = Objects.requireNonNullElse(held.floorKey(nowMs - PREVIEW_MS), 0L);
+      ahead.kinds.get(kind).putAll(held.tailMap(fromMs));
+    }
+    unmerged.forEach(fact -> ahead.merge(fact, (_, _) -> {}));
+    return ahead;
   }
 
   @Override

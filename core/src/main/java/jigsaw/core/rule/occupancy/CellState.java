@@ -2,7 +2,6 @@ package jigsaw.core.rule.occupancy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +15,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -141,23 +141,24 @@ final class CellState implements PlaceState {
   }
 
   @Override
-  public boolean isPressedBy(List<Fact> unmerged, long nowMs) {
-    Set<Integer> visitors = new HashSet<>();
-    long fromMs = nowMs;
-    for (Fact fact : unmerged) {
-      Presence presence = (Presence) fact;
-      visitors.add(presence.agent());
-      for (Stay stay : presence.stays()) {
-        fromMs = Math.min(fromMs, stay.fromMs());
-      }
+  public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
+    if (agents.size() + unmerged.size() <= atMost) {
+      return null;
     }
-    for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
-      Stay last = entry.getValue().getLast();
-      if (last.open() || last.toMs() > fromMs) {
-        visitors.add(entry.getKey());
-      }
-    }
-    return visitors.size() > atMost;
+    long fromMs = nowMs - PREVIEW_MS;
+    CellState ahead = new CellState(mission, atMost);
+    agents.forEach(
+        (agent, stays) -> {
+          if (stays.getLast().open() || stays.getLast().toMs() > fromMs) {
+            int first = stays.size() - 1;
+            while (first > 0 && stays.get(first - 1).toMs() > fromMs) {
+              first--;
+            }
+            ahead.agents.put(agent, new ArrayList<>(stays.subList(first, stays.size())));
+          }
+        });
+    unmerged.forEach(fact -> ahead.merge(fact, (_, _) -> {}));
+    return ahead.agents.size() > atMost ? ahead : null;
   }
 
   @Override

@@ -6,13 +6,14 @@ Exits 1 on a wrong answer, else 4 if the run was not whole, else 3 if an answer 
 import argparse
 import gc
 import sys
+import traceback
 from pathlib import Path
 
 from .cluster import JIGSAW, Cluster
 from .judge import Judge
 from .record import record
 from .scripts import SCRIPTS
-from .tally import CHECKS
+from .tally import CHECKS, INCOMPLETE
 
 
 def main() -> int:
@@ -43,6 +44,7 @@ def main() -> int:
     judge = Judge(options.folder)
     judge.judge()
     report(judge)
+    _report_player(options.folder / "swarm.log")
     return judge.exit_code()
 
 
@@ -64,5 +66,16 @@ def report(judge: Judge) -> None:
             print(f"from {kind}: {len(waits)} Violations, median {median} ms, worst {waits[-1]} ms")
 
 
+def _report_player(log: Path) -> None:
+    """Waits count from the trace's times, so they include the player's own lateness."""
+    for line in log.read_text().splitlines() if log.exists() else ():
+        if "were late by" in line:
+            print(f"the player: {line}")
+
+
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(main())
+    except Exception:  # Python's own exit code would read as a wrong answer.
+        traceback.print_exc()
+        sys.exit(INCOMPLETE)

@@ -19,6 +19,7 @@ from .moves import at_step
 from .wire import WINDOW_MS, Agent, Refused
 
 GUARD_RULE = "guard"
+RETRY_S = 0.3
 RULE = f"""\
   - {{name: {GUARD_RULE}, type: collection, places: guards.geojson, kinds: [x], within: 10s}}
 """
@@ -36,15 +37,20 @@ class Guard:
         folder.mkdir(exist_ok=True)
         return Agent(folder, self._mission, self.name, seed=key)
 
-    def mark(self, key: str, node: str, welcomed: list[int]) -> bool:
-        """Signs every window so far. If the node lets it in, it notes when it had called."""
+    def mark(self, key: str, node: str, welcomed: list[int], until: Event | None = None) -> bool:
+        """Signs every window so far, and with `until` goes on for as long as its link lasts.
+
+        If the node lets it in, it notes when it had called.
+        """
         agent, called = self.agent(key, node), now_ms()
         with (
             suppress(OSError, Refused, RuntimeError),
             agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(node), 2),
         ):
             welcomed.append(called)
-            agent.mark(self._starts, now_ms())
+            agent.mark(self._starts, marked := now_ms())
+            while until and not until.wait(RETRY_S):
+                agent.mark(marked, marked := now_ms())
             return True
         return False
 
@@ -101,15 +107,19 @@ def _theft(cluster: Cluster, guard: Guard) -> Iterator[tuple[str, tuple[str, ...
     noted: Json = {"place": guard.name, "welcomed": welcomed[victim]}
 
     def sign(node: str) -> None:
-        while not over.wait(0.3):
-            guard.mark("old", node, welcomed[node])
+        while not over.wait(RETRY_S):
+            guard.mark("old", node, welcomed[node], until=over)
 
     with ThreadPoolExecutor(len(NODES)) as pool:
         signers = [pool.submit(sign, node) for node in NODES]
         try:
             wait_until(lambda: all(welcomed.values()), "the old key to be taken")
             key = guard.agent("new", victim).public_key()
-            yield victim, ("key", "revoke", guard.name, "--stolen", "now", "--key", key), noted
+            yield (
+                victim,
+                ("key", "revoke", guard.name, "--stolen", str(now_ms()), "--key", key),
+                noted,
+            )
             cluster.await_health()
             _pass_a_window()
         finally:

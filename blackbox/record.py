@@ -150,9 +150,11 @@ class Clients:
         while not self.done.is_set():
             began = time.monotonic()
             yield from list(self._cluster.members)
-            self.done.wait(max(0.5, min(5, time.monotonic() - began)))
+            self.done.wait(max(1.5, min(5, time.monotonic() - began)))
 
     def read_everything(self) -> None:
+        with (self._history / "audit.jsonl").open("w") as out:
+            subprocess.run(self._cluster.command("audit"), stdout=out)
         began = now_ms()
         answer = subprocess.run(self._cluster.command("verdicts"), capture_output=True, text=True)
         self._note("final.jsonl", {}, began, answer.returncode, answer.stdout.splitlines())

@@ -43,7 +43,9 @@ def at_most(fleet: Fleet, rule: Rule, place: Place, near: Seqs) -> list[Piece]:
                 pieces.append(counted_for(fleet, rule, name, seq, slack + fleet.clock))
             elif place.metres_from((x, y)) <= radius_at_most(fleet, rule, agent, seq):
                 if rule.type == "budget":
-                    pieces.append(counted_for(fleet, rule, name, seq, slack))
+                    # The sum at a window's end may show in the next, which holds its last pieces.
+                    piece = counted_for(fleet, rule, name, seq, ROUNDING_MS)
+                    pieces.append(piece._replace(end=piece.end + ROUNDING_MS))
                 else:
                     end = next_time(fleet, agent, seq) + slack
                     _join(pieces, Piece(t - slack, end, name, seq, seq))

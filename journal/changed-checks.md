@@ -49,3 +49,30 @@ cause. Entries that change the mission carry no version, so chores that are done
 log showed a difference from that.
 
 **Any change to what `Decider` writes, or when, must leave the entries of earlier releases as they were.**
+
+## After 0.2.0
+
+The same kind of reading, of the existing tests and the simulation from `3022f9a` **up to `d9d9e16`**. No time limit was
+raised, and no workload was made smaller.
+
+| check | change | verdict |
+|---|---|---|
+| the simulation's `Robot.spans` | excuses an unlogged action after an `off`'s `until`, up to the next event | **Too loose** at `d9d9e16`: such an action is hidden with no `blind`. Only an `off` with no `until` promises that |
+| `ScenarioTest` | accepts every `too_close` Unknown | **Too loose** at `d9d9e16`: it has no bound. The old assertion would still hold with `tolerance: none` |
+| sabotages `no-blind-after-restart`, `no-time-floor`, `show-before-commit` | the code moved | **Dead** at `d9d9e16`: two do not apply, and the third calls a signature that is gone |
+| `SimulationTest`'s seeds that found bugs | same numbers, but storms and changes are drawn differently | **Weaker:** a seed need not replay the schedule that it found |
+| `ChangeHearing`, `ExpiryWatch` | with retention, a broken Clear may be marked as in doubt instead of contradicted. The pieces of an agent that left and then broke its limits may meet expired evidence | Looser, but only with retention, and the Clear still must not read as all-clear |
+| the simulation's `Robot.finished` | excused all unacknowledged events once the mission's end had moved | Was **too loose**. Now only those after the end |
+| `MissionChangeTest` | took any lines for a re-enrolled log's one | Was **too loose**. Now one position, beside `blind` |
+| `ChangeHearing`'s doubt | skips agents whose limits were broken or lowered, and presence after an agent has left | Stricter on the whole: one breach used to switch the check off for all agents |
+| `DiskLosses` | excuses a loss only when a move gave up a disk | Stricter |
+| `Storm` | each staged schedule runs in 1 of 16 runs, not 1 of 24 | Stricter |
+| `PlacementPlannerTest` | two cases removed | `StewardTest` and `MoveTrackerTest` hold both rules for moves by epochs |
+| `ControlTest`, `RepairTest`, `ExpiryTest` | follow moves by epochs | As strict. A leaver first says `BUSY`, and `WRONG_NODE` on the next call |
+| `DurabilityTest`, `RepairTest` | count rewinds and messages in place of offers and batches | The same waits and loads. The counts are of a new protocol, and do not compare |
+| `OperatorTest` | no longer checks that Clear turns grey without a feed | `ConsoleTest` checks that with two nodes down. Nothing checks the words "No feed for" |
+| `IncidentBookTest` | a split breach lies 20 windows further off; a lost case has the cause `blind` | Right: closer breaches are now one incident, which has its own test |
+| `SwissSkyTest`, `Week`, `ClusterCommandsTest` | say `tolerance: none` | The same verdicts as before. They say nothing of the default |
+| `AmendedMissionTest` | lets the fold catch up before it decides | As strict on the answer |
+| `TraceTest`, `VehicleTest`, `LineFeedTest`, `FaultProxyTest`, `HttpApiTest`, `NewUserTest` | follow new behaviour or signatures | As strict |
+| `DisasterTest`, `FloodTest`, `FaultsTest` | tagged `slow` in place of a switch | The same cases, which CI now runs |

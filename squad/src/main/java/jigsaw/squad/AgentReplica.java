@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
 import jigsaw.store.EncodedBatch;
+import org.jspecify.annotations.Nullable;
 
 /** What this replica knows of one agent's logs, beyond what the store holds. */
 final class AgentReplica {
@@ -40,8 +41,13 @@ final class AgentReplica {
   /** Whether two accounts have met here, so that stored content may have been superseded. */
   boolean contested;
 
-  /** Whether the peers have yet to hear of a change. */
-  boolean summaryDue;
+  /** Whether it has changed since its last summary. */
+  private boolean changed;
+
+  /** The peer that has sent those changes, and whether others have, or there are other changes. */
+  private @Nullable Peer changedBy;
+
+  private boolean newsToAll;
 
   final Quota quota = new Quota();
   long lastHeardMs;
@@ -52,6 +58,35 @@ final class AgentReplica {
     this.index = index;
     this.squad = squad;
     squad.hasUnconfirmed = true;
+  }
+
+  /** Its durable ranges have grown by what a peer sent, or by this replica's own stream if null. */
+  void noteGrowth(@Nullable Peer sender) {
+    if (sender != null) {
+      newsToAll |= changedBy != null && !changedBy.equals(sender);
+      changedBy = sender;
+    }
+    if (!changed) {
+      changed = true;
+      squad.changed.add(this);
+    }
+  }
+
+  /** Its durable ranges or disputes have changed in any other way. */
+  void noteChange() {
+    noteGrowth(null);
+    newsToAll = true;
+  }
+
+  /** Whether a change came neither from this replica's stream nor from that partner. */
+  boolean mayBeNewsTo(Peer partner) {
+    return newsToAll || (changedBy != null && !changedBy.equals(partner));
+  }
+
+  void forgetChanges() {
+    changed = false;
+    changedBy = null;
+    newsToAll = false;
   }
 
   void markUnconfirmed(EncodedBatch batch) {

@@ -65,7 +65,7 @@ final class BaseExchange {
       AgentReplica agent = replicas.agent(base.agent());
       if (agent != null && agent.squad.fold.hasPassed(base)) {
         replicas.followStore(agent);
-        replicas.noteChange(agent);
+        agent.noteChange();
       } else if (agent != null) {
         replicas.drop(agent.squad);
         dropped = true;

@@ -18,8 +18,8 @@ record Holdings(RangeSet events, RangeSet windows) {
     return events.isEmpty() && windows.isEmpty();
   }
 
-  void add(Parcel parcel) {
-    of(parcel.log()).add(parcel.first(), parcel.last());
+  long size() {
+    return events.size() + windows.size();
   }
 
   void addAll(Holdings other) {

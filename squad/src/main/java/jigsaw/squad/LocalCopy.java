@@ -91,10 +91,11 @@ final class LocalCopy {
   /**
    * Records as durable a batch that was stored and synced here, and is synced on a peer.
    *
+   * @param sender the peer that sent it, or null if it is from this replica's own stream
    * @return the numbers that are not durable after all, as the store has another account of them;
    *     or null if nothing was settled because the store cannot tell. Do not change the set.
    */
-  @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, boolean urgent) {
+  @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
     RangeSet differing = agent.contested ? logs.differing(Parcel.of(batch)) : NONE;
     if (differing == null
         || agent.squad.dropped
@@ -103,14 +104,14 @@ final class LocalCopy {
       return null;
     }
     if (differing.isEmpty()) {
-      markDurable(agent, batch, urgent);
+      markDurable(agent, batch, sender, urgent);
     } else {
-      Parcel.of(batch).without(differing).forEach(run -> markDurable(agent, run.encoded(), urgent));
+      Parcel.of(batch).without(differing).forEach(run -> markDurable(agent, run.encoded(), sender, urgent));
     }
     return differing;
   }
 
-  private void markDurable(AgentReplica agent, EncodedBatch batch, boolean urgent) {
+  private void markDurable(AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
     RangeSet durable = agent.durable.of(Log.of(batch));
     long first = batch.first();
     long last = batch.last();
@@ -119,7 +120,7 @@ final class LocalCopy {
       stripe.count(Counters.Name.EVENTS_DURABLE, batch.isMarker() ? 0 : batch.count() - known);
       replicas.onDurable(agent, batch, urgent);
       durable.add(first, last);
-      replicas.noteChange(agent);
+      agent.noteGrowth(sender);
     }
   }
 

@@ -15,6 +15,9 @@ final class Peer {
   /** Whether it last said that it is steady, under the placement that this stripe follows. */
   boolean steady;
 
+  /** What it last said of {@link PeerChannels#mayHaveMissedBlocks}. */
+  boolean mayHaveMissedBlocks;
+
   Peer(int node) {
     this.node = node;
   }

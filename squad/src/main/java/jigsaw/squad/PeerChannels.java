@@ -26,6 +26,11 @@ final class PeerChannels {
   private static final int FORMAT = 2;
   private static final int DATAGRAM_BYTES = 32 << 10;
 
+  /** Two missed heartbeats. */
+  private static final long INTERRUPTION_MS = 110;
+
+  private static final long WARY_MS = 1000;
+
   private final class Channel {
     final Peer peer;
 
@@ -46,6 +51,7 @@ final class PeerChannels {
         out.u8(FORMAT)
             .varint(stripe.mission().version())
             .varint(++sent[priority.ordinal()])
+            .bool(mayHaveMissedBlocks())
             .varint(placementVersion)
             .bool(stripe.steadiness().isSteady());
       }
@@ -67,6 +73,7 @@ final class PeerChannels {
   private final ByteWriter encoded = new ByteWriter();
   private final Coalesced flush;
   private long placementVersion;
+  private long interruptedMs = Long.MIN_VALUE / 2;
 
   PeerChannels(StripeContext stripe) {
     this.stripe = stripe;
@@ -95,12 +102,18 @@ final class PeerChannels {
   /** Follows a placement, under which this stripe shares squads with these nodes. */
   void follow(long version, Set<Integer> nodes) {
     placementVersion = version;
+    interruptedMs = stripe.nowMs();
     stripe.steadiness().upset();
     channels.keySet().retainAll(nodes);
   }
 
   List<Peer> peers() {
     return channels.values().stream().map(channel -> channel.peer).toList();
+  }
+
+  /** Whether a peer was silent or restarted lately, or the placement changed. */
+  boolean mayHaveMissedBlocks() {
+    return stripe.nowMs() - interruptedMs < WARY_MS;
   }
 
   long placementVersion() {
@@ -111,6 +124,9 @@ final class PeerChannels {
   void tick(Consumer<Peer> silent) {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
+      if (nowMs - channel.peer.lastHeardMs > INTERRUPTION_MS) {
+        interruptedMs = nowMs;
+      }
       if (nowMs - channel.peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
         stripe.steadiness().upset();
         silent.accept(channel.peer);
@@ -163,10 +179,12 @@ final class PeerChannels {
       stripe.steadiness().upset();
     }
     channel.received[priority.ordinal()] = number;
+    peer.mayHaveMissedBlocks = in.bool();
     boolean samePlacement = in.varint() == placementVersion;
     peer.steady = in.bool() && samePlacement;
     if (peer.incarnation != incarnation) {
       peer.incarnation = incarnation;
+      interruptedMs = stripe.nowMs();
       listener.restarted(peer);
     }
     while (in.remaining() > 0) {

@@ -11,40 +11,42 @@ import java.util.Set;
 import jigsaw.core.log.RangeSet;
 
 /**
- * Fetches what is durable on a peer and missing here. There are two: the live one takes the newest
- * entries of each log, and the bulk one the rest, oldest first. The replica that lacks something
- * asks for it, so it sets the pace and nothing is sent twice.
+ * Fetches what is durable on a peer and missing here. The replica that lacks something asks for it,
+ * so it sets the pace and nothing is sent twice. Small gaps, such as a dead peer's last blocks, go
+ * first and with live priority. Large ones are filled in bulk, oldest first.
  */
 final class Repair {
-  private static final int RECENT_EVENTS = 64;
-  private static final int RECENT_WINDOWS = 2;
+  private static final int SMALL_GAP_ENTRIES = 256;
   private static final int FETCH_ENTRIES = 2 * Parcel.STEP_EVENTS;
+  private static final int LIVE_REQUESTS = 2;
+  private static final int BULK_REQUESTS = 8;
+  private static final long LIVE_PATIENCE_MS = 200;
+  private static final long BULK_PATIENCE_MS = 1000;
 
   /** How many agents one call may pass over because their peers are busy. */
   private static final int MOST_PASSED = 32;
 
+  private record Target(Peer peer, Priority priority) {}
+
   private static final class Request {
-    final Peer peer;
+    final Target target;
     final List<PeerMessage.Want> wants = new ArrayList<>();
     final Map<AgentReplica, Holdings> overdue = new LinkedHashMap<>();
     final long sentMs;
     long entries;
     boolean supplied;
 
-    Request(Peer peer, long sentMs) {
-      this.peer = peer;
+    Request(Target target, long sentMs) {
+      this.target = target;
       this.sentMs = sentMs;
     }
   }
 
   private final StripeContext stripe;
-  private final Priority priority;
   private final StoredLogs logs;
   private final Replicas replicas;
   private final LocalCopy copy;
   private final PeerChannels channels;
-  private final int requestsPerPeer;
-  private final long patienceMs;
   private final SequencedMap<AgentReplica, Holdings> waiting = new LinkedHashMap<>();
   private final Set<AgentReplica> requested = new HashSet<>();
   private final Map<Long, Request> requests = new LinkedHashMap<>();
@@ -52,31 +54,36 @@ final class Repair {
 
   Repair(
       StripeContext stripe,
-      Priority priority,
       StoredLogs logs,
       Replicas replicas,
       LocalCopy copy,
       PeerChannels channels) {
     this.stripe = stripe;
-    this.priority = priority;
     this.logs = logs;
     this.replicas = replicas;
     this.copy = copy;
     this.channels = channels;
-    this.requestsPerPeer = priority == Priority.LIVE ? 2 : 8;
-    this.patienceMs = priority == Priority.LIVE ? 200 : 1000;
   }
 
   void add(AgentReplica agent, Holdings overdue) {
-    if (!requested.contains(agent)) {
+    if (requested.contains(agent)) {
+      return;
+    }
+    if (priorityOf(overdue) == Priority.LIVE) {
+      waiting.putFirst(agent, overdue);
+    } else {
       waiting.put(agent, overdue);
     }
+  }
+
+  private static Priority priorityOf(Holdings gap) {
+    return gap.size() <= SMALL_GAP_ENTRIES ? Priority.LIVE : Priority.BULK;
   }
 
   /**
    * Gives up on unanswered requests, and makes new ones.
    *
-   * @param giveWay ask only now, and not again as answers come, because what is missing is likely
+   * @param giveWay ask for bulk only now, and not again as answers come, because what is missing is likely
    *     to be a replay that is still on its way
    */
   void tick(boolean giveWay) {
@@ -84,7 +91,10 @@ final class Repair {
     long nowMs = stripe.nowMs();
     for (long id : List.copyOf(requests.keySet())) {
       Request request = requests.get(id);
-      if (request != null && !request.supplied && nowMs - request.sentMs > patienceMs) {
+      if (request != null
+          && !request.supplied
+          && nowMs - request.sentMs
+              > (request.target.priority == Priority.LIVE ? LIVE_PATIENCE_MS : BULK_PATIENCE_MS)) {
         finish(id, request, true);
       }
     }
@@ -92,10 +102,10 @@ final class Repair {
   }
 
   private void fetch() {
-    if (waiting.isEmpty() || logs.isFull() || (yielding && !requests.isEmpty())) {
+    if (waiting.isEmpty() || logs.isFull()) {
       return;
     }
-    Map<Peer, Request> drafts = new LinkedHashMap<>();
+    Map<Target, Request> drafts = new LinkedHashMap<>();
     int passed = 0;
     for (int left = waiting.size(); left > 0 && passed < MOST_PASSED; left--) {
       Map.Entry<AgentReplica, Holdings> next = waiting.pollFirstEntry();
@@ -108,7 +118,8 @@ final class Repair {
   }
 
   /** Adds the agent to a request, or finds nothing to ask for; false if it has to wait its turn. */
-  private boolean assign(AgentReplica agent, Holdings overdue, Map<Peer, Request> drafts) {
+  private boolean assign(AgentReplica agent, Holdings overdue, Map<Target, Request> drafts) {
+    Priority priority = priorityOf(overdue);
     // Older entries wait for what is already on the disk, so that the fold gets them in order.
     if (agent.squad.dropped || (priority == Priority.BULK && !agent.isConfirmed())) {
       return true;
@@ -121,19 +132,20 @@ final class Repair {
       if (theirs == null || !peer.isHeard(stripe.nowMs())) {
         continue;
       }
-      if (!drafts.containsKey(peer) && !hasRoom(peer)) {
+      Target target = new Target(peer, priority);
+      if (!drafts.containsKey(target) && !hasRoom(target)) {
         mustWait = true;
         continue;
       }
       Holdings wanted = wanted(agent, overdue, theirs);
       if (!wanted.isEmpty()) {
-        Request draft = drafts.computeIfAbsent(peer, to -> new Request(to, stripe.nowMs()));
+        Request draft = drafts.computeIfAbsent(target, to -> new Request(to, stripe.nowMs()));
         draft.wants.add(new PeerMessage.Want(agent.index, wanted));
         draft.overdue.put(agent, overdue);
-        draft.entries += wanted.events().size() + wanted.windows().size();
+        draft.entries += wanted.size();
         requested.add(agent);
         if (draft.entries >= FETCH_ENTRIES) {
-          drafts.remove(peer);
+          drafts.remove(target);
           send(draft);
         }
         return true;
@@ -142,42 +154,36 @@ final class Repair {
     return !mustWait;
   }
 
-  private boolean hasRoom(Peer peer) {
+  private boolean hasRoom(Target target) {
     int open = 0;
     for (Request request : requests.values()) {
-      open += request.peer.equals(peer) ? 1 : 0;
+      open += request.target.equals(target) ? 1 : 0;
     }
-    return open < (yielding ? 1 : requestsPerPeer);
+    return open < (target.priority == Priority.LIVE ? LIVE_REQUESTS : yielding ? 1 : BULK_REQUESTS);
   }
 
   private Holdings wanted(AgentReplica agent, Holdings overdue, Holdings theirs) {
-    long recentSeq = Math.max(0, theirs.events().max() - RECENT_EVENTS + 1);
-    long recentWindow = Math.max(0, theirs.windows().max() - RECENT_WINDOWS + 1);
-    Holdings recent =
-        new Holdings(
-            RangeSet.of(recentSeq, theirs.events().max()),
-            RangeSet.of(recentWindow, theirs.windows().max()));
     // What is stored is on its way to being durable, unless it may be the wrong account or this
-    // replica has no vote to offer it with.
+    // replica has no vote to replicate it with.
     Holdings present =
         agent.contested || !agent.squad.votes() ? agent.durable : logs.held(agent.index);
-    Holdings missing = overdue.sharedWith(theirs).minus(present);
-    return priority == Priority.LIVE ? missing.sharedWith(recent) : missing.minus(recent);
+    return overdue.sharedWith(theirs).minus(present);
   }
 
   private void send(Request request) {
     long id = stripe.random().nextLong();
     requests.put(id, request);
     stripe.steadiness().upset();
-    channels.send(request.peer, priority, new PeerMessage.Fetch(id, request.wants));
+    channels.send(request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
   }
 
   void onSupply(Peer peer, PeerMessage.Supply supply) {
     Request request = requests.get(supply.id());
-    if (request == null || request.supplied || !request.peer.equals(peer)) {
+    if (request == null || request.supplied || !request.target.peer.equals(peer)) {
       return;
     }
     request.supplied = true;
+    Priority priority = request.target.priority;
     List<Parcel> adopted = new ArrayList<>();
     Scheduler scheduler = stripe.scheduler();
     for (Parcel parcel : supply.parcels()) {
@@ -186,8 +192,7 @@ final class Repair {
     scheduler.run(
         priority,
         () -> {
-          logs.whenSynced(
-              priority, priority == Priority.LIVE, () -> settle(supply.id(), request, adopted));
+          logs.store().sync(() -> settle(supply.id(), request, adopted));
           return 0;
         });
   }
@@ -201,8 +206,9 @@ final class Repair {
   }
 
   private void settle(long id, Request request, List<Parcel> synced) {
+    Priority priority = request.target.priority;
     for (Parcel parcel : synced) {
-      stripe.scheduler().run(priority, () -> settle(parcel));
+      stripe.scheduler().run(priority, () -> settle(parcel, request.target.peer, priority == Priority.LIVE));
     }
     stripe
         .scheduler()
@@ -210,17 +216,17 @@ final class Repair {
             priority,
             () -> {
               finish(id, request, !synced.isEmpty());
-              if (!yielding) {
+              if (!yielding || priority == Priority.LIVE) {
                 fetch();
               }
               return 0;
             });
   }
 
-  private int settle(Parcel parcel) {
+  private int settle(Parcel parcel, Peer supplier, boolean urgent) {
     AgentReplica agent = replicas.agent(parcel.agent());
     if (agent != null
-        && copy.settle(agent, parcel.encoded(), priority == Priority.LIVE) != null
+        && copy.settle(agent, parcel.encoded(), supplier, urgent) != null
         && parcel.log() == Log.EVENTS) {
       stripe.count(Counters.Name.EVENTS_REPAIRED, parcel.count());
     }

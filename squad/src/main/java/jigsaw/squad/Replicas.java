@@ -63,14 +63,6 @@ final class Replicas {
     return parcelsFolded;
   }
 
-  /** The agent's durable ranges or disputes have changed. */
-  void noteChange(AgentReplica agent) {
-    if (!agent.summaryDue) {
-      agent.summaryDue = true;
-      agent.squad.changed.add(agent);
-    }
-  }
-
   /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
   SquadReplica add(int index, byte @Nullable [] checkpoint) {
 
@@ -211,7 +203,7 @@ final class Replicas {
     agent.disputes.add(seq, seq);
     stripe.steadiness().upset();
     agent.squad.fold.twoAccounts(agent.index, seq);
-    noteChange(agent);
+    agent.noteChange();
     String subject = seq == 0 ? "a window's marker" : "event " + seq;
     noteProblem(agent, Problem.Cause.CONFLICT, "it gave two accounts of " + subject);
     return true;

@@ -256,7 +256,7 @@ final class ReplicationStream {
   }
 
   private boolean confirm(StreamEntry entry, EncodedBatch batch) {
-    RangeSet superseded = copy.settle(entry.agent, batch, entry.urgent);
+    RangeSet superseded = copy.settle(entry.agent, batch, null, entry.urgent);
     if (superseded == null) {
       return false;
     }

@@ -32,7 +32,7 @@ final class StoredLogs {
     return store;
   }
 
-  /** How long the oldest caller of {@link #whenSynced} has waited. */
+  /** How long the oldest wait for a sync has lasted. */
   long syncWaitMs() {
     return store.syncWaitMicros() / 1000;
   }
@@ -173,14 +173,5 @@ final class StoredLogs {
           });
     }
     return proofs;
-  }
-
-  /** Calls back once all that is appended so far is synced; what is not urgent shares its sync. */
-  void whenSynced(Priority priority, boolean urgent, Runnable synced) {
-    if (urgent) {
-      store.sync(synced);
-    } else {
-      store.syncWithin(priority == Priority.LIVE ? 20_000 : 2_000, synced);
-    }
   }
 }

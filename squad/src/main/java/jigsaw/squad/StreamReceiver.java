@@ -173,7 +173,7 @@ final class StreamReceiver {
 
   private @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, boolean urgent) {
     if (agent.squad.partners.contains(peer)) {
-      return copy.settle(agent, batch, urgent);
+      return copy.settle(agent, batch, peer, urgent);
     }
     // The sender's copy has ceased to count since the block came.
     agent.markUnconfirmed(batch);

@@ -43,8 +43,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Speakers speakers;
   private final Replication replication;
   private final Reconfirmer reconfirmer;
-  private final Repair liveRepair;
-  private final Repair bulkRepair;
+  private final Repair repair;
   private final Supplies supplies;
   private final Summaries summaries;
   private final Reconciler reconciler;
@@ -75,10 +74,9 @@ final class Stripe implements PeerChannels.Listener {
     speakers = new Speakers(context, replicas, reports, channels);
     replication = new Replication(context, logs, replicas, channels);
     reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
-    liveRepair = new Repair(context, Priority.LIVE, logs, replicas, replication.copy, channels);
-    bulkRepair = new Repair(context, Priority.BULK, logs, replicas, replication.copy, channels);
+    repair = new Repair(context, logs, replicas, replication.copy, channels);
     supplies = new Supplies(context, logs, replicas, channels);
-    summaries = new Summaries(context, replicas, channels, List.of(liveRepair, bulkRepair));
+    summaries = new Summaries(context, replicas, channels, repair);
     reconciler = new Reconciler(context, replicas, channels, summaries);
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
     sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
@@ -193,7 +191,7 @@ final class Stripe implements PeerChannels.Listener {
     AgentReplica agent = replicas.agent(index);
     if (agent != null) {
       agent.durable = agent.durable.minus(new Holdings(events, windows));
-      replicas.noteChange(agent);
+      agent.noteChange();
       summaries.review(agent);
       reconciler.reconcile(agent.squad);
     }
@@ -218,8 +216,7 @@ final class Stripe implements PeerChannels.Listener {
       nudges.onSlowness();
     }
     summaries.tick();
-    liveRepair.tick(false);
-    bulkRepair.tick(replication.isBusyWithReplay());
+    repair.tick(replication.isBusyWithReplay());
     reconciler.tick();
     replicas.catchUp();
     checkpointer.tick();
@@ -254,8 +251,7 @@ final class Stripe implements PeerChannels.Listener {
       }
       case PeerMessage.NewBase(Base base) -> bases.onBase(peer, base);
       case PeerMessage.Fetch fetch -> supplies.onFetch(peer, priority, fetch);
-      case PeerMessage.Supply supply ->
-          (priority == Priority.LIVE ? liveRepair : bulkRepair).onSupply(peer, supply);
+      case PeerMessage.Supply supply -> repair.onSupply(peer, supply);
       case PeerMessage.RollCall call -> reconciler.onRollCall(peer, call);
       case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
       case PeerMessage.Vouch vouch -> speakers.onVouch(peer, vouch);

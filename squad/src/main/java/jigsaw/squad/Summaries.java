@@ -1,17 +1,20 @@
 package jigsaw.squad;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A
- * slow sweep sends every summary. Each change gets one too, unless all replicas are steady.
+ * slow sweep sends every summary. While a stream may have broken off, changes are sent too, but only
+ * to the peers that could not have had them from this replica's stream or their own.
  */
 final class Summaries {
-  /** How long a gap may be put down to an offer that is still on its way. */
-  private static final long GRACE_MS = 50;
+  /** How long a gap may be put down to a block that is still on its way. */
+  private static final long GRACE_MS = 1000;
+
+  /** The same while a stream may have broken off, or the squad has a replica that gets none. */
+  private static final long SHORT_GRACE_MS = 50;
 
   /** A replica that is behind on every agent must spend its time on catching up. */
   private static final int REVIEWS_PER_TICK = 64;
@@ -23,36 +26,54 @@ final class Summaries {
   private final StripeContext stripe;
   private final Replicas replicas;
   private final PeerChannels channels;
-  private final List<Repair> repairs;
+  private final Repair repair;
   private final SequencedMap<AgentReplica, Suspicion> suspicions = new LinkedHashMap<>();
   private int round;
 
-  Summaries(StripeContext stripe, Replicas replicas, PeerChannels channels, List<Repair> repairs) {
+  Summaries(StripeContext stripe, Replicas replicas, PeerChannels channels, Repair repair) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;
-    this.repairs = repairs;
+    this.repair = repair;
   }
 
   void sendRound() {
     round = (round + 1) % ROUNDS_PER_SWEEP;
-    boolean steady = stripe.steadiness().isSteady();
     channels.heartbeat();
     int position = 0;
     for (SquadReplica squad : replicas.squads()) {
       if (position++ % ROUNDS_PER_SWEEP == round) {
-        send(squad, squad.agents);
-      } else if (!steady || !squad.arePeersSteady()) {
-        send(squad, squad.changed);
+        squad.agents.forEach(a -> channels.send(squad.peers, Priority.LIVE, PeerMessage.Summary.of(a)));
+        forgetChanges(squad);
+      } else if (isMoving(squad) || mayHaveMissedBlocks(squad)) {
+        squad.peers.forEach(peer -> sendChanges(squad, peer));
+        forgetChanges(squad);
       }
     }
   }
 
-  private void send(SquadReplica squad, List<AgentReplica> agents) {
-    for (AgentReplica agent : agents) {
-      agent.summaryDue = false;
-      channels.send(squad.peers, Priority.LIVE, PeerMessage.Summary.of(agent));
+  private static boolean isMoving(SquadReplica squad) {
+    return squad.membership.isMoving();
+  }
+
+  private boolean mayHaveMissedBlocks(SquadReplica squad) {
+    return channels.mayHaveMissedBlocks()
+        || squad.peers.stream().anyMatch(p -> p.mayHaveMissedBlocks && p.isHeard(stripe.nowMs()));
+  }
+
+  private void sendChanges(SquadReplica squad, Peer peer) {
+    if (peer.isHeard(stripe.nowMs())) {
+      boolean getsStream = squad.partners.contains(peer);
+      for (AgentReplica agent : squad.changed) {
+        if (!getsStream || agent.mayBeNewsTo(peer)) {
+          channels.send(peer, Priority.LIVE, PeerMessage.Summary.of(agent));
+        }
+      }
     }
+  }
+
+  private static void forgetChanges(SquadReplica squad) {
+    squad.changed.forEach(AgentReplica::forgetChanges);
     squad.changed.clear();
   }
 
@@ -90,14 +111,17 @@ final class Summaries {
   }
 
   void tick() {
-    long graceEndMs = stripe.nowMs() - GRACE_MS;
+    boolean hurried =
+        channels.mayHaveMissedBlocks()
+            || replicas.squads().stream().anyMatch(squad -> !squad.reconciled || isMoving(squad));
+    long graceEndMs = stripe.nowMs() - (hurried ? SHORT_GRACE_MS : GRACE_MS);
     for (int left = Math.min(REVIEWS_PER_TICK, suspicions.size());
         left > 0 && suspicions.firstEntry().getValue().sinceMs() <= graceEndMs;
         left--) {
       Map.Entry<AgentReplica, Suspicion> oldest = suspicions.pollFirstEntry();
       AgentReplica agent = oldest.getKey();
       if (!agent.durable.containsAll(oldest.getValue().lacking())) {
-        repairs.forEach(repair -> repair.add(agent, oldest.getValue().lacking()));
+        repair.add(agent, oldest.getValue().lacking());
       }
       review(agent);
     }

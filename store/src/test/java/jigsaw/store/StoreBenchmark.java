@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.log.EventBatch;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
@@ -79,17 +78,17 @@ final class StoreBenchmark {
       return;
     }
     long startNanos = System.nanoTime();
-    List<EventBatch> batches = new ArrayList<>(batchesPerCommit);
+    List<EncodedBatch> batches = new ArrayList<>(batchesPerCommit);
     for (long i = firstBatch; i < firstBatch + batchesPerCommit; i++) {
       long first = i / AGENTS * BATCH + 1;
-      batches.add(Logs.batch((int) (i * 1_009 % AGENTS), first, first + BATCH - 1));
+      batches.add(EncodedBatch.of(Logs.batch((int) (i * 1_009 % AGENTS), first, first + BATCH - 1)));
     }
     long spentNanos = makingNanos + System.nanoTime() - startNanos;
-    for (EventBatch batch : batches) {
+    for (EncodedBatch batch : batches) {
       store.append(batch);
-      if (batch.lastSeq() % EVENTS_PER_WINDOW == 0) {
-        long window = FIRST_WINDOW + batch.lastSeq() / EVENTS_PER_WINDOW;
-        store.append(Logs.marker(batch.agent(), window, batch.lastSeq()));
+      if (batch.last() % EVENTS_PER_WINDOW == 0) {
+        long window = FIRST_WINDOW + batch.last() / EVENTS_PER_WINDOW;
+        store.append(Logs.marker(batch.agent(), window, batch.last()));
       }
     }
     store.sync(() -> fill(firstBatch + batchesPerCommit, spentNanos, done));

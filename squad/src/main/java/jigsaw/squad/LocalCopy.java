@@ -95,7 +95,8 @@ final class LocalCopy {
    * @return the numbers that are not durable after all, as the store has another account of them;
    *     or null if nothing was settled because the store cannot tell. Do not change the set.
    */
-  @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
+  @Nullable RangeSet settle(
+      AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
     RangeSet differing = agent.contested ? logs.differing(Parcel.of(batch)) : NONE;
     if (differing == null
         || agent.squad.dropped
@@ -106,12 +107,15 @@ final class LocalCopy {
     if (differing.isEmpty()) {
       markDurable(agent, batch, sender, urgent);
     } else {
-      Parcel.of(batch).without(differing).forEach(run -> markDurable(agent, run.encoded(), sender, urgent));
+      Parcel.of(batch)
+          .without(differing)
+          .forEach(run -> markDurable(agent, run.encoded(), sender, urgent));
     }
     return differing;
   }
 
-  private void markDurable(AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
+  private void markDurable(
+      AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
     RangeSet durable = agent.durable.of(Log.of(batch));
     long first = batch.first();
     long last = batch.last();

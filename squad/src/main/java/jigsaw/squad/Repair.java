@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import jigsaw.core.log.RangeSet;
 
 /**
  * Fetches what is durable on a peer and missing here. The replica that lacks something asks for it,
@@ -83,8 +82,8 @@ final class Repair {
   /**
    * Gives up on unanswered requests, and makes new ones.
    *
-   * @param giveWay ask for bulk only now, and not again as answers come, because what is missing is likely
-   *     to be a replay that is still on its way
+   * @param giveWay ask for bulk only now, and not again as answers come, because what is missing is
+   *     likely to be a replay that is still on its way
    */
   void tick(boolean giveWay) {
     yielding = giveWay;
@@ -174,7 +173,8 @@ final class Repair {
     long id = stripe.random().nextLong();
     requests.put(id, request);
     stripe.steadiness().upset();
-    channels.send(request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
+    channels.send(
+        request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
   }
 
   void onSupply(Peer peer, PeerMessage.Supply supply) {
@@ -208,7 +208,9 @@ final class Repair {
   private void settle(long id, Request request, List<Parcel> synced) {
     Priority priority = request.target.priority;
     for (Parcel parcel : synced) {
-      stripe.scheduler().run(priority, () -> settle(parcel, request.target.peer, priority == Priority.LIVE));
+      stripe
+          .scheduler()
+          .run(priority, () -> settle(parcel, request.target.peer, priority == Priority.LIVE));
     }
     stripe
         .scheduler()

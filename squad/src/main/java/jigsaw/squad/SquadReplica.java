@@ -122,7 +122,7 @@ final class SquadReplica {
         return false;
       }
     }
-    // A replica without a vote gets no offers, and depends on prompt summaries.
+    // A replica without a vote gets no stream.
     return !membership.isMoving();
   }
 

@@ -6,8 +6,8 @@ import java.util.SequencedMap;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A
- * slow sweep sends every summary. While a stream may have broken off, changes are sent too, but only
- * to the peers that could not have had them from this replica's stream or their own.
+ * slow sweep sends every summary. While a stream may have broken off, changes are sent too, but
+ * only to the peers that could not have had them from this replica's stream or their own.
  */
 final class Summaries {
   /** How long a gap may be put down to a block that is still on its way. */
@@ -43,7 +43,8 @@ final class Summaries {
     int position = 0;
     for (SquadReplica squad : replicas.squads()) {
       if (position++ % ROUNDS_PER_SWEEP == round) {
-        squad.agents.forEach(a -> channels.send(squad.peers, Priority.LIVE, PeerMessage.Summary.of(a)));
+        squad.agents.forEach(
+            a -> channels.send(squad.peers, Priority.LIVE, PeerMessage.Summary.of(a)));
         forgetChanges(squad);
       } else if (isMoving(squad) || mayHaveMissedBlocks(squad)) {
         squad.peers.forEach(peer -> sendChanges(squad, peer));

@@ -81,7 +81,8 @@ final class StoreBenchmark {
     List<EncodedBatch> batches = new ArrayList<>(batchesPerCommit);
     for (long i = firstBatch; i < firstBatch + batchesPerCommit; i++) {
       long first = i / AGENTS * BATCH + 1;
-      batches.add(EncodedBatch.of(Logs.batch((int) (i * 1_009 % AGENTS), first, first + BATCH - 1)));
+      batches.add(
+          EncodedBatch.of(Logs.batch((int) (i * 1_009 % AGENTS), first, first + BATCH - 1)));
     }
     long spentNanos = makingNanos + System.nanoTime() - startNanos;
     for (EncodedBatch batch : batches) {

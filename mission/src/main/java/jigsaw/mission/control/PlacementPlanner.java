@@ -22,7 +22,7 @@ public final class PlacementPlanner {
   /**
    * The first placement: one shard for each three nodes, and the agents spread evenly. Where the
    * shards take in every node, a squad lives on the three of the shard around it. A node then has
-   * two partners, whatever the size of the cluster, so offers share packets as well as they do
+   * two partners, whatever the size of the cluster, so blocks share packets as well as they do
    * among three nodes, and one slow node unsteadies only its own trio.
    */
   public static Placement plan(Mission mission, List<Placement.Node> nodes, int stripes) {

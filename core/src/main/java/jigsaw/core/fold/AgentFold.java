@@ -1,5 +1,9 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.log.EventView;
+import jigsaw.core.rule.Track;
+import jigsaw.core.log.DecodedRun;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -40,10 +44,14 @@ final class AgentFold {
   /** Every place that an agent blocks repeats its gaps, so any more are named as one. */
   private static final int MOST_REPORTED_RANGES = 32;
 
+  /** The room that events are decoded into. One for all of a thread's agents stays in cache. */
+  private static final ThreadLocal<DecodedRun> RUNS = ThreadLocal.withInitial(DecodedRun::new);
+
   private final Rulebook rulebook;
   private final Mission mission;
   private final int agent;
   private final List<Folder> folders;
+  private final Track[] tracks;
   private final EventSource source;
   private final FoldSink sink;
   private final FoldedLog log = new FoldedLog();
@@ -56,6 +64,7 @@ final class AgentFold {
   private final FlightPath path;
   private final long countsFromMs;
   private final long leavesMs;
+  private final boolean lost;
   private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
   private long strayedSeq;
   private Missing.@Nullable Cause fault;
@@ -72,13 +81,15 @@ final class AgentFold {
     this.agent = agent;
     this.countsFromMs = mission.countsFromMs(agent);
     this.leavesMs = mission.service(agent).leavesMs();
+    this.lost = mission.service(agent).lost();
     this.folders = folders;
+    this.tracks = folders.stream().map(folder -> folder.newTrack(agent)).toArray(Track[]::new);
     this.source = stored.source();
-    this.late = new LatePieces(rulebook, agent, folders, stored, sink);
+    this.late = new LatePieces(rulebook, agent, tracks, stored, sink);
     this.sink = sink;
     this.limits = new LimitsCheck(rulebook, agent, this::breached);
     this.whereabouts = new Whereabouts(rulebook, agent, sink);
-    this.path = new FlightPath(mission, agent, folders);
+    this.path = new FlightPath(mission, agent, countsFromMs, tracks);
     this.sealer = new Sealer(mission, agent, whereabouts);
   }
 
@@ -94,25 +105,40 @@ final class AgentFold {
     return sealer.markedEndMs();
   }
 
-  /** Folds the events that are not folded yet. */
-  void fold(EventBatch batch) {
+  /** Folds the events that are not folded yet, from what {@link EventBatch#write} gives. */
+  void fold(byte[] bytes, int offset, int length) {
     long strayedBefore = strayedSeq;
+    long firstSeq = new ByteReader(bytes, offset, length).varint();
     // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
-    if (batch.firstSeq() > sealer.nextSeq()
-        && batch.firstSeq() - sealer.nextSeq() <= MOST_EVENTS_READ_AT_ONCE
-        && log.numbers().containsAll(sealer.nextSeq(), batch.firstSeq() - 1)) {
+    if (firstSeq > sealer.nextSeq()
+        && firstSeq - sealer.nextSeq() <= MOST_EVENTS_READ_AT_ONCE
+        && log.numbers().containsAll(sealer.nextSeq(), firstSeq - 1)) {
       catchUp(MOST_EVENTS_READ_AT_ONCE);
     }
-    long from = log.numbers().nextAbsent(batch.firstSeq());
-    while (from <= batch.lastSeq()) {
-      long through = Math.min(batch.lastSeq(), log.numbers().nextPresent(from) - 1);
-      foldNew(batch.slice(from, through));
-      from = log.numbers().nextAbsent(through + 1);
+    DecodedRun run = RUNS.get();
+    run.open(bytes, offset, length);
+    while (run.hasMore()) {
+      run.skipTo(log.numbers().nextAbsent(run.nextSeq()));
+      if (run.hasMore()) {
+        read(run, log.numbers().nextPresent(run.nextSeq()) - 1);
+        foldNew(run);
+      }
     }
     sealWaitingMarkers();
     if (strayedSeq > strayedBefore) {
       reportCoverage();
     }
+  }
+
+  /** An event that is early, or that a Clear may have ruled out, is a run by itself. */
+  private void read(DecodedRun run, long throughSeq) {
+    long timeMs = run.nextTimeMs();
+    boolean alone = timeMs < Math.max(countsFromMs, sealer.markedEndMs()) || timeMs >= leavesMs;
+    Tolerance tolerance = mission.tolerance();
+    run.read(
+        throughSeq,
+        alone || lost ? 0 : Math.min(leavesMs, mission.endOf(mission.windowOf(timeMs))),
+        tolerance.isNone() ? Long.MAX_VALUE : tolerance.silenceMs());
   }
 
   /** Takes all up to the base as folded and sealed. Nothing after it may have been folded. */
@@ -180,7 +206,11 @@ final class AgentFold {
     EventBatch batch =
         through >= from && sealer.rehash(source) ? source.read(agent, from, through) : null;
     if (batch != null) {
-      acceptInOrder(batch);
+      DecodedRun run = RUNS.get();
+      for (run.open(batch); run.hasMore(); ) {
+        read(run, Long.MAX_VALUE);
+        acceptInOrder(run);
+      }
     }
     int recounted = owesTotals() ? late.recount() : 0;
     sealWaitingMarkers();
@@ -193,7 +223,7 @@ final class AgentFold {
    * @throws MalformedException if it has folded what this edition reads differently
    */
   void followFrom(int edition) {
-    Event tail = log.tail();
+    EventView tail = log.tail();
     long markedMs =
         Math.max(sealer.markedEndMs(), windows.isEmpty() ? 0 : mission.endOf(windows.max()));
     long agreedUntilMs = mission.history().agreesWithUntilMs(edition);
@@ -247,7 +277,14 @@ final class AgentFold {
 
   void reportCoverage() {
     unreported = false;
+    flush();
     sink.coverage(coverage());
+  }
+
+  private void flush() {
+    for (Track track : tracks) {
+      track.flush();
+    }
   }
 
   Coverage coverage() {
@@ -277,100 +314,89 @@ final class AgentFold {
     return received;
   }
 
-  private void foldNew(EventBatch batch) {
-    Event before = log.edge(batch.firstSeq() - 1);
-    Event after = log.edge(batch.lastSeq() + 1);
-    log.add(batch);
-    late.noteFolded(batch);
+  private void foldNew(DecodedRun run) {
+    long lastSeq = run.last().seq();
+    EventView before = log.edge(run.first().seq() - 1);
+    EventView after = log.edge(lastSeq + 1);
+    late.noteFolded(run);
     unreported = true;
-    if (batch.firstSeq() == sealer.nextSeq() && sealer.rehash(source)) {
-      acceptInOrder(batch);
-    } else {
-      for (Event event : batch.events()) {
-        if (counts(event)) {
-          limits.inspect(event);
-          reportIfBehindMarker(event);
-        }
+    if (run.first().seq() == sealer.nextSeq() && sealer.rehash(source)) {
+      acceptInOrder(run);
+    } else if (counts(run.first())) {
+      for (int i = 0; i < run.size(); i++) {
+        limits.inspect(run.get(i));
       }
+      reportIfBehindMarker(run.first());
     }
-    foldCounted(batch, before, after);
-    path.fold(batch, before, after);
-    for (Marker marker : waitingMarkers.descendingMap().values()) {
-      if (marker.lastSeq() <= batch.lastSeq()) {
-        stayed(
-            marker.lastSeq() == batch.lastSeq() ? batch.last() : null,
-            mission.endOf(marker.window()));
-        break;
+    path.fold(run, before, after);
+    if (counts(run.first())) {
+      carryOver(before, run.first());
+      for (Track track : tracks) {
+        track.fold(run, ifCounted(before), ifCounted(after));
+      }
+    } else {
+      carryOver(run.last(), after);
+    }
+    log.add(run);
+    if (!waitingMarkers.isEmpty()) {
+      for (Marker marker : waitingMarkers.descendingMap().values()) {
+        if (marker.lastSeq() <= lastSeq) {
+          stayed(marker.lastSeq() == lastSeq ? run.last() : null, mission.endOf(marker.window()));
+          break;
+        }
       }
     }
   }
 
-  /** Gives the rules each run of events that count. A clock that steps back can cut a batch. */
-  private void foldCounted(EventBatch batch, @Nullable Event before, @Nullable Event after) {
-    List<Event> events = batch.events();
-    carryOver(batch.last(), after);
-    for (int from = 0, to = 0; from < events.size(); from = ++to) {
-      while (to < events.size() && counts(events.get(to))) {
-        to++;
-      }
-      if (to > from) {
-        EventBatch run = batch.slice(batch.firstSeq() + from, batch.firstSeq() + to - 1);
-        Event previous = from == 0 ? before : events.get(from - 1);
-        carryOver(previous, run.first());
-        for (Folder folder : folders) {
-          folder.fold(run, ifCounted(previous), to == events.size() ? ifCounted(after) : null);
-        }
-      }
-    }
-  }
 
   /** Folds the stay that an early event began, if the next event proves that it counts. */
-  private void carryOver(@Nullable Event early, @Nullable Event next) {
+  private void carryOver(@Nullable EventView early, @Nullable EventView next) {
     if (early != null && !counts(early) && next != null && next.timeMs() > countsFromMs) {
-      Event carried = early.carriedTo(countsFromMs);
+      Event carried = early.toEvent().carriedTo(countsFromMs);
       for (Rule rule : rulebook.rules()) {
         if (carried != null && rule.countsPresence()) {
-          folders.get(rule.index()).fold(new EventBatch(agent, List.of(carried)), null, next);
+          tracks[rule.index()].fold(DecodedRun.of(agent, carried), null, next);
         }
       }
     }
   }
 
-  private @Nullable Event ifCounted(@Nullable Event event) {
+  private @Nullable EventView ifCounted(@Nullable EventView event) {
     return event != null && counts(event) ? event : null;
   }
 
-  private void acceptInOrder(EventBatch batch) {
-    for (Event event : batch.events()) {
-      sealer.accept(event);
-      if (counts(event)) {
-        limits.accept(event);
-        // No marker of a retired agent proves its stays, so its next event can prove a long one.
-        Event stayedAt = event.timeMs() >= leavesMs ? whereabouts.lastCountedFix() : null;
-        if (stayedAt != null) {
-          late.noteRuledOut(stayedAt, event.timeMs());
-        }
-        whereabouts.accept(event);
-        reportIfBehindMarker(event);
-      } else {
-        limits.acceptEarly(event);
-        whereabouts.accept(event);
+  private void acceptInOrder(DecodedRun run) {
+    EventView first = run.first();
+    sealer.accept(run);
+    if (counts(first)) {
+      for (int i = 0; i < run.size(); i++) {
+ limits.accept(run.get(i));
+}
+      // No marker of a retired agent proves its stays, so its next event can prove a long one.
+      Event stayedAt = first.timeMs() >= leavesMs ? whereabouts.lastCountedFix() : null;
+      if (stayedAt != null) {
+        late.noteRuledOut(stayedAt, first.timeMs());
       }
+      whereabouts.accept(run);
+      reportIfBehindMarker(first);
+    } else {
+      limits.acceptEarly(first);
+      whereabouts.accept(run);
     }
   }
 
-  private void reportIfBehindMarker(Event event) {
+  private void reportIfBehindMarker(EventView event) {
     if (event.timeMs() < sealer.markedEndMs()) {
       reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
     }
     if (event.timeMs() < sealer.markedEndMs()
         || event.timeMs() >= leavesMs
-        || (strayedSeq > 0 && mission.service(agent).lost())) {
-      late.noteRuledOut(event, sealer.markedEndMs());
+        || (strayedSeq > 0 && lost)) {
+      late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
     }
   }
 
-  private boolean counts(Event event) {
+  private boolean counts(EventView event) {
     return event.timeMs() >= countsFromMs;
   }
 
@@ -407,11 +433,13 @@ final class AgentFold {
     whereabouts.reportSilenceUntil(sealer.markedEndMs(), false);
   }
 
-  private void stayed(@Nullable Event last, long untilMs) {
+  private void stayed(@Nullable EventView last, long untilMs) {
     long inServiceMs = Math.min(untilMs, leavesMs);
-    Event held = last == null ? null : last.carriedTo(countsFromMs);
+    Event held = last == null ? null : last.toEvent().carriedTo(countsFromMs);
     if (held != null) {
-      folders.forEach(folder -> folder.stayed(agent, held, inServiceMs));
+      for (Track track : tracks) {
+ track.stayed(held, inServiceMs);
+}
     }
   }
 
@@ -420,7 +448,7 @@ final class AgentFold {
     sink.breach(new Breach(agent, window, Limit.TWO_ACCOUNTS, events));
   }
 
-  private void breached(Breach breach, Event event) {
+  private void breached(Breach breach, EventView event) {
     if (skipping) {
       return;
     }
@@ -431,7 +459,7 @@ final class AgentFold {
   }
 
   /** Whether the breach shows that the agent may have made pieces where it was excused. */
-  private boolean voidsReach(Limit limit, Event event) {
+  private boolean voidsReach(Limit limit, EventView event) {
     Fix anchor = sealer.sealed().anchor();
     AgentSpec spec = mission.career(agent).loosestSince(sealer.markedEndMs(), anchor);
     return switch (limit) {
@@ -446,6 +474,7 @@ final class AgentFold {
   }
 
   void write(ByteWriter out) {
+    flush();
     log.write(out);
     windows.write(out);
     out.list(waitingMarkers.values(), Marker::write).varint(strayedSeq).bool(fault != null);

@@ -1,5 +1,8 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.rule.Track;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.Event;
@@ -11,16 +14,16 @@ import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
 
 /** Under a tolerance, gives the rules each stretch of one agent's path, from where it started. */
-record FlightPath(Mission mission, int agent, List<Folder> folders) {
+record FlightPath(Mission mission, int agent, long countsFromMs, Track[] tracks) {
   /**
    * What says where the agent was when it began to count. It has no fix if nothing does.
    *
    * @param early its last event before that, if any
    */
-  static Event opening(Mission mission, int agent, @Nullable Event early) {
+  static Event opening(Mission mission, int agent, @Nullable EventView early) {
     Fix start = mission.agents().get(agent).start();
     if (early != null && early.hasFix() && (start == null || early.type() == EventType.OFF)) {
-      return early;
+      return early.toEvent();
     }
     return start == null
         ? Event.position(mission.countsFromMs(agent), 0, 0)
@@ -28,32 +31,18 @@ record FlightPath(Mission mission, int agent, List<Folder> folders) {
   }
 
   /** Takes new events, with their neighbours in the log if those were folded earlier. */
-  void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
+  void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
     if (mission.tolerance().isNone()) {
       return;
     }
-    List<Event> path = new ArrayList<>(batch.events().size() + 2);
-    if (before != null) {
-      path.add(before);
+    if (before != null && counts(before)) {
+      give(before, run, after, false);
+    } else if (counts(run.first())) {
+      boolean opens = before != null || run.first().seq() == 1;
+      give(opens ? opening(mission, agent, before) : null, run, after, opens);
+    } else if (after != null && counts(after)) {
+      give(opening(mission, agent, run.last()), null, after, true);
     }
-    path.addAll(batch.events());
-    if (after != null) {
-      path.add(after);
-    }
-    int early = 0;
-    while (early < path.size() && !counts(path.get(early))) {
-      early++;
-    }
-    if (early == path.size()) {
-      return;
-    }
-    boolean opens = early > 0 || batch.firstSeq() == 1;
-    if (opens) {
-      Event opening = opening(mission, agent, early == 0 ? null : path.get(early - 1));
-      path.subList(0, early).clear();
-      path.addFirst(opening);
-    }
-    give(path, 0, opens);
   }
 
   /** The log is sealed with that event, or with none, and the next is not before that time. */
@@ -61,20 +50,26 @@ record FlightPath(Mission mission, int agent, List<Folder> folders) {
     if (mission.tolerance().isNone()) {
       return;
     }
-    if (last != null && counts(last)) {
-      give(List.of(last), untilMs, false);
-    } else {
-      give(List.of(opening(mission, agent, last)), untilMs, true);
+    for (Track track : tracks) {
+      if (last != null && counts(last)) {
+        track.movedOn(last, untilMs, false);
+      } else {
+        track.movedOn(opening(mission, agent, last), untilMs, true);
+      }
     }
   }
 
-  private void give(List<Event> path, long untilMs, boolean opens) {
-    for (Folder folder : folders) {
-      folder.moved(agent, path, untilMs, opens);
+  private void give(
+      @Nullable EventView before,
+      @Nullable DecodedRun run,
+      @Nullable EventView after,
+      boolean opens) {
+    for (Track track : tracks) {
+      track.moved(before, run, after, opens);
     }
   }
 
-  private boolean counts(Event event) {
-    return event.timeMs() >= mission.countsFromMs(agent);
+  private boolean counts(EventView event) {
+    return event.timeMs() >= countsFromMs;
   }
 }

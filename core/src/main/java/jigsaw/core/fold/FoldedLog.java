@@ -1,5 +1,8 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.MutableEvent;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.EventView;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -13,43 +16,48 @@ import org.jspecify.annotations.Nullable;
 final class FoldedLog {
   private final RangeSet numbers = new RangeSet();
 
-  /** The events next to a gap. */
-  private final NavigableMap<Long, Event> edges = new TreeMap<>();
+  /** The folded event with the highest number. */
+  private final MutableEvent tail = new MutableEvent();
 
-  private @Nullable Event tail;
+  /** The other events next to a gap. */
+  private final NavigableMap<Long, Event> edges = new TreeMap<>();
 
   RangeSet numbers() {
     return numbers;
   }
 
-  /** The folded event with the highest number. */
-  @Nullable Event tail() {
-    return tail;
+  @Nullable EventView tail() {
+    return tail.isEmpty() ? null : tail;
   }
 
-  /** The event, if it is folded and a neighbour of it is not. */
-  @Nullable Event edge(long seq) {
-    return tail != null && tail.seq() == seq ? tail : edges.isEmpty() ? null : edges.get(seq);
+  /** The event, if it is folded and a neighbour of it is not. The next {@link #add} may change it. */
+  @Nullable EventView edge(long seq) {
+    return seq >= tail.seq() ? (seq == tail.seq() ? tail() : null) : edges.get(seq);
   }
 
   /** Records events of which none is folded yet. */
-  void add(EventBatch batch) {
-    numbers.add(batch.firstSeq(), batch.lastSeq());
-    if (numbers.rangeCount() == 1 && numbers.first(0) == 1) {
-      edges.clear();
-    } else {
-      if (tail != null) {
-        edges.put(tail.seq(), tail);
+  void add(DecodedRun run) {
+    long firstSeq = run.first().seq();
+    long lastSeq = run.last().seq();
+    numbers.add(firstSeq, lastSeq);
+    if (firstSeq != tail.seq() + 1) {
+      if (!tail.isEmpty() && firstSeq > tail.seq()) {
+        edges.put(tail.seq(), tail.toEvent());
       }
-      edges.put(batch.firstSeq(), batch.first());
-      edges.put(batch.lastSeq(), batch.last());
+      edges.put(firstSeq, run.first().toEvent());
+      if (lastSeq < tail.seq()) {
+        edges.put(lastSeq, run.last().toEvent());
+      }
       edges
-          .subMap(batch.firstSeq() - 1, true, batch.lastSeq() + 1, true)
+          .subMap(firstSeq - 1, true, lastSeq + 1, true)
           .keySet()
-          .removeIf(seq -> numbers.containsAll(seq - 1, seq + 1));
+          .removeIf(seq -> numbers.containsAll(Math.max(1, seq - 1), seq + 1));
+      if (numbers.containsAll(1, tail.seq()) && lastSeq < tail.seq()) {
+        edges.clear();
+      }
     }
-    if (tail == null || batch.lastSeq() > tail.seq()) {
-      tail = batch.last();
+    if (lastSeq > tail.seq()) {
+      tail.set(run.last());
     }
   }
 
@@ -57,17 +65,17 @@ final class FoldedLog {
   void skipTo(Event last) {
     numbers.add(1, last.seq());
     edges.clear();
-    tail = last;
+    tail.set(last);
   }
 
   void write(ByteWriter out) {
     numbers.write(out);
-    StoredEvents.writeOptional(tail, out.list(edges.values(), StoredEvents::write));
+    StoredEvents.writeOptional(tail(), out.list(edges.values(), StoredEvents::write));
   }
 
   void restore(ByteReader in) {
     numbers.addAll(RangeSet.read(in));
     in.list(StoredEvents::read).forEach(edge -> edges.put(edge.seq(), edge));
-    tail = StoredEvents.readOptional(in);
+    StoredEvents.readOptional(in, tail);
   }
 }

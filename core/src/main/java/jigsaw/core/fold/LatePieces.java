@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.rule.Track;
+import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +33,7 @@ final class LatePieces {
 
   private final Rulebook rulebook;
   private final int agent;
-  private final List<Folder> folders;
+  private final Track[] tracks;
   private final SquadEvents stored;
   private final FoldSink sink;
   private final RangeSet uncountedSeconds = new RangeSet();
@@ -45,10 +47,10 @@ final class LatePieces {
   private record Notice(long fromSecond, long throughSecond, List<List<Integer>> places) {}
 
   LatePieces(
-      Rulebook rulebook, int agent, List<Folder> folders, SquadEvents stored, FoldSink sink) {
+      Rulebook rulebook, int agent, Track[] tracks, SquadEvents stored, FoldSink sink) {
     this.rulebook = rulebook;
     this.agent = agent;
-    this.folders = folders;
+    this.tracks = tracks;
     this.stored = stored;
     this.sink = sink;
   }
@@ -57,10 +59,10 @@ final class LatePieces {
     return !uncountedSeconds.isEmpty() || !suspects.isEmpty();
   }
 
-  /** Takes events that the folders have just been given. */
-  void noteFolded(EventBatch batch) {
-    for (int rule = 0; rule < folders.size(); rule++) {
-      folders.get(rule).addUncounted(batch, uncountedSeconds);
+  /** Takes events that the tracks are given. */
+  void noteFolded(DecodedRun run) {
+    for (Track track : tracks) {
+      track.addUncounted(run, uncountedSeconds);
     }
   }
 
@@ -68,10 +70,11 @@ final class LatePieces {
    * Takes an event that a Clear may have ruled out, and whose stay lasted at least until that time.
    */
   void noteRuledOut(Event event, long staysUntilMs) {
+    DecodedRun run = DecodedRun.of(agent, event);
     List<Fact> facts = new ArrayList<>();
     for (Rule rule : rulebook.rules()) {
       rule.newFolder(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
-          .fold(new EventBatch(agent, List.of(event)), null, null);
+          .newTrack(agent).fold(run, null, null);
     }
     List<List<Integer>> places =
         facts.stream().map(fact -> List.of(fact.rule(), fact.place())).distinct().toList();
@@ -95,7 +98,7 @@ final class LatePieces {
     long throughMs = Math.max(fromMs, rule.countsPresence() ? staysUntilMs : 0);
     sink.doubt(new Doubt(rule.index(), agent, event.seq(), Doubt.RULED_OUT, fromMs, throughMs, at));
     RangeSet dropped = new RangeSet();
-    folders.get(rule.index()).addUncounted(new EventBatch(agent, List.of(event)), dropped);
+    tracks[rule.index()].addUncounted(DecodedRun.of(agent, event), dropped);
     if (!dropped.isEmpty()) {
       suspects.add(
           new Doubt(rule.index(), agent, event.seq(), Missing.Cause.EXPIRED, fromMs, fromMs, at));

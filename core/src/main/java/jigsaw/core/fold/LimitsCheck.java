@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -31,7 +33,7 @@ final class LimitsCheck {
   private final SpeedCheck speed;
 
   // Copied out of the career, which most events then need not read.
-  private final AgentSpec latest;
+  private final Limits latest;
   private final long amendedMs;
   private final long leavesMs;
   private long latestMs;
@@ -42,9 +44,17 @@ final class LimitsCheck {
   private long emitFirstSeq;
   private long emitted;
 
+  /** What is checked of a roster row. Agents share the names of kinds, which so stay in cache. */
+  private record Limits(List<String> kinds, double sensorRangeM, long maxEmit, int area) {
+    static Limits of(AgentSpec spec) {
+      List<String> kinds = List.copyOf(spec.kinds().stream().map(String::intern).toList());
+      return new Limits(kinds, spec.sensorRangeM(), spec.maxEmit(), spec.area());
+    }
+  }
+
   /** Hears each breach, with the event that completed it. */
   interface Listener {
-    void breached(Breach breach, Event event);
+    void breached(Breach breach, EventView event);
   }
 
   LimitsCheck(Rulebook rulebook, int agent, Listener listener) {
@@ -52,33 +62,34 @@ final class LimitsCheck {
     this.mission = rulebook.mission();
     this.agent = agent;
     this.career = mission.career(agent);
-    this.latest = career.latest();
+    this.latest = Limits.of(career.latest());
     this.amendedMs = career.amendedMs();
     this.leavesMs = career.service().leavesMs();
     this.listener = listener;
     this.speed = new SpeedCheck(career, mission.positionErrorM());
   }
 
+
   /** Checks the next event of the log. */
-  void accept(Event event) {
+  void accept(EventView event) {
     check(event, true);
     if (event.timeMs() >= latestMs) {
       latestMs = event.timeMs();
       latestSeq = event.seq();
     }
     if (event.type() == EventType.EMIT) {
-      countEmission(event);
+      countEmission(event, limitsAt(event));
     } else if (event.type() == EventType.OFF && event.value() > event.timeMs()) {
       offUntilMs = event.value();
       offSeq = event.seq();
       if (event.hasFix()) {
-        speed.check(event.stamped(event.seq(), offUntilMs), true);
+        speed.check(event.toEvent().stamped(event.seq(), offUntilMs), true);
       }
     }
   }
 
   /** Checks an event from beyond a gap against the log before the gap. */
-  void inspect(Event event) {
+  void inspect(EventView event) {
     check(event, false);
     if (event.type() == EventType.EMIT && event.value() > limitsAt(event).maxEmit()) {
       report(Limit.MAX_EMIT, event, 0);
@@ -86,7 +97,7 @@ final class LimitsCheck {
   }
 
   /** Takes the next event if it is dated before the agent counts. Only its promise binds it. */
-  void acceptEarly(Event event) {
+  void acceptEarly(EventView event) {
     checkClock(event);
     if (latestSeq == 0) {
       offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
@@ -94,14 +105,14 @@ final class LimitsCheck {
     }
   }
 
-  private void checkClock(Event event) {
+  private void checkClock(EventView event) {
     if (event.timeMs() < latestMs) {
       report(Limit.CLOCK, event, latestSeq);
     }
   }
 
-  private void check(Event event, boolean next) {
-    AgentSpec spec = limitsAt(event);
+  private void check(EventView event, boolean next) {
+    Limits spec = limitsAt(event);
     if (event.timeMs() >= leavesMs) {
       report(Limit.RETIRED, event, 0);
     }
@@ -126,19 +137,18 @@ final class LimitsCheck {
     }
   }
 
-  private AgentSpec limitsAt(Event event) {
-    return event.timeMs() >= amendedMs ? latest : career.at(event.timeMs());
+  private Limits limitsAt(EventView event) {
+    return event.timeMs() >= amendedMs ? latest : Limits.of(career.at(event.timeMs()));
   }
 
-  private void checkCollect(Event event, AgentSpec spec) {
+  private void checkCollect(EventView event, Limits spec) {
     if (!Unicode.contains(spec.kinds(), event.label())) {
       report(Limit.KIND, event, 0);
     }
     for (Rule rule : rulebook.rules()) {
       for (int site : rule.placeNamedBy(event)) {
         if (event.hasFix()) {
-          if (rule.places().shape(site).distanceM(event.latE7(), event.lonE7())
-              > spec.sensorRangeM()) {
+          if (!rule.places().isInRange(site, event, spec.sensorRangeM())) {
             report(Limit.SENSOR_RANGE, event, 0);
           }
         } else {
@@ -148,7 +158,7 @@ final class LimitsCheck {
     }
   }
 
-  private void checkWithinReach(Event event, Rule rule, int site) {
+  private void checkWithinReach(EventView event, Rule rule, int site) {
     Reach reach = rulebook.reach();
     if (reach.earliestMs(career.at(event.timeMs()), null, rule, site, event.timeMs())
         == Reach.NEVER) {
@@ -165,7 +175,7 @@ final class LimitsCheck {
     }
   }
 
-  private void countEmission(Event event) {
+  private void countEmission(EventView event, Limits spec) {
     long window = mission.windowOf(event.timeMs());
     if (window < emitWindow) {
       // Its clock ran backwards, which is a breach already; the amount is not this window's.
@@ -177,14 +187,14 @@ final class LimitsCheck {
       emitted = 0;
     }
     emitted = Amounts.plus(emitted, event.value());
-    if (emitted > limitsAt(event).maxEmit()) {
+    if (emitted > spec.maxEmit()) {
       List<EventRange> emits = List.of(new EventRange(agent, emitFirstSeq, event.seq()));
       listener.breached(new Breach(agent, emitWindow, Limit.MAX_EMIT, emits), event);
     }
   }
 
   /** {@code otherSeq} is an earlier event that the proof needs, or 0. */
-  private void report(Limit limit, Event event, long otherSeq) {
+  private void report(Limit limit, EventView event, long otherSeq) {
     List<EventRange> events = new ArrayList<>();
     events.add(new EventRange(agent, event.seq(), event.seq()));
     if (otherSeq > 0) {

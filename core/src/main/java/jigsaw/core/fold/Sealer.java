@@ -1,5 +1,8 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.MutableEvent;
+import jigsaw.core.log.DecodedRun;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -23,12 +26,12 @@ final class Sealer {
   private final Mission mission;
   private final int agent;
   private final Whereabouts whereabouts;
+  private final MutableEvent latest = new MutableEvent();
 
   /** The sealed boundary, then those of later windows that have ended. */
   private final Deque<Boundary> boundaries = new ArrayDeque<>(2);
 
   private DigestChain chain;
-  private @Nullable Event latest;
   private long hashedSeq;
   private long markedEndMs;
 
@@ -50,7 +53,7 @@ final class Sealer {
   }
 
   long nextSeq() {
-    return latest == null ? 1 : latest.seq() + 1;
+    return latest.seq() + 1;
   }
 
   long markedEndMs() {
@@ -77,27 +80,26 @@ final class Sealer {
     return true;
   }
 
-  /** Takes the next event, before {@link Whereabouts} does. */
-  void accept(Event event) {
-    if (!chain.continues(event)) {
+  /** Takes the next events, before {@link Whereabouts} does. */
+  void accept(DecodedRun run) {
+    if (!chain.continues(run.first())) {
       closeSegment();
     }
-    chain.add(event);
-    latest = event;
-    hashedSeq = event.seq();
+    chain.add(run);
+    hashedSeq = latest.set(run.last()).seq();
   }
 
   /** Takes a marker for an unsealed window, all of whose events have been accepted. */
   Outcome seal(Marker marker) {
     long endMs = mission.endOf(marker.window());
-    if (latest != null
+    if (!latest.isEmpty()
         && latest.seq() == marker.lastSeq()
         && latest.timeMs() < endMs
         && Arrays.equals(chain.peek(), marker.digest())) {
       closeSegment();
     }
     Boundary match = null;
-    long nextMs = latest != null && latest.seq() > marker.lastSeq() ? latest.timeMs() : endMs;
+    long nextMs = !latest.isEmpty() && latest.seq() > marker.lastSeq() ? latest.timeMs() : endMs;
     for (Boundary boundary : boundaries) {
       if (boundary.seq() > marker.lastSeq()) {
         nextMs = boundary.timeMs();
@@ -125,27 +127,28 @@ final class Sealer {
    * Goes on from the base as if its marker had just sealed, after {@link Whereabouts} has done so.
    */
   void skipTo(Base base) {
-    latest = base.landmarks().isEmpty() ? null : base.landmarks().getLast();
+    Event last = base.landmarks().isEmpty() ? null : base.landmarks().getLast();
+    latest.set(last == null ? EventCodec.ORIGIN : last);
     chain = new DigestChain(mission.windowMs(), base.marker().digest());
     hashedSeq = base.lastSeq();
     markedEndMs = mission.endOf(base.marker().window());
     boundaries.clear();
-    boundaries.add(new Boundary(latest, base.marker().digest(), whereabouts.anchor()));
+    boundaries.add(new Boundary(last, base.marker().digest(), whereabouts.anchor()));
   }
 
   private void closeSegment() {
-    if (latest != null && boundaries.getLast().seq() < latest.seq()) {
+    if (!latest.isEmpty() && boundaries.getLast().seq() < latest.seq()) {
       long unsealedWindows = mission.windowOf(latest.timeMs()) - mission.windowOf(markedEndMs) + 1;
       if (boundaries.size() >= SPARE_BOUNDARIES + Math.max(0, unsealedWindows)) {
         // A marker that ends there then seals nothing, and a later one still can.
         boundaries.removeLast();
       }
-      boundaries.add(new Boundary(latest, chain.close(), whereabouts.anchor()));
+      boundaries.add(new Boundary(latest.toEvent(), chain.close(), whereabouts.anchor()));
     }
   }
 
   void write(ByteWriter out) {
-    StoredEvents.writeOptional(latest, out.varint(markedEndMs).list(boundaries, Boundary::write));
+    StoredEvents.writeOptional(latest.isEmpty() ? null : latest, out.varint(markedEndMs).list(boundaries, Boundary::write));
   }
 
   void restore(ByteReader in) {
@@ -155,7 +158,7 @@ final class Sealer {
     if (boundaries.isEmpty()) {
       throw new MalformedException("agent " + agent + " has no sealed boundary");
     }
-    latest = StoredEvents.readOptional(in);
+    StoredEvents.readOptional(in, latest);
     chain = new DigestChain(mission.windowMs(), boundaries.getLast().digest());
     hashedSeq = boundaries.getLast().seq();
   }

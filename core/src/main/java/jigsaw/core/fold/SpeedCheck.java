@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,7 +86,7 @@ final class SpeedCheck {
    * The number of an earlier fix that is too far from this one, which is 0 for the roster's, or
    * {@link #NONE_TOO_FAR}. With {@code keep}, it joins them.
    */
-  long check(Event fix, boolean keep) {
+  long check(EventView fix, boolean keep) {
     double distanceM = Geo.distanceM(pivotLatE7, pivotLonE7, fix.latE7(), fix.lonE7());
     double legalM = speedMpms * (double) (fix.timeMs() - pivotMs);
     if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM
@@ -100,7 +101,7 @@ final class SpeedCheck {
     return NONE_TOO_FAR;
   }
 
-  private long latestTooFarFrom(Event fix) {
+  private long latestTooFarFrom(EventView fix) {
     for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
       if (excessM(at, fix) > errorM) {
         return fixes[at + SEQ];
@@ -109,7 +110,7 @@ final class SpeedCheck {
     return NONE_TOO_FAR;
   }
 
-  private long pivotOn(Event fix) {
+  private long pivotOn(EventView fix) {
     long tooFar = NONE_TOO_FAR;
     double mostM = fix.timeMs() < amendedMs ? Double.POSITIVE_INFINITY : 0;
     int kept = 0;
@@ -141,11 +142,11 @@ final class SpeedCheck {
     return tooFar;
   }
 
-  private double excessM(int at, Event fix) {
+  private double excessM(int at, EventView fix) {
     return Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7()) - legalM(at, fix);
   }
 
-  private double legalM(int at, Event fix) {
+  private double legalM(int at, EventView fix) {
     long fromMs = fixes[at + TIME];
     double topMpms =
         fromMs >= amendedMs
@@ -159,7 +160,7 @@ final class SpeedCheck {
    * went that way. What is missed is then over its limit by under 0.5% of the distance, and reach
    * is rounded outwards by more.
    */
-  private void keepOutermost(Event fix) {
+  private void keepOutermost(EventView fix) {
     double[] mostM = new double[BEARINGS + 1];
     int[] outermost = new int[BEARINGS + 1];
     Arrays.fill(mostM, Double.NEGATIVE_INFINITY);
@@ -206,7 +207,7 @@ final class SpeedCheck {
     return to + FIELDS;
   }
 
-  private void add(Event fix) {
+  private void add(EventView fix) {
     if (end == fixes.length) {
       fixes = Arrays.copyOf(fixes, 2 * end);
     }

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.EventView;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -85,12 +86,14 @@ public final class SquadFold {
 
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
   public void fold(int agent, byte[] bytes, int offset, int length) {
-    fold(EventBatch.read(agent, new ByteReader(bytes, offset, length)));
+    current(agent).fold(bytes, offset, length);
+    noteChange(rulebook.roster().slotOf(agent));
   }
 
   public void fold(EventBatch batch) {
-    current(batch.agent()).fold(batch);
-    noteChange(rulebook.roster().slotOf(batch.agent()));
+    ByteWriter out = new ByteWriter();
+    batch.write(out);
+    fold(batch.agent(), out.array(), 0, out.size());
   }
 
   /**
@@ -118,8 +121,7 @@ public final class SquadFold {
   private void foldDeferredIn(int slot) {
     EventBatch batch = deferred.take(slot);
     if (batch != null) {
-      agents.get(slot).fold(batch);
-      noteChange(slot);
+      fold(batch);
     }
   }
 
@@ -149,8 +151,8 @@ public final class SquadFold {
 
   /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */
   public boolean isNews(EventBatch batch) {
-    Event before = current(batch.agent()).log().edge(batch.firstSeq() - 1);
-    return folders.stream().anyMatch(folder -> folder.isNews(batch, before));
+    EventView before = current(batch.agent()).log().edge(batch.firstSeq() - 1);
+    return folders.stream().anyMatch(folder -> folder.isNews(batch, before == null ? null : before.toEvent()));
   }
 
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
@@ -326,14 +328,14 @@ public final class SquadFold {
     if (agent.isBehind()) {
       behind.set(slot);
     }
-    Event latest = agent.log().tail();
+    EventView latest = agent.log().tail();
     if (latest != null) {
       deferred.followFrom(slot, latest.seq());
       notePosition(slot, latest);
     }
   }
 
-  private void notePosition(int slot, Event latest) {
+  private void notePosition(int slot, EventView latest) {
     positions[2 * slot] = latest.latE7();
     positions[2 * slot + 1] = latest.lonE7();
   }

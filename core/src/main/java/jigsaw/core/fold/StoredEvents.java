@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.MutableEvent;
+import jigsaw.core.log.EventView;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
@@ -10,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 final class StoredEvents {
   private StoredEvents() {}
 
-  static void write(Event event, ByteWriter out) {
-    EventCodec.write(event, EventCodec.ORIGIN, out.varint(event.seq()));
+  static void write(EventView event, ByteWriter out) {
+    EventCodec.write(event.toEvent(), EventCodec.ORIGIN, out.varint(event.seq()));
   }
 
   static Event read(ByteReader in) {
     return EventCodec.read(in.varint(), EventCodec.ORIGIN, in);
   }
 
-  static void writeOptional(@Nullable Event event, ByteWriter out) {
+  static void writeOptional(@Nullable EventView event, ByteWriter out) {
     out.bool(event != null);
     if (event != null) {
       write(event, out);
@@ -27,5 +29,12 @@ final class StoredEvents {
 
   static @Nullable Event readOptional(ByteReader in) {
     return in.bool() ? read(in) : null;
+  }
+
+  /** Leaves {@code into} as it is if there is none. */
+  static void readOptional(ByteReader in, MutableEvent into) {
+    if (in.bool()) {
+      into.set(read(in));
+    }
   }
 }

@@ -1,5 +1,8 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.MutableEvent;
+import jigsaw.core.log.DecodedRun;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -27,7 +30,7 @@ final class Whereabouts {
   private final FoldSink sink;
   private final long countsFromMs;
   private @Nullable DoubtLimit limit;
-  private @Nullable Event lastFix;
+  private final MutableEvent lastFix = new MutableEvent();
 
   /** The event since which the position has been unknown, or null while it is known. */
   private @Nullable Event unplacedSince;
@@ -46,7 +49,7 @@ final class Whereabouts {
 
   /** Where the agent's reach grows from. Its limits do not bind it to a fix that does not count. */
   @Nullable Fix anchor() {
-    return lastFix == null || lastFix.timeMs() < countsFromMs
+    return lastFix.isEmpty() || lastFix.timeMs() < countsFromMs
         ? rulebook.mission().agents().get(agent).start()
         : fixOf(lastFix);
   }
@@ -54,7 +57,7 @@ final class Whereabouts {
   /** Where a doubt spreads from. If an early fix and the roster disagree, it could be anywhere. */
   private @Nullable Fix lastKnown() {
     Fix anchor = anchor();
-    if (lastFix == null || lastFix.timeMs() >= countsFromMs) {
+    if (lastFix.isEmpty() || lastFix.timeMs() >= countsFromMs) {
       return anchor;
     }
     Fix early = fixOf(lastFix);
@@ -72,7 +75,7 @@ final class Whereabouts {
         : null;
   }
 
-  private static Fix fixOf(Event event) {
+  private static Fix fixOf(EventView event) {
     long offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
     return new Fix(Math.max(event.timeMs(), offUntilMs), event.latE7(), event.lonE7());
   }
@@ -82,10 +85,18 @@ final class Whereabouts {
     return overlongBlinds.tailMap(timeMs, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
-  void accept(Event event) {
+  /** Only the first of a run can end a doubt or raise one. */
+  void accept(DecodedRun run) {
+    accept(run.first());
+    if (run.size() > 1) {
+      lastFix.set(run.last());
+    }
+  }
+
+  void accept(EventView event) {
     boolean blind = event.type() == EventType.BLIND;
     // A log that is read from the middle has gaps that were no silence.
-    if (event.seq() == (lastFix == null ? 1 : lastFix.seq() + 1)) {
+    if (event.seq() == lastFix.seq() + 1) {
       reportSilenceUntil(event.timeMs(), event.hasFix());
     }
     if (event.hasFix()) {
@@ -97,7 +108,7 @@ final class Whereabouts {
         blindUntilMs = 0;
         unplacedSince = null;
       }
-      lastFix = event;
+      lastFix.set(event);
       if (!blind) {
         return;
       }
@@ -116,15 +127,15 @@ final class Whereabouts {
     }
   }
 
-  private boolean isHidden(Rule rule, Event blind) {
+  private boolean isHidden(Rule rule, EventView blind) {
     return rule.isHiddenBy(
-        Concerns.of(blind), rulebook.mission().career(agent).loosestSince(blind.timeMs()));
+        new Concerns(blind.label()), rulebook.mission().career(agent).loosestSince(blind.timeMs()));
   }
 
-  private void losePosition(Event event) {
+  private void losePosition(EventView event) {
     blindUntilMs = Math.max(blindUntilMs, event.type() == EventType.BLIND ? event.value() : 0);
     if (unplacedSince == null) {
-      unplacedSince = event;
+      unplacedSince = event.toEvent();
     } else if (event.timeMs() % rulebook.mission().windowMs() == 0
         || event.timeMs() == countsFromMs) {
       // A fix in this same instant would end the doubt just short of this event's window.
@@ -150,10 +161,7 @@ final class Whereabouts {
     if (mission.tolerance().isNone() || unplacedSince != null) {
       return;
     }
-    Event last =
-        lastFix != null && lastFix.timeMs() >= countsFromMs
-            ? lastFix
-            : FlightPath.opening(mission, agent, lastFix);
+    EventView last = isCounted() ? lastFix : FlightPath.opening(mission, agent, lastFix);
     long fromMs = mission.silentFromMs(last.timeMs(), untilMs);
     if (!last.hasFix()) {
       // It could be anywhere, unless a prompt first fix in the same window says where it came from.
@@ -164,7 +172,7 @@ final class Whereabouts {
       fromMs = prompt ? Mission.NO_END : countsFromMs;
     }
     if (fromMs < untilMs && last.type() != EventType.OFF) {
-      Event since = last.stamped(Math.max(1, last.seq()), fromMs);
+      Event since = last.toEvent().stamped(Math.max(1, last.seq()), fromMs);
       for (Rule rule : rulebook.rules()) {
         if (rule.countsPresence()) {
           doubt(rule, since, Missing.Cause.NO_FIX, untilMs);
@@ -173,7 +181,7 @@ final class Whereabouts {
     }
   }
 
-  private void doubt(Rule rule, Event since, Missing.Cause cause, long untilMs) {
+  private void doubt(Rule rule, EventView since, Missing.Cause cause, long untilMs) {
     long fromMs = Math.max(since.timeMs(), countsFromMs);
     long throughMs = Math.max(since.timeMs(), untilMs - 1);
     if (throughMs < fromMs) {
@@ -190,7 +198,11 @@ final class Whereabouts {
 
   /** The last fix that counts. */
   @Nullable Event lastCountedFix() {
-    return lastFix != null && lastFix.timeMs() >= countsFromMs ? lastFix : null;
+    return isCounted() ? lastFix.toEvent() : null;
+  }
+
+  private boolean isCounted() {
+    return !lastFix.isEmpty() && lastFix.timeMs() >= countsFromMs;
   }
 
   private DoubtLimit limit() {
@@ -201,7 +213,7 @@ final class Whereabouts {
   }
 
   void write(ByteWriter out) {
-    StoredEvents.writeOptional(lastFix, out);
+    StoredEvents.writeOptional(lastFix.isEmpty() ? null : lastFix, out);
     StoredEvents.writeOptional(unplacedSince, out);
     out.varint(blindUntilMs)
         .list(
@@ -210,7 +222,7 @@ final class Whereabouts {
   }
 
   void restore(ByteReader in) {
-    lastFix = StoredEvents.readOptional(in);
+    StoredEvents.readOptional(in, lastFix);
     unplacedSince = StoredEvents.readOptional(in);
     blindUntilMs = in.varint();
     for (int left = in.count(); left > 0; left--) {

@@ -24,6 +24,11 @@ public record Box(double south, double north, double west, double east) {
         Math.min(west, other.west), Math.max(east, other.east));
   }
 
+  /** For boxes that do not pass the antimeridian. */
+  boolean contains(Box other) {
+    return south <= other.south && other.north <= north && west <= other.west && other.east <= east;
+  }
+
   public boolean intersects(Box other) {
     return south <= other.north
         && other.south <= north

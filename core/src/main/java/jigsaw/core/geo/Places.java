@@ -1,5 +1,10 @@
 package jigsaw.core.geo;
 
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import org.locationtech.jts.geom.Coordinate;
+import org.agrona.collections.IntArrayList;
+import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +21,18 @@ public final class Places {
   public static final int[] NONE = {};
 
   private static final int BOXED = 5;
+  private static final int SUMMARY = 7;
 
   private final Shape[] shapes;
   private final int[][] alone;
   private final long[] endsMs;
+
+  /** The times at which places end, ascending, between the least time and the greatest. */
+  private final long[] changesMs;
+
+  /** By place: its box, one of its points, and 1 if it fills its box. Most look-ups end here. */
+  private final double[] summaries;
+
   private final Map<String, int[]> byName = new HashMap<>();
   private final Box bounds;
   private final int side;
@@ -39,6 +52,12 @@ public final class Places {
     Arrays.fill(grid, NONE);
     alone = new int[shapes.length][];
     endsMs = specs.stream().mapToLong(spec -> spec.span().toMs()).toArray();
+    changesMs =
+        LongStream.concat(Arrays.stream(endsMs), LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE))
+            .distinct()
+            .sorted()
+            .toArray();
+    summaries = Arrays.stream(shapes).flatMapToDouble(Places::summary).toArray();
     for (int place = 0; place < shapes.length; place++) {
       alone[place] = new int[] {place};
       String name = specs.get(place).name();
@@ -52,12 +71,51 @@ public final class Places {
     }
   }
 
+  private static DoubleStream summary(Shape shape) {
+    Box box = shape.box();
+    Coordinate corner = shape.corner();
+    int fills = shape.fillsBox() ? 1 : 0;
+    return DoubleStream.of(
+        box.south(), box.north(), box.west(), box.east(), corner.y, corner.x, fills);
+  }
+
   public int count() {
     return shapes.length;
   }
 
   public Shape shape(int place) {
     return shapes[place];
+  }
+
+  Box bounds(int place) {
+    int at = SUMMARY * place;
+    return new Box(summaries[at], summaries[at + 1], summaries[at + 2], summaries[at + 3]);
+  }
+
+  boolean fillsBounds(int place) {
+    return summaries[SUMMARY * place + 6] != 0;
+  }
+
+  /** Since when the same places have ended as at that time. */
+  long lastEndBy(long timeMs) {
+    return changesMs[changesBy(timeMs) - 1];
+  }
+
+  long firstEndAfter(long timeMs) {
+    return changesMs[changesBy(timeMs)];
+  }
+
+  private int changesBy(long timeMs) {
+    return Math.abs(Arrays.binarySearch(changesMs, timeMs) + 1);
+  }
+
+  /** Whether the place is at most so far from the event's fix. */
+  public boolean isInRange(int place, EventView event, double rangeM) {
+    int at = SUMMARY * place;
+    double cornerM =
+        Geo.distanceM(event.latE7(), event.lonE7(), summaries[at + 4], summaries[at + 5]);
+    return 1.0001 * cornerM < rangeM
+        || shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM;
   }
 
   /** The places that have ever had this name, oldest first. */
@@ -67,7 +125,7 @@ public final class Places {
   }
 
   /** The places that hold the event's position, ascending; none if it had no fix. */
-  public int[] holding(Event event) {
+  public int[] holding(EventView event) {
     if (!event.hasFix()) {
       return NONE;
     }
@@ -83,7 +141,7 @@ public final class Places {
           && lat <= square[at + 2]
           && lon >= square[at + 3]
           && lon <= square[at + 4]
-          && shapes[square[at]].contains(lat, lon)
+          && (fillsBounds(square[at]) || shapes[square[at]].contains(lat, lon))
           && event.timeMs() < endsMs[square[at]]) {
         found = with(found, square[at]);
       }
@@ -92,7 +150,7 @@ public final class Places {
   }
 
   /** The places within range of the event's position, ascending; none if it had no fix. */
-  public int[] near(Event event, double rangeM) {
+  public int[] near(EventView event, double rangeM) {
     if (!event.hasFix()) {
       return NONE;
     }
@@ -100,29 +158,33 @@ public final class Places {
   }
 
   /** Those of them that do not hold it. */
-  public int[] beside(Event event, double rangeM) {
+  public int[] beside(EventView event, double rangeM) {
     return event.hasFix() ? within(event, rangeM, false) : NONE;
   }
 
-  private int[] within(Event event, double rangeM, boolean orInside) {
-    int[] found = NONE;
-    for (int place : touching(Box.around(event.latE7(), event.lonE7(), rangeM), event.timeMs())) {
+  private int[] within(EventView event, double rangeM, boolean orInside) {
+    int[] touched = touching(Box.around(event.latE7(), event.lonE7(), rangeM), event.timeMs());
+    int count = 0;
+    for (int place : touched) {
       if ((orInside || !shapes[place].contains(event.latE7(), event.lonE7()))
-          && shapes[place].distanceM(event.latE7(), event.lonE7()) <= rangeM) {
-        found = with(found, place);
+          && isInRange(place, event, rangeM)) {
+        touched[count++] = place;
       }
     }
-    return found;
+    return count == touched.length ? touched : count == 0 ? NONE : Arrays.copyOf(touched, count);
   }
 
   /** The places whose bounds meet the box and that have not ended by that time, ascending. */
   public int[] touching(Box box, long timeMs) {
     boolean wraps = Math.max(-box.west(), box.east()) >= Geo.FULL_TURN / 2;
+    int firstRow = row(box.south());
     int lastRow = row(box.north());
+    int firstColumn = wraps ? 0 : column(box.west());
     int lastColumn = wraps ? side - 1 : column(box.east());
     int[] found = NONE;
-    for (int row = row(box.south()); row <= lastRow; row++) {
-      for (int column = wraps ? 0 : column(box.west()); column <= lastColumn; column++) {
+    int count = 0;
+    for (int row = firstRow; row <= lastRow; row++) {
+      for (int column = firstColumn; column <= lastColumn; column++) {
         int[] square = grid[row * side + column];
         for (int at = 0; at < square.length; at += BOXED) {
           int place = square[at];
@@ -130,15 +192,23 @@ public final class Places {
               && box.south() <= square[at + 2]
               && (wraps || (box.east() >= square[at + 3] && box.west() <= square[at + 4]))
               && timeMs < endsMs[place]
-              && Arrays.binarySearch(found, place) < 0
+              && isFirstSquare(place, row, column, firstRow, firstColumn)
               && (!wraps || box.intersects(shapes[place].box()))) {
-            found = with(found, place);
-            Arrays.sort(found);
+            found = count < found.length ? found : Arrays.copyOf(found, 2 * count + 1);
+            found[count++] = place;
           }
         }
       }
     }
-    return found;
+    Arrays.sort(found, 0, count);
+    return count == found.length ? found : Arrays.copyOf(found, count);
+  }
+
+  /** A place can lie in many of the squares searched, and is taken from one. */
+  private boolean isFirstSquare(int place, int row, int column, int firstRow, int firstColumn) {
+    Box box = bounds(place);
+    return (row == firstRow || row == row(box.south()))
+        && (column == firstColumn || column == column(box.west()));
   }
 
   private static int[] withBoxed(int[] square, int place, Box box) {
@@ -152,7 +222,7 @@ public final class Places {
     return longer;
   }
 
-  private int[] with(int[] places, int place) {
+  int[] with(int[] places, int place) {
     if (places.length == 0) {
       return alone[place];
     }

@@ -45,15 +45,26 @@ public final class Shape {
     return box;
   }
 
+  boolean fillsBox() {
+    return raster == null;
+  }
+
+  /** One of its points. */
+  Coordinate corner() {
+    return geometry.getCoordinate();
+  }
+
   public boolean contains(int latE7, int lonE7) {
     return covers(latE7, lonE7) || (Math.abs(lonE7) == Geo.FULL_TURN / 2 && covers(latE7, -lonE7));
   }
 
   /** The distance to the nearest point; 0 inside. */
   public double distanceM(int latE7, int lonE7) {
-    if (contains(latE7, lonE7)) {
-      return 0;
-    }
+    return contains(latE7, lonE7) ? 0 : edgeDistanceM(latE7, lonE7);
+  }
+
+  /** The distance to the nearest point of its outlines, from inside too. */
+  double edgeDistanceM(int latE7, int lonE7) {
     double nearestM = Double.MAX_VALUE;
     for (Edges outline : edges) {
       nearestM = outline.nearestM(latE7, lonE7, nearestM);

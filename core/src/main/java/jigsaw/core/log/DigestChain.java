@@ -11,13 +11,15 @@ import jigsaw.core.bytes.Sha256;
  */
 public final class DigestChain {
   public static final int BYTES = 32;
-  private static final int FLUSH_BYTES = 192;
+  /** Reaching the state of a hash costs more than hashing a frame, so bytes wait for it. */
+  private static final int FLUSH_BYTES = 768;
+
 
   private final long windowMs;
+  private final MutableEvent previous = new MutableEvent();
+  private final ByteWriter unhashed = new ByteWriter(FLUSH_BYTES + 256);
   private final MessageDigest sha256 = Sha256.newDigest();
-  private final ByteWriter unhashed = new ByteWriter(FLUSH_BYTES + 64);
   private byte[] closed;
-  private Event previous = EventCodec.ORIGIN;
   private boolean open;
   private long segmentStartMs;
 
@@ -33,19 +35,21 @@ public final class DigestChain {
   }
 
   /** Whether the event would extend the open segment rather than start one. */
-  public boolean continues(Event event) {
+  public boolean continues(EventView event) {
     return open && event.timeMs() >= segmentStartMs && event.timeMs() - segmentStartMs < windowMs;
   }
 
   public void add(Event event) {
-    if (!continues(event)) {
-      unhashed.raw(close());
-      previous = EventCodec.ORIGIN;
-      segmentStartMs = event.timeMs() - event.timeMs() % windowMs;
-      open = true;
-    }
+    openFor(event);
     EventCodec.write(event, previous, unhashed);
     added(event);
+  }
+
+  /** Takes a run that lies within one window. */
+  public void add(DecodedRun run) {
+    openFor(run.first());
+    run.write(previous, unhashed);
+    added(run.last());
   }
 
   /** The same for an event that is also at hand as bytes, relative to the one added before it. */
@@ -58,8 +62,17 @@ public final class DigestChain {
     }
   }
 
-  private void added(Event event) {
-    previous = event;
+  private void openFor(EventView event) {
+    if (!continues(event)) {
+      unhashed.raw(close());
+      previous.set(EventCodec.ORIGIN);
+      segmentStartMs = event.timeMs() - event.timeMs() % windowMs;
+      open = true;
+    }
+  }
+
+  private void added(EventView event) {
+    previous.set(event);
     if (unhashed.size() >= FLUSH_BYTES) {
       flush();
     }

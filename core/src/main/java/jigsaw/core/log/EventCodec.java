@@ -10,25 +10,29 @@ public final class EventCodec {
   public static final Event ORIGIN = Event.position(0, 0, 0);
 
   private static final EventType[] TYPES = EventType.values();
-  private static final int TYPE_MASK = 7;
+  static final int TYPE_MASK = 7;
   static final int HAS_VALUE = 8;
   static final int HAS_TEXT = 16;
 
   private EventCodec() {}
 
-  public static void write(Event event, Event previous, ByteWriter out) {
+  public static void write(Event event, EventView previous, ByteWriter out) {
     boolean hasText =
         !(event.label().isEmpty() && event.site().isEmpty() && event.extra().isEmpty());
-    out.u8(event.type().ordinal() | (event.value() != 0 ? HAS_VALUE : 0) | (hasText ? HAS_TEXT : 0))
-        .signed(event.timeMs() - previous.timeMs())
-        .signed((long) event.latE7() - previous.latE7())
-        .signed((long) event.lonE7() - previous.lonE7());
+    out.u8(event.type().ordinal() | (event.value() != 0 ? HAS_VALUE : 0) | (hasText ? HAS_TEXT : 0));
+    writeStep(event, previous, out);
     if (event.value() != 0) {
       out.varint(event.value());
     }
     if (hasText) {
       out.text(event.label()).text(event.site()).text(event.extra());
     }
+  }
+
+  static void writeStep(EventView event, EventView previous, ByteWriter out) {
+    out.signed(event.timeMs() - previous.timeMs())
+        .signed((long) event.latE7() - previous.latE7())
+        .signed((long) event.lonE7() - previous.lonE7());
   }
 
   /**

@@ -29,6 +29,7 @@ public final class EventReader {
   private int lonE7;
   private long value;
   private int start;
+  private int valueStart;
   private int textStart;
   private boolean shortestNumbers;
 
@@ -74,6 +75,7 @@ public final class EventReader {
     long later = from.signed();
     long north = from.signed();
     long east = from.signed();
+    valueStart = from.position();
     long lat = latE7 + north;
     long lon = lonE7 + east;
     timeMs += later;
@@ -160,6 +162,42 @@ public final class EventReader {
 
   public long value() {
     return value;
+  }
+
+  /** As {@link EventView#isRoutine}. */
+  boolean isRoutine() {
+    return (latE7 | lonE7) != 0 && count(EventType.BLIND) + count(EventType.OFF) == 0;
+  }
+
+  /** 1 if it has that type, and otherwise 0. */
+  int count(EventType type) {
+    return (((head & EventCodec.TYPE_MASK) ^ type.ordinal()) - 1) >>> 31;
+  }
+
+  /** Its label for 0, and its site for 1. */
+  String text(int index) {
+    if ((head & EventCodec.HAS_TEXT) == 0) {
+      return "";
+    }
+    ByteReader texts = new ByteReader(bytes, textStart, position() - textStart);
+    for (int skipped = 0; skipped < index; skipped++) {
+      texts.skipBlob();
+    }
+    int length = texts.count();
+    return TextCache.of(bytes, texts.position(), length);
+  }
+
+  int head() {
+    return head;
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  /** Where the bytes begin that do not depend on the event before. */
+  int valueStart() {
+    return valueStart;
   }
 
   public Event toEvent() {

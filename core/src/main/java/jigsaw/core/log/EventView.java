@@ -27,6 +27,11 @@ public interface EventView {
     return (latE7() | lonE7()) != 0;
   }
 
+  /** Whether it has a fix, and says nothing about the time after it. */
+  default boolean isRoutine() {
+    return hasFix() && type() != EventType.BLIND && type() != EventType.OFF;
+  }
+
   /** Whether it is a blind that concerns the position, which is then unknown after its instant. */
   default boolean hidesPosition() {
     return type() == EventType.BLIND && new Concerns(label()).position();

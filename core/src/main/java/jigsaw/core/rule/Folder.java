@@ -13,12 +13,9 @@ import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns one squad's durable events into facts for one rule. It sees each event once, in any order.
- */
+/** Turns one squad's durable events into facts for one rule. */
 public interface Folder {
-  /** Folds new events; their neighbours in the log are given if they were folded earlier. */
-  void fold(EventBatch batch, @Nullable Event before, @Nullable Event after);
+  Track newTrack(int agent);
 
   /**
    * Whether events that an agent holds urgent are news to its squad, apart from any hint.
@@ -30,16 +27,7 @@ public interface Folder {
   /** Folds events, which it has seen before, for places that have been added since. */
   default void foldPast(int agent, List<Event> events, IntPredicate added) {}
 
-  /**
-   * Under a tolerance, takes consecutive events as a path that the agent may have strayed from.
-   *
-   * @param untilMs the agent has no further event before this, or 0 if that is not known
-   * @param opens whether the first only says where the agent was when it began to count
-   */
-  default void moved(int agent, List<Event> path, long untilMs, boolean opens) {}
 
-  /** A marker proves that the agent had no event after this one and before the given time. */
-  default void stayed(int agent, Event last, long untilMs) {}
 
   /** Answers an inquiry; only a rule whose {@link PlaceState} raises inquiries gets one. */
   default Testimony testify(Inquiry inquiry, FoldedEvents folded) {
@@ -52,11 +40,6 @@ public interface Folder {
   /** No more events before this time are awaited. Later state may go too, if there is much. */
   default void forgetBefore(long timeMs) {}
 
-  /**
-   * Adds the seconds of those events whose facts depend on earlier events that have been forgotten.
-   * A new folder gives them, from all the squad's events of those seconds.
-   */
-  default void addUncounted(EventBatch batch, RangeSet seconds) {}
 
   default void write(ByteWriter out) {}
 

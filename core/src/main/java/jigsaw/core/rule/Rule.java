@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
@@ -23,6 +24,8 @@ public abstract class Rule {
   private final int index;
   private final RuleSpec spec;
   private final Places places;
+  private final long[] limits;
+  private final Span[] spans;
   private final long[] sinceMsAfterEdition;
 
   protected Rule(Mission mission, int index) {
@@ -30,6 +33,8 @@ public abstract class Rule {
     this.index = index;
     this.spec = mission.rules().get(index);
     this.places = new Places(spec.places());
+    this.limits = spec.places().stream().mapToLong(PlaceSpec::limit).toArray();
+    this.spans = spec.places().stream().map(PlaceSpec::span).toArray(Span[]::new);
     this.sinceMsAfterEdition = new long[mission.edition() + 1];
     Arrays.fill(sinceMsAfterEdition, Mission.NO_END);
     for (PlaceSpec place : spec.places()) {
@@ -57,11 +62,11 @@ public abstract class Rule {
   }
 
   public final long limit(int place) {
-    return spec.places().get(place).limit();
+    return limits[place];
   }
 
   public final Span span(int place) {
-    return spec.places().get(place).span();
+    return spans[place];
   }
 
   /**
@@ -94,7 +99,7 @@ public abstract class Rule {
   }
 
   /** The place that the event names, and so counts for wherever it happened, if any. */
-  public int[] placeNamedBy(Event event) {
+  public int[] placeNamedBy(EventView event) {
     return Places.NONE;
   }
 
@@ -109,7 +114,7 @@ public abstract class Rule {
   }
 
   /** Whether this event, which has no fix, is a piece for a place that nobody knows. */
-  public boolean needsFix(Event event) {
+  public boolean needsFix(EventView event) {
     return false;
   }
 

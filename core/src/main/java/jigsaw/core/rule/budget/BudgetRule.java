@@ -1,5 +1,7 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.geo.Locator;
+import jigsaw.core.log.EventView;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
@@ -41,7 +43,7 @@ public final class BudgetRule extends Rule {
   }
 
   @Override
-  public boolean needsFix(Event event) {
+  public boolean needsFix(EventView event) {
     return emits(event);
   }
 
@@ -52,8 +54,9 @@ public final class BudgetRule extends Rule {
 
   @Override
   public Watch newWatch(AgentSpec agent) {
+    Locator locator = new Locator(places());
     return (event, hot) -> {
-      int[] zones = zonesOf(event);
+      int[] zones = emits(event) ? locator.holding(event) : Places.NONE;
       if (zones.length == 0) {
         return Urgency.LATER;
       }
@@ -101,7 +104,7 @@ public final class BudgetRule extends Rule {
         (flagged & 1) == 0 ? 0 : Math.clamp(in.varint(), 0, total));
   }
 
-  boolean isLarge(Event emit, int[] zones) {
+  boolean isLarge(EventView emit, int[] zones) {
     for (int zone : zones) {
       if (isLarge(emit, zone)) {
         return true;
@@ -110,7 +113,7 @@ public final class BudgetRule extends Rule {
     return false;
   }
 
-  boolean isLarge(Event emit, int zone) {
+  boolean isLarge(EventView emit, int zone) {
     return emit.value() >= limit(zone) / LARGE_SHARE_DIVISOR;
   }
 
@@ -118,18 +121,18 @@ public final class BudgetRule extends Rule {
     return spec().withinMs() / 1000;
   }
 
-  int[] zonesOf(Event event) {
+  int[] zonesOf(EventView event) {
     return emits(event) ? places().holding(event) : Places.NONE;
   }
 
   /** The zones that the emit is inside only if its fix is off. */
-  int[] zonesBeside(Event event) {
+  int[] zonesBeside(EventView event) {
     return emits(event) && !mission().tolerance().isNone()
         ? places().beside(event, mission().tolerance().outerFixM())
         : Places.NONE;
   }
 
-  private static boolean emits(Event event) {
+  private static boolean emits(EventView event) {
     return event.type() == EventType.EMIT && event.value() > 0;
   }
 }

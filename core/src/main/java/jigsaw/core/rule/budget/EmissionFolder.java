@@ -1,5 +1,9 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.geo.Locator;
+import jigsaw.core.rule.Track;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -49,18 +53,56 @@ final class EmissionFolder implements Folder {
   }
 
   @Override
-  public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
-    for (Event event : batch.events()) {
-      for (int zone : rule.zonesOf(event)) {
-        count(batch.agent(), event, zone);
-      }
-      countNear(batch.agent(), event, _ -> true);
+  public Track newTrack(int agent) {
+    return new EmissionTrack(agent);
+  }
+
+  private final class EmissionTrack implements Track {
+    private final int agent;
+    private final double marginM = near == null ? 0 : rule.mission().tolerance().outerFixM();
+    private final Locator locator = new Locator(rule.places());
+
+    EmissionTrack(int agent) {
+      this.agent = agent;
     }
-    reportRaised();
+
+    @Override
+    public void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
+      if (run.emitCount() == 0 || !run.first().hasFix()) {
+        return;
+      }
+      int[] zones = locator.holdingAll(run.first(), run, marginM);
+      if (zones != null && zones.length == 0) {
+        return;
+      }
+      for (int i = 0; i < run.emitCount(); i++) {
+        EventView emit = run.emit(i);
+        if (emit.value() > 0) {
+          for (int zone : zones != null ? zones : rule.zonesOf(emit)) {
+            count(agent, emit, zone);
+          }
+        }
+        if (zones == null) {
+          countNear(agent, emit, _ -> true);
+        }
+      }
+      reportRaised();
+    }
+
+    @Override
+    public void addUncounted(DecodedRun run, RangeSet seconds) {
+      for (int i = 0; i < run.emitCount() && run.emit(i).timeMs() < wholeFromSecond * 1000; i++) {
+        EventView emit = run.emit(i);
+        if (rule.zonesOf(emit).length + rule.zonesBeside(emit).length > 0) {
+          seconds.add(emit.timeMs() / 1000, emit.timeMs() / 1000);
+        }
+      }
+    }
   }
 
   private void reportRaised() {
     for (Tallies.Tally tally : raised) {
+      tally.raised = false;
       latestSecond = Math.max(latestSecond, tally.second);
       sink.fact(
           new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
@@ -85,7 +127,7 @@ final class EmissionFolder implements Folder {
     reportRaised();
   }
 
-  private void countNear(int agent, Event event, IntPredicate wanted) {
+  private void countNear(int agent, EventView event, IntPredicate wanted) {
     for (int zone : rule.zonesBeside(event)) {
       if (near != null && wanted.test(zone)) {
         near.count(agent, event, zone);
@@ -94,7 +136,7 @@ final class EmissionFolder implements Folder {
     }
   }
 
-  private void count(int agent, Event emit, int zone) {
+  private void count(int agent, EventView emit, int zone) {
     Tallies.Tally tally = tallies.add(zone, agent, emit);
     if (near != null) {
       near.counted(agent, emit, tally);
@@ -103,7 +145,8 @@ final class EmissionFolder implements Folder {
     if (rule.isLarge(emit, zone)) {
       tally.large = Amounts.plus(tally.large, emit.value());
     }
-    if (raised.lastIndexOf(tally) < 0) {
+    if (!tally.raised) {
+      tally.raised = true;
       raised.add(tally);
     }
   }
@@ -128,16 +171,6 @@ final class EmissionFolder implements Folder {
     wholeFromSecond = Math.max(wholeFromSecond, timeMs / 1000 + 1);
   }
 
-  @Override
-  public void addUncounted(EventBatch batch, RangeSet seconds) {
-    for (Event event : batch.events()) {
-      if (event.timeMs() < wholeFromSecond * 1000
-          && event.type() == EventType.EMIT
-          && rule.zonesOf(event).length + rule.zonesBeside(event).length > 0) {
-        seconds.add(event.timeMs() / 1000, event.timeMs() / 1000);
-      }
-    }
-  }
 
   @Override
   public void forgetBefore(long timeMs) {

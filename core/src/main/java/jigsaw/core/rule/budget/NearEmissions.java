@@ -1,5 +1,7 @@
 package jigsaw.core.rule.budget;
 
+import org.agrona.collections.Long2LongHashMap;
+import jigsaw.core.log.EventView;
 import java.util.HashMap;
 import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
@@ -21,9 +23,9 @@ final class NearEmissions {
   private final Tallies outside = new Tallies();
 
   /** By zone, the last window with a name. Forgetting it only costs a report. */
-  private final Map<Integer, Long> namedInside = new HashMap<>();
+  private final Long2LongHashMap namedInside = new Long2LongHashMap(-1);
 
-  private final Map<Integer, Long> namedOutside = new HashMap<>();
+  private final Long2LongHashMap namedOutside = new Long2LongHashMap(-1);
 
   NearEmissions(BudgetRule rule, int squad, FoldSink sink) {
     this.rule = rule;
@@ -32,22 +34,22 @@ final class NearEmissions {
   }
 
   /** Takes an emit inside the tally's zone, which the tally has just counted. */
-  void counted(int agent, Event emit, Tallies.Tally tally) {
+  void counted(int agent, EventView emit, Tallies.Tally tally) {
     name(agent, emit, tally, namedInside);
   }
 
   /** Counts an emit just outside the zone. */
-  void count(int agent, Event emit, int zone) {
+  void count(int agent, EventView emit, int zone) {
     Tallies.Tally tally = outside.add(zone, agent, emit);
     sink.fact(new Near(new SquadTotal(rule.index(), zone, squad, tally.second, tally.total, 0)));
     name(agent, emit, tally, namedOutside);
   }
 
-  private void name(int agent, Event emit, Tallies.Tally tally, Map<Integer, Long> named) {
+  private void name(int agent, EventView emit, Tallies.Tally tally, Long2LongHashMap named) {
     boolean wanted = rule.isLarge(emit, tally.zone) && tally.agents() <= MOST_NAMED_EACH_SECOND;
     if (tally.total == emit.value()) {
-      Long window = rule.mission().windowOf(emit.timeMs());
-      wanted |= !window.equals(named.put(tally.zone, window));
+      long window = rule.mission().windowOf(emit.timeMs());
+      wanted |= window != named.put(tally.zone, window);
     }
     if (wanted) {
       sink.fact(

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,9 @@ final class Tallies {
     long total;
     long large;
 
+    /** Whether the total has risen since it was last reported. */
+    boolean raised;
+
     /** Triples of agent, first number and last number; one for each agent. */
     long[] extents = {};
 
@@ -50,7 +54,7 @@ final class Tallies {
       return used / 3;
     }
 
-    void add(int agent, Event emit) {
+    void add(int agent, EventView emit) {
       total = Amounts.plus(total, emit.value());
       include(agent, emit.seq());
     }
@@ -102,7 +106,7 @@ final class Tallies {
   }
 
   /** Counts the emit, and returns the zone's tally for its second. */
-  Tally add(int zone, int agent, Event emit) {
+  Tally add(int zone, int agent, EventView emit) {
     long second = emit.timeMs() / 1000;
     int slot = (int) (8L * zone + second) & (recent.length - 1);
     Tally tally = recent[slot];

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.collection;
 
+import org.agrona.collections.Long2LongHashMap;
+import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +25,8 @@ import jigsaw.core.spec.Unicode;
 
 /** Broken when every kind has been collected for a site within the lookback. */
 public final class CollectionRule extends Rule {
+  static final long NEVER_SEEN = -1;
+
   private static final int REMEMBERED_LOOKBACKS = 8;
 
   /** A repeat sighting can wait only if the one before it outlasts the wait. */
@@ -54,12 +58,12 @@ public final class CollectionRule extends Rule {
   }
 
   @Override
-  public int[] placeNamedBy(Event event) {
+  public int[] placeNamedBy(EventView event) {
     return event.type() == EventType.COLLECT ? inForce(event.site(), event.timeMs()) : Places.NONE;
   }
 
   @Override
-  public boolean needsFix(Event event) {
+  public boolean needsFix(EventView event) {
     return kindOf(event) >= 0 && placeNamedBy(event).length == 0;
   }
 
@@ -76,17 +80,22 @@ public final class CollectionRule extends Rule {
 
   @Override
   public Watch newWatch(AgentSpec agent) {
-    Map<Long, Long> lastSeenMs = new HashMap<>();
+    Long2LongHashMap lastSeenMs = new Long2LongHashMap(NEVER_SEEN);
     return (event, _) -> {
       Urgency urgency = Urgency.LATER;
-      for (int site : sitesOf(event, agent)) {
-        Long before = lastSeenMs.put((long) site << 32 | kindOf(event), event.timeMs());
-        if (before == null || lastAffectedMs(before) < event.timeMs() + LAPSE_MARGIN_MS) {
+      int kind = kindOf(event);
+      for (int site : kind < 0 ? Places.NONE : sitesOf(event, agent)) {
+        long before = lastSeenMs.put(key(site, kind), event.timeMs());
+        if (before == NEVER_SEEN || lastAffectedMs(before) < event.timeMs() + LAPSE_MARGIN_MS) {
           urgency = Urgency.NOW;
         }
       }
       return urgency;
     };
+  }
+
+  long key(int site, int kind) {
+    return (long) site * spec().kinds().size() + kind;
   }
 
   /** Time is cut into lookbacks, in each of which two sightings of a kind stand for all. */
@@ -112,21 +121,24 @@ public final class CollectionRule extends Rule {
     return new Sightings(index(), place, kind, periodOf(first.timeMs()), first, last);
   }
 
-  int kindOf(Event event) {
+  int kindOf(EventView event) {
     return event.type() == EventType.COLLECT ? Unicode.indexOf(spec().kinds(), event.label()) : -1;
   }
 
-  int[] sitesOf(Event event, AgentSpec agent) {
+  int[] sitesOf(EventView event, AgentSpec agent) {
     return sitesOf(event, agent.sensorRangeM());
   }
 
-  int[] sitesOf(Event event, double rangeM) {
+  int[] sitesOf(EventView event, double rangeM) {
     if (kindOf(event) < 0) {
       return Places.NONE;
     }
     int[] named = placeNamedBy(event);
-    if (named.length > 0 && span(named[0]).open()) {
+    if (isOnlyFor(named)) {
       return named;
+    }
+    if (named.length == 0 && event.site().isEmpty()) {
+      return places().near(event, rangeM);
     }
     // Only nearness ties a collect to a site that comes later, since only that was checked.
     IntStream near =
@@ -137,12 +149,17 @@ public final class CollectionRule extends Rule {
     return IntStream.concat(Arrays.stream(named), near).distinct().toArray();
   }
 
-  private boolean bearsName(int site, Event event) {
+  /** Whether a collect that names these counts for no other site, wherever it was made. */
+  boolean isOnlyFor(int[] named) {
+    return named.length > 0 && span(named[0]).open();
+  }
+
+  private boolean bearsName(int site, EventView event) {
     return Unicode.same(spec().places().get(site).name(), event.site());
   }
 
   /** Whether the rule knows the event's site by the time that this one comes into force. */
-  private boolean namesAnother(Event event, int site) {
+  private boolean namesAnother(EventView event, int site) {
     return inForce(event.site(), Math.max(event.timeMs(), span(site).fromMs())).length > 0;
   }
 

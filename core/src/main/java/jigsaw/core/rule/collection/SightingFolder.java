@@ -1,5 +1,8 @@
 package jigsaw.core.rule.collection;
 
+import org.agrona.collections.Long2LongHashMap;
+import jigsaw.core.rule.Track;
+import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +23,7 @@ final class SightingFolder implements Folder {
   private final FoldSink sink;
 
   /** By site and kind, the last sighting that did not wait. Forgetting it only costs a report. */
-  private final Map<Long, Long> reportedMs = new HashMap<>();
+  private final Long2LongHashMap reportedMs = new Long2LongHashMap(CollectionRule.NEVER_SEEN);
 
   SightingFolder(CollectionRule rule, FoldSink sink) {
     this.rule = rule;
@@ -28,39 +31,48 @@ final class SightingFolder implements Folder {
   }
 
   @Override
-  public void fold(EventBatch batch, @Nullable Event before, @Nullable Event after) {
-    foldPast(batch.agent(), batch.events(), _ -> true);
+  public Track newTrack(int agent) {
+    return (run, _, _) -> {
+      for (int i = 0; i < run.collectCount(); i++) {
+        fold(agent, run.collect(i), _ -> true);
+      }
+    };
   }
 
   @Override
   public void foldPast(int agent, List<Event> events, IntPredicate added) {
-    for (Event event : events) {
-      if (event.type() == EventType.COLLECT) {
-        double rangeM = rule.mission().career(agent).at(event.timeMs()).sensorRangeM();
-        int[] sites = rule.sitesOf(event, rangeM);
-        if (!rule.mission().tolerance().isNone()) {
-          reportNear(agent, event, rangeM, sites, added);
-        }
-        for (int site : sites) {
-          if (added.test(site)) {
-            report(site, rule.kindOf(event), new Sighting(event.timeMs(), agent, event.seq()));
-          }
-        }
+    events.forEach(event -> fold(agent, event, added));
+  }
+
+  private void fold(int agent, EventView event, IntPredicate added) {
+    int kind = rule.kindOf(event);
+    if (kind < 0) {
+      return;
+    }
+    Sighting seen = new Sighting(event.timeMs(), agent, event.seq());
+    int[] sites = rule.placeNamedBy(event);
+    if (!rule.isOnlyFor(sites)) {
+      double rangeM = rule.mission().career(agent).at(event.timeMs()).sensorRangeM();
+      sites = rule.sitesOf(event, rangeM);
+      if (!rule.mission().tolerance().isNone()) {
+        int[] near = rule.sitesOf(event, rangeM + rule.mission().tolerance().outerFixM());
+        reportNear(near, sites, kind, seen, added);
+      }
+    }
+    for (int site : sites) {
+      if (added.test(site)) {
+        report(site, kind, seen);
       }
     }
   }
 
   /** Reports the sites that are in range only if the fix is off. */
-  private void reportNear(
-      int agent, Event collect, double rangeM, int[] sites, IntPredicate added) {
-    for (int site : rule.sitesOf(collect, rangeM + rule.mission().tolerance().outerFixM())) {
-      if (added.test(site) && Arrays.stream(sites).noneMatch(shown -> shown == site)) {
-        sink.fact(
-            new Near(
-                fact(
-                    site,
-                    rule.kindOf(collect),
-                    new Sighting(collect.timeMs(), agent, collect.seq()))));
+  private void reportNear(int[] near, int[] sites, int kind, Sighting seen, IntPredicate added) {
+    int[] shown = sites.clone();
+    Arrays.sort(shown);
+    for (int site : near) {
+      if (added.test(site) && Arrays.binarySearch(shown, site) < 0) {
+        sink.fact(new Near(fact(site, kind, seen)));
       }
     }
   }
@@ -82,15 +94,12 @@ final class SightingFolder implements Folder {
   }
 
   private boolean isRepeat(int site, int kind, long timeMs) {
-    Long earlierMs = reportedMs.get(key(site, kind));
-    return earlierMs != null
+    long earlierMs = reportedMs.get(rule.key(site, kind));
+    return earlierMs != CollectionRule.NEVER_SEEN
         && earlierMs <= timeMs
         && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS;
   }
 
-  private long key(int site, int kind) {
-    return (long) site * rule.spec().kinds().size() + kind;
-  }
 
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();
@@ -98,7 +107,7 @@ final class SightingFolder implements Folder {
     if (isRepeat(site, kind, timeMs)) {
       sink.continuation(fact);
     } else {
-      reportedMs.put(key(site, kind), timeMs);
+      reportedMs.put(rule.key(site, kind), timeMs);
       sink.fact(fact);
     }
   }

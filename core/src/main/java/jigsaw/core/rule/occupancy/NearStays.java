@@ -1,5 +1,6 @@
 package jigsaw.core.rule.occupancy;
 
+import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.geo.Box;
@@ -33,8 +34,24 @@ final class NearStays {
     this.sink = sink;
   }
 
-  /** As {@link jigsaw.core.rule.Folder#moved}. */
-  void fold(int agent, List<Event> events, long untilMs, boolean opening) {
+  /** How far from the nearer of two fixes, so long apart, the agent can have been. */
+  static double radiusM(Tolerance tolerance, double metresPerMs, long stepMs) {
+    return tolerance.outerFixM() + metresPerMs * (double) (stepMs + 2 * tolerance.clockMs());
+  }
+
+  /** When the agent can first have been at the fix, as far as the fix's own window goes. */
+  static long earliestMs(Mission mission, EventView fix) {
+    long windowStartMs = mission.startOf(mission.windowOf(fix.timeMs()));
+    return Math.max(windowStartMs, fix.timeMs() - mission.tolerance().clockMs());
+  }
+
+  /**
+   * Takes consecutive events.
+   *
+   * @param untilMs the agent has no further event before this, or 0 if that is not known
+   * @param opening whether the first only says where the agent was when it began to count
+   */
+  void fold(int agent, List<EventView> events, long untilMs, boolean opening) {
     long firstMs = events.getFirst().timeMs();
     double metresPerMs =
         mission
@@ -48,7 +65,7 @@ final class NearStays {
     int east = Integer.MIN_VALUE;
     long longestMs = 0;
     for (int i = 0; i < events.size(); i++) {
-      Event event = events.get(i);
+      EventView event = events.get(i);
       if (event.hasFix()) {
         south = Math.min(south, event.latE7());
         north = Math.max(north, event.latE7());
@@ -66,8 +83,7 @@ final class NearStays {
     if (south > north) {
       return;
     }
-    double radiusM =
-        tolerance.outerFixM() + metresPerMs * (double) (longestMs + 2 * tolerance.clockMs());
+    double radiusM = radiusM(tolerance, metresPerMs, longestMs);
     Box flown = new Box(south, north, west, east).grown(radiusM);
     for (int cell : rule.places().touching(flown, firstMs)) {
       List<Stay> stays =
@@ -78,12 +94,12 @@ final class NearStays {
     }
   }
 
-  private static boolean isOff(Event event) {
+  private static boolean isOff(EventView event) {
     return event.type() == EventType.OFF && event.hasFix();
   }
 
   /** An agent that is off stays for as long as it can and still be where it comes back. */
-  private static long departureMs(Event off, Event next, double metresPerMs) {
+  private static long departureMs(EventView off, EventView next, double metresPerMs) {
     if (!next.hasFix() || metresPerMs == 0) {
       return next.timeMs();
     }
@@ -109,15 +125,15 @@ final class NearStays {
       this.countsFromMs = mission.countsFromMs(agent);
     }
 
-    List<Stay> along(List<Event> events, long untilMs, boolean opening) {
-      Event from = events.getFirst();
+    List<Stay> along(List<EventView> events, long untilMs, boolean opening) {
+      EventView from = events.getFirst();
       double fromLagMs = lagMs(from);
       firstSeq = lastSeq = Math.max(1, from.seq());
       if (!opening) {
         addFix(from, fromLagMs);
       }
       for (int i = 1; i < events.size(); i++) {
-        Event to = events.get(i);
+        EventView to = events.get(i);
         double toLagMs = lagMs(to);
         firstSeq = lastSeq;
         lastSeq = to.seq();
@@ -136,7 +152,7 @@ final class NearStays {
     }
 
     /** How long the agent needs between the event's position, less its error, and the cell. */
-    private double lagMs(Event event) {
+    private double lagMs(EventView event) {
       int lat = event.latE7();
       int lon = event.lonE7();
       if (!event.hasFix() || !surroundings.intersects(new Box(lat, lat, lon, lon))) {
@@ -147,17 +163,13 @@ final class NearStays {
     }
 
     /** A log may jump further than any history could, and its fixes must count all the same. */
-    private void addFix(Event event, double lagMs) {
+    private void addFix(EventView event, double lagMs) {
       if (lagMs == 0) {
-        long timeMs = event.timeMs();
-        add(
-            (double) Math.max(windowStartMs(event), timeMs - clockMs),
-            (double) (timeMs + clockMs),
-            false);
+        add((double) earliestMs(mission, event), (double) (event.timeMs() + clockMs), false);
       }
     }
 
-    private void addLeg(Event from, double fromLagMs, Event to, double toLagMs) {
+    private void addLeg(EventView from, double fromLagMs, EventView to, double toLagMs) {
       long fromMs = from.timeMs();
       long toMs = to.timeMs();
       double leavesMs = to.hasFix() ? (double) (toMs + clockMs) - toLagMs : FAR;
@@ -181,7 +193,7 @@ final class NearStays {
     }
 
     /** Adds what the event allows before that time, with no later fix to go by. */
-    private void addTail(Event last, double lagMs, long untilMs) {
+    private void addTail(EventView last, double lagMs, long untilMs) {
       long lastMs = last.timeMs();
       if (!isOff(last)) {
         long endMs = Math.min(untilMs, mission.silentFromMs(lastMs, untilMs));
@@ -205,7 +217,7 @@ final class NearStays {
       }
     }
 
-    private long windowStartMs(Event event) {
+    private long windowStartMs(EventView event) {
       return mission.startOf(mission.windowOf(event.timeMs()));
     }
 

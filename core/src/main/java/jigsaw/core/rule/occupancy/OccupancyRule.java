@@ -1,5 +1,6 @@
 package jigsaw.core.rule.occupancy;
 
+import jigsaw.core.geo.Locator;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
@@ -45,14 +46,15 @@ public final class OccupancyRule extends Rule {
   @Override
   public Watch newWatch(AgentSpec agent) {
     return new Watch() {
+      private final Locator locator = new Locator(places());
       private int[] lastCells = Places.NONE;
 
       @Override
       public Urgency observe(Event event, boolean hot) {
-        int[] cells = places().holding(event);
+        int[] cells = locator.holding(event);
         boolean moved = !Arrays.equals(cells, lastCells);
-        lastCells = cells;
         if (moved) {
+          lastCells = cells;
           return Urgency.NOW;
         }
         return cells.length == 0 ? Urgency.LATER : hot ? Urgency.NOW : Urgency.SOON;

@@ -1,0 +1,217 @@
+package jigsaw.core.log;
+
+import java.util.Arrays;
+import java.util.List;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * The events that a fold takes in one step, decoded into room that is used again for the next.
+ *
+ * <p>A run is one event of any kind, or several {@linkplain EventView#isRoutine routine} ones that
+ * follow each other closely, in time order and in one window. So the first event and the last, with
+ * the box around them all, answer most questions about the others.
+ */
+public final class DecodedRun {
+  /** Few enough to stay in the fastest cache. */
+  private static final int MOST_EVENTS = 256;
+
+  private final EventReader reader = new EventReader();
+  private final ByteWriter encoded = new ByteWriter();
+  private final ByteWriter rewritten = new ByteWriter();
+  private MutableEvent[] events = {};
+  private int[] emits = {};
+  private int[] collects = {};
+  private boolean more;
+  private int size;
+  private int emitCount;
+  private int collectCount;
+  private int south;
+  private int north;
+  private int west;
+  private int east;
+  private long longestStepMs;
+
+  private int firstHead;
+
+  /** The canonical bytes from after the first event's position to the run's end. */
+  private byte[] rest = {};
+
+  private int restStart;
+  private int restEnd;
+
+  /** A run of this numbered event alone. */
+  public static DecodedRun of(int agent, Event event) {
+    DecodedRun run = new DecodedRun();
+    run.open(new EventBatch(agent, List.of(event)));
+    run.read(event.seq(), 0, 0);
+    return run;
+  }
+
+  /** Stands before the first of the bytes that {@link EventBatch#write} gives. */
+  public void open(byte[] bytes, int offset, int length) {
+    more = reader.open(bytes, offset, length).next();
+  }
+
+  public void open(EventBatch batch) {
+    encoded.clear();
+    batch.write(encoded);
+    open(encoded.array(), 0, encoded.size());
+  }
+
+  public boolean hasMore() {
+    return more;
+  }
+
+  /** The number of the event that the next run would begin with. */
+  public long nextSeq() {
+    return reader.seq();
+  }
+
+  public long nextTimeMs() {
+    return reader.timeMs();
+  }
+
+  /** Passes over the events before that number. */
+  public void skipTo(long seq) {
+    more &= seq <= reader.lastSeq();
+    while (more && reader.seq() < seq) {
+      more = reader.next();
+    }
+  }
+
+  /**
+   * Becomes the next run. It takes at least one event, and further ones up to that number, before
+   * that time, and at most so long after the one before.
+   */
+  public void read(long throughSeq, long beforeMs, long mostStepMs) {
+    EventReader next = reader;
+    size = 0;
+    emitCount = 0;
+    collectCount = 0;
+    longestStepMs = 0;
+    south = north = next.latE7();
+    west = east = next.lonE7();
+    boolean alone = !keepBytesOfFirst() || !next.isRoutine();
+    long lastSeq = alone ? next.seq() : Math.min(throughSeq, next.seq() + MOST_EVENTS - 1);
+    makeRoom((int) (Math.min(lastSeq, next.lastSeq()) - next.seq()) + 1);
+    while (true) {
+      long timeMs = next.timeMs();
+      take(next);
+      more = next.next();
+      long stepMs = next.timeMs() - timeMs;
+      if (!more
+          || next.seq() > lastSeq
+          || stepMs < 0
+          || stepMs > mostStepMs
+          || next.timeMs() >= beforeMs
+          || !next.isRoutine()
+          || !next.isCanonical()) {
+        return;
+      }
+      longestStepMs = Math.max(longestStepMs, stepMs);
+      restEnd = next.position();
+    }
+  }
+
+  /** Returns whether they could be left in place. */
+  private boolean keepBytesOfFirst() {
+    EventReader first = reader;
+    boolean inPlace = first.isCanonical();
+    if (!inPlace) {
+      rewritten.clear();
+      EventCodec.write(first.toEvent(), EventCodec.ORIGIN, rewritten);
+      first = new EventReader().open(first.seq(), 1, rewritten.array(), 0, rewritten.size());
+      first.next();
+    }
+    firstHead = first.head();
+    rest = first.bytes();
+    restStart = first.valueStart();
+    restEnd = first.position();
+    return inPlace;
+  }
+
+  private void take(EventReader event) {
+    events[size].set(event);
+    // No branch could predict the types.
+    emits[emitCount] = size;
+    emitCount += event.count(EventType.EMIT);
+    collects[collectCount] = size;
+    collectCount += event.count(EventType.COLLECT);
+    size++;
+    south = Math.min(south, event.latE7());
+    north = Math.max(north, event.latE7());
+    west = Math.min(west, event.lonE7());
+    east = Math.max(east, event.lonE7());
+  }
+
+  private void makeRoom(int count) {
+    int had = events.length;
+    if (count > had) {
+      events = Arrays.copyOf(events, Math.max(count, Math.min(2 * had, MOST_EVENTS)));
+      for (int i = had; i < events.length; i++) {
+        events[i] = new MutableEvent();
+      }
+      emits = new int[events.length];
+      collects = new int[events.length];
+    }
+  }
+
+  /** Writes the events in {@link EventCodec} form. */
+  void write(EventView previous, ByteWriter out) {
+    EventCodec.writeStep(first(), previous, out.u8(firstHead));
+    out.raw(rest, restStart, restEnd - restStart);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public MutableEvent get(int index) {
+    return events[index];
+  }
+
+  public MutableEvent first() {
+    return events[0];
+  }
+
+  public MutableEvent last() {
+    return events[size - 1];
+  }
+
+  public int emitCount() {
+    return emitCount;
+  }
+
+  public MutableEvent emit(int index) {
+    return events[emits[index]];
+  }
+
+  public int collectCount() {
+    return collectCount;
+  }
+
+  public MutableEvent collect(int index) {
+    return events[collects[index]];
+  }
+
+  /** The most time between two of its events. */
+  public long longestStepMs() {
+    return longestStepMs;
+  }
+
+  public int south() {
+    return south;
+  }
+
+  public int north() {
+    return north;
+  }
+
+  public int west() {
+    return west;
+  }
+
+  public int east() {
+    return east;
+  }
+}

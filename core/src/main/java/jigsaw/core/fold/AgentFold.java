@@ -1,9 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.spec.Tolerance;
-import jigsaw.core.log.EventView;
-import jigsaw.core.rule.Track;
-import jigsaw.core.log.DecodedRun;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,11 +8,12 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Base;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -25,9 +22,9 @@ import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.spec.Fix;
+import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
@@ -60,13 +57,13 @@ final class AgentFold {
   private final LimitsCheck limits;
   private final Whereabouts whereabouts;
   private final Sealer sealer;
+  private final Straying straying;
   private final LatePieces late;
   private final FlightPath path;
   private final long countsFromMs;
   private final long leavesMs;
   private final boolean lost;
   private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
-  private long strayedSeq;
   private Missing.@Nullable Cause fault;
   private boolean unreported;
 
@@ -91,6 +88,7 @@ final class AgentFold {
     this.whereabouts = new Whereabouts(rulebook, agent, sink);
     this.path = new FlightPath(mission, agent, countsFromMs, tracks);
     this.sealer = new Sealer(mission, agent, whereabouts);
+    this.straying = new Straying(rulebook, agent, sealer);
   }
 
   FoldedLog log() {
@@ -107,7 +105,7 @@ final class AgentFold {
 
   /** Folds the events that are not folded yet, from what {@link EventBatch#write} gives. */
   void fold(byte[] bytes, int offset, int length) {
-    long strayedBefore = strayedSeq;
+    long strayedBefore = straying.lastSeq();
     long firstSeq = new ByteReader(bytes, offset, length).varint();
     // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
     if (firstSeq > sealer.nextSeq()
@@ -125,7 +123,7 @@ final class AgentFold {
       }
     }
     sealWaitingMarkers();
-    if (strayedSeq > strayedBefore) {
+    if (straying.lastSeq() > strayedBefore) {
       reportCoverage();
     }
   }
@@ -161,6 +159,7 @@ final class AgentFold {
     }
     windows.add(0, base.marker().window());
     sealer.skipTo(base);
+    straying.sealed(List.of());
     reportSealedStay();
     reportCoverage();
   }
@@ -200,6 +199,7 @@ final class AgentFold {
 
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
   int catchUp(int maxEvents) {
+    long strayedBefore = straying.lastSeq();
     long from = sealer.nextSeq();
     long whole = log.numbers().nextAbsent(from) - 1;
     long through = Math.min(whole, from + Math.min(maxEvents, MOST_EVENTS_PER_READ) - 1);
@@ -214,6 +214,9 @@ final class AgentFold {
     }
     int recounted = owesTotals() ? late.recount() : 0;
     sealWaitingMarkers();
+    if (straying.lastSeq() > strayedBefore) {
+      reportCoverage();
+    }
     return recounted + (batch == null ? 0 : batch.events().size());
   }
 
@@ -299,7 +302,7 @@ final class AgentFold {
         receivedAfter(sealed.seq()),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
-        strayedSeq > sealed.seq() ? strayedSeq : 0,
+        straying.lastSeq() > sealed.seq() ? straying.lastSeq() : 0,
         fault,
         mission.edition(),
         lookbacks.isEmpty() ? mission.edition() : lookbacks.getFirst().afterEdition());
@@ -348,7 +351,6 @@ final class AgentFold {
     }
   }
 
-
   /** Folds the stay that an early event began, if the next event proves that it counts. */
   private void carryOver(@Nullable EventView early, @Nullable EventView next) {
     if (early != null && !counts(early) && next != null && next.timeMs() > countsFromMs) {
@@ -370,8 +372,8 @@ final class AgentFold {
     sealer.accept(run);
     if (counts(first)) {
       for (int i = 0; i < run.size(); i++) {
- limits.accept(run.get(i));
-}
+        limits.accept(run.get(i));
+      }
       // No marker of a retired agent proves its stays, so its next event can prove a long one.
       Event stayedAt = first.timeMs() >= leavesMs ? whereabouts.lastCountedFix() : null;
       if (stayedAt != null) {
@@ -391,7 +393,7 @@ final class AgentFold {
     }
     if (event.timeMs() < sealer.markedEndMs()
         || event.timeMs() >= leavesMs
-        || (strayedSeq > 0 && lost)) {
+        || (straying.lastSeq() > 0 && lost)) {
       late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
     }
   }
@@ -421,6 +423,7 @@ final class AgentFold {
       settledAny = true;
     }
     if (settledAny) {
+      straying.sealed(log.edgesAfter(sealer.nextSeq() - 1));
       reportCoverage();
     }
   }
@@ -438,8 +441,8 @@ final class AgentFold {
     Event held = last == null ? null : last.toEvent().carriedTo(countsFromMs);
     if (held != null) {
       for (Track track : tracks) {
- track.stayed(held, inServiceMs);
-}
+        track.stayed(held, inServiceMs);
+      }
     }
   }
 
@@ -453,31 +456,16 @@ final class AgentFold {
       return;
     }
     sink.breach(breach);
-    if (voidsReach(breach.limit(), event)) {
-      strayedSeq = Math.max(strayedSeq, event.seq());
-    }
-  }
-
-  /** Whether the breach shows that the agent may have made pieces where it was excused. */
-  private boolean voidsReach(Limit limit, EventView event) {
-    Fix anchor = sealer.sealed().anchor();
-    AgentSpec spec = mission.career(agent).loosestSince(sealer.markedEndMs(), anchor);
-    return switch (limit) {
-      case AREA, SENSOR_RANGE, KIND, OFF -> true;
-      case CLOCK, TWO_ACCOUNTS, RETIRED -> false;
-      case MAX_EMIT -> mission.career(agent).at(event.timeMs()).maxEmit() == 0;
-      case SPEED ->
-          anchor != null
-              && Geo.distanceM(anchor.latE7(), anchor.lonE7(), event.latE7(), event.lonE7())
-                  > rulebook.reach().allowanceM(spec, Math.abs(event.timeMs() - anchor.timeMs()));
-    };
+    straying.breached(breach.limit(), event);
   }
 
   void write(ByteWriter out) {
     flush();
     log.write(out);
     windows.write(out);
-    out.list(waitingMarkers.values(), Marker::write).varint(strayedSeq).bool(fault != null);
+    out.list(waitingMarkers.values(), Marker::write);
+    straying.write(out);
+    out.bool(fault != null);
     if (fault != null) {
       out.choice(fault);
     }
@@ -493,7 +481,7 @@ final class AgentFold {
     windows.addAll(RangeSet.read(in));
     in.list(from -> Marker.read(agent, from))
         .forEach(marker -> waitingMarkers.put(marker.window(), marker));
-    strayedSeq = in.varint();
+    straying.restore(in, version);
     fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
     limits.restore(in);
     whereabouts.restore(in);

@@ -1,14 +1,10 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.rule.Track;
 import jigsaw.core.log.DecodedRun;
-import jigsaw.core.log.EventView;
-import java.util.ArrayList;
-import java.util.List;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
-import jigsaw.core.rule.Folder;
+import jigsaw.core.log.EventView;
+import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,15 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.MutableEvent;
-import jigsaw.core.log.DecodedRun;
-import jigsaw.core.log.EventView;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.MutableEvent;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,19 @@ final class FoldedLog {
     return tail.isEmpty() ? null : tail;
   }
 
-  /** The event, if it is folded and a neighbour of it is not. The next {@link #add} may change it. */
+  /**
+   * The event, if it is folded and a neighbour of it is not. The next {@link #add} may change it.
+   */
   @Nullable EventView edge(long seq) {
     return seq >= tail.seq() ? (seq == tail.seq() ? tail() : null) : edges.get(seq);
+  }
+
+  /** The events next to a gap that come after that number, and the last. */
+  List<Event> edgesAfter(long seq) {
+    return tail.seq() <= seq
+        ? List.of()
+        : Stream.concat(edges.tailMap(seq, false).values().stream(), Stream.of(tail.toEvent()))
+            .toList();
   }
 
   /** Records events of which none is folded yet. */

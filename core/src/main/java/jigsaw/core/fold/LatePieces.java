@@ -1,15 +1,13 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.rule.Track;
-import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Box;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -20,6 +18,7 @@ import jigsaw.core.report.Near;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +45,7 @@ final class LatePieces {
   /** Further pieces like it tell the shards nothing new. */
   private record Notice(long fromSecond, long throughSecond, List<List<Integer>> places) {}
 
-  LatePieces(
-      Rulebook rulebook, int agent, Track[] tracks, SquadEvents stored, FoldSink sink) {
+  LatePieces(Rulebook rulebook, int agent, Track[] tracks, SquadEvents stored, FoldSink sink) {
     this.rulebook = rulebook;
     this.agent = agent;
     this.tracks = tracks;
@@ -74,7 +72,8 @@ final class LatePieces {
     List<Fact> facts = new ArrayList<>();
     for (Rule rule : rulebook.rules()) {
       rule.newFolder(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
-          .newTrack(agent).fold(run, null, null);
+          .newTrack(agent)
+          .fold(run, null, null);
     }
     List<List<Integer>> places =
         facts.stream().map(fact -> List.of(fact.rule(), fact.place())).distinct().toList();

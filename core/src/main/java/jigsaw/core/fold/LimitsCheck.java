@@ -1,13 +1,12 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.EventView;
-import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.Breach;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Reach;
@@ -68,7 +67,6 @@ final class LimitsCheck {
     this.listener = listener;
     this.speed = new SpeedCheck(career, mission.positionErrorM());
   }
-
 
   /** Checks the next event of the log. */
   void accept(EventView event) {

@@ -1,8 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.EventCodec;
-import jigsaw.core.log.MutableEvent;
-import jigsaw.core.log.DecodedRun;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -10,13 +7,15 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Base;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.MutableEvent;
 import jigsaw.core.spec.Mission;
-import org.jspecify.annotations.Nullable;
 
 /** Hashes one agent's log in order, and matches markers against it. */
 final class Sealer {
@@ -148,7 +147,9 @@ final class Sealer {
   }
 
   void write(ByteWriter out) {
-    StoredEvents.writeOptional(latest.isEmpty() ? null : latest, out.varint(markedEndMs).list(boundaries, Boundary::write));
+    StoredEvents.writeOptional(
+        latest.isEmpty() ? null : latest,
+        out.varint(markedEndMs).list(boundaries, Boundary::write));
   }
 
   void restore(ByteReader in) {

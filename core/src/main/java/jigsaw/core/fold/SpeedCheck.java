@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
 import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
 

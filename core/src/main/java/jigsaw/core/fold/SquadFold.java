@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.EventView;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -11,9 +10,9 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Base;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
@@ -152,7 +151,8 @@ public final class SquadFold {
   /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */
   public boolean isNews(EventBatch batch) {
     EventView before = current(batch.agent()).log().edge(batch.firstSeq() - 1);
-    return folders.stream().anyMatch(folder -> folder.isNews(batch, before == null ? null : before.toEvent()));
+    return folders.stream()
+        .anyMatch(folder -> folder.isNews(batch, before == null ? null : before.toEvent()));
   }
 
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */

@@ -1,11 +1,11 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.MutableEvent;
-import jigsaw.core.log.EventView;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.MutableEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Single events in checkpoints. */

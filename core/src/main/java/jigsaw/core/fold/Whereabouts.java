@@ -1,16 +1,16 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.EventView;
-import jigsaw.core.log.MutableEvent;
-import jigsaw.core.log.DecodedRun;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Concerns;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.MutableEvent;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;

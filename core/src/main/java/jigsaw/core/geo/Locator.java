@@ -5,8 +5,8 @@ import jigsaw.core.log.EventView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one agent among one rule's places. It remembers a box around the agent that no edge
- * comes near, and while the agent stays in that box a look-up is a comparison.
+ * Follows one agent among one rule's places. It remembers a box around the agent that no edge comes
+ * near, and while the agent stays in that box a look-up is a comparison.
  */
 public final class Locator {
   /** How far around the agent it looks for edges. */

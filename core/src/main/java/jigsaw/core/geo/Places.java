@@ -1,17 +1,15 @@
 package jigsaw.core.geo;
 
-import java.util.stream.DoubleStream;
-import java.util.stream.LongStream;
-import org.locationtech.jts.geom.Coordinate;
-import org.agrona.collections.IntArrayList;
-import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import jigsaw.core.log.Event;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import jigsaw.core.log.EventView;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Unicode;
+import org.locationtech.jts.geom.Coordinate;
 
 /**
  * Finds one rule's places by name or position. An event is in no place that had ended by its time.

@@ -11,9 +11,9 @@ import jigsaw.core.bytes.Sha256;
  */
 public final class DigestChain {
   public static final int BYTES = 32;
+
   /** Reaching the state of a hash costs more than hashing a frame, so bytes wait for it. */
   private static final int FLUSH_BYTES = 768;
-
 
   private final long windowMs;
   private final MutableEvent previous = new MutableEvent();

@@ -19,7 +19,8 @@ public final class EventCodec {
   public static void write(Event event, EventView previous, ByteWriter out) {
     boolean hasText =
         !(event.label().isEmpty() && event.site().isEmpty() && event.extra().isEmpty());
-    out.u8(event.type().ordinal() | (event.value() != 0 ? HAS_VALUE : 0) | (hasText ? HAS_TEXT : 0));
+    out.u8(
+        event.type().ordinal() | (event.value() != 0 ? HAS_VALUE : 0) | (hasText ? HAS_TEXT : 0));
     writeStep(event, previous, out);
     if (event.value() != 0) {
       out.varint(event.value());

@@ -27,8 +27,6 @@ public interface Folder {
   /** Folds events, which it has seen before, for places that have been added since. */
   default void foldPast(int agent, List<Event> events, IntPredicate added) {}
 
-
-
   /** Answers an inquiry; only a rule whose {@link PlaceState} raises inquiries gets one. */
   default Testimony testify(Inquiry inquiry, FoldedEvents folded) {
     throw new MalformedException("rule " + inquiry.rule() + " raises no inquiries");
@@ -39,7 +37,6 @@ public interface Folder {
 
   /** No more events before this time are awaited. Later state may go too, if there is much. */
   default void forgetBefore(long timeMs) {}
-
 
   default void write(ByteWriter out) {}
 

@@ -1,11 +1,10 @@
 package jigsaw.core.rule;
 
-import jigsaw.core.log.EventView;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
-import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;

@@ -1,7 +1,7 @@
 package jigsaw.core.rule;
 
-import jigsaw.core.log.Event;
 import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;

@@ -138,9 +138,24 @@ final class ScriptedShard implements EventSource {
   }
 
   void record(int agent, Event event) {
-    Event numbered = event.stamped(log(agent).size() + 1, event.timeMs());
-    log(agent).add(numbered);
-    foldOf(agent).fold(new EventBatch(agent, List.of(numbered)));
+    recordOnly(agent, event);
+    deliver(agent, log(agent).size());
+  }
+
+  void recordOnly(int agent, Event event) {
+    log(agent).add(event.stamped(log(agent).size() + 1, event.timeMs()));
+  }
+
+  void deliver(int agent, int seq) {
+    foldOf(agent).fold(new EventBatch(agent, List.of(log(agent).get(seq - 1))));
+  }
+
+  /** The marker for the window that ends then arrives after later events. */
+  void sealLate(long seconds, int agent) {
+    seal(
+        mission().windowOf(at(seconds) - 1),
+        agent,
+        log(agent).stream().filter(event -> event.timeMs() < at(seconds)).toList());
   }
 
   /** The agents send their markers for the window that ends then. */
@@ -150,13 +165,16 @@ final class ScriptedShard implements EventSource {
 
   void sealWindow(long window, int... agents) {
     for (int agent : agents) {
-      DigestChain chain = new DigestChain(mission().windowMs());
-      log(agent).forEach(chain::add);
-      Marker marker =
-          new Marker(agent, window, log(agent).size(), chain.close(), true, new byte[64]);
-      markers.computeIfAbsent(agent, _ -> new ArrayList<>()).add(marker);
-      foldOf(agent).fold(marker);
+      seal(window, agent, log(agent));
     }
+  }
+
+  private void seal(long window, int agent, List<Event> events) {
+    DigestChain chain = new DigestChain(mission().windowMs());
+    events.forEach(chain::add);
+    Marker marker = new Marker(agent, window, events.size(), chain.close(), true, new byte[64]);
+    markers.computeIfAbsent(agent, _ -> new ArrayList<>()).add(marker);
+    foldOf(agent).fold(marker);
   }
 
   void decide(long seconds) {

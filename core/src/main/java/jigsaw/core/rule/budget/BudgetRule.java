@@ -1,12 +1,11 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.geo.Locator;
-import jigsaw.core.log.EventView;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;

@@ -1,24 +1,23 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.geo.Locator;
-import jigsaw.core.rule.Track;
-import jigsaw.core.log.DecodedRun;
-import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Locator;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Track;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up one squad's emissions, and names the events behind its totals when asked. */
@@ -170,7 +169,6 @@ final class EmissionFolder implements Folder {
     subtotals.clear();
     wholeFromSecond = Math.max(wholeFromSecond, timeMs / 1000 + 1);
   }
-
 
   @Override
   public void forgetBefore(long timeMs) {

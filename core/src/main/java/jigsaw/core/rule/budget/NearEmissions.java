@@ -1,14 +1,11 @@
 package jigsaw.core.rule.budget;
 
-import org.agrona.collections.Long2LongHashMap;
-import jigsaw.core.log.EventView;
-import java.util.HashMap;
-import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Adds up what one squad emits just outside each zone, and names the emitters for an Unknown: those

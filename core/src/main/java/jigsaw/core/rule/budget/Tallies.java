@@ -1,6 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;

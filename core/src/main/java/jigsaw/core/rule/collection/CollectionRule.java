@@ -1,16 +1,12 @@
 package jigsaw.core.rule.collection;
 
-import org.agrona.collections.Long2LongHashMap;
-import jigsaw.core.log.EventView;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -22,6 +18,7 @@ import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Broken when every kind has been collected for a site within the lookback. */
 public final class CollectionRule extends Rule {

@@ -1,20 +1,17 @@
 package jigsaw.core.rule.collection;
 
-import org.agrona.collections.Long2LongHashMap;
-import jigsaw.core.rule.Track;
-import jigsaw.core.log.EventView;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.Folder;
+import jigsaw.core.rule.Track;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reports one squad's sightings. A repeat can wait while an earlier one still counts. */
@@ -99,7 +96,6 @@ final class SightingFolder implements Folder {
         && earlierMs <= timeMs
         && rule.lastAffectedMs(earlierMs) > timeMs + FoldSink.LONGEST_DEFERRAL_MS;
   }
-
 
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();

@@ -1,13 +1,12 @@
 package jigsaw.core.rule.occupancy;
 
-import jigsaw.core.log.EventView;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.geo.Shape;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;

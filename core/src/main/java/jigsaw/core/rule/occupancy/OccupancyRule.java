@@ -1,8 +1,8 @@
 package jigsaw.core.rule.occupancy;
 
-import jigsaw.core.geo.Locator;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -104,7 +104,10 @@ final class StayTrack implements Track {
       @Nullable DecodedRun run,
       @Nullable EventView after,
       boolean opens) {
-    if (run != null && after == null && !opens && hold(before != null ? before : run.first(), run)) {
+    if (run != null
+        && after == null
+        && !opens
+        && hold(before != null ? before : run.first(), run)) {
       return;
     }
     List<EventView> path = new ArrayList<>(run == null ? 2 : run.size() + 2);

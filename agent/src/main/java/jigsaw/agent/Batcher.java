@@ -57,7 +57,8 @@ final class Batcher {
     }
     timedFor = urgency;
     if (!isLive()) {
-      alarm.ringWithin(PAST_MS);
+      // An agent that has fallen behind must not also send more frames than one that has not.
+      alarm.ringWithin(urgency == Urgency.NOW ? PAST_MS : SOON_MS);
     } else if (urgency == Urgency.NOW) {
       flush(true);
     } else {

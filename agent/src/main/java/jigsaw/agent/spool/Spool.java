@@ -1,5 +1,8 @@
 package jigsaw.agent.spool;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,9 @@ public final class Spool {
   /** How long a sync that is not urgent waits for company. */
   private static final long LAZY_SYNC_MICROS = 10_000;
 
+  /** In a large group, sockets and urgent events get their turn after this many lazy tasks. */
+  private static final int LAZY_PER_TURN = 4;
+
   /** Appends that nobody waits for are synced once they fill this. */
   private static final int EAGER_BYTES = 256 << 10;
 
@@ -38,13 +44,14 @@ public final class Spool {
   private final ByteWriter unwritten = new ByteWriter();
   private final List<Runnable> urgentWaiters = new ArrayList<>();
   private final List<Runnable> lazyWaiters = new ArrayList<>();
+  private final Queue<Runnable> lazySynced = new ArrayDeque<>();
   private long generation;
   private long syncsBegun;
   private long diskBytes;
   private long nextCompactionCheckNanos;
   private boolean syncing;
   private boolean syncDue;
-  private boolean lazyTimerSet;
+  private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
   private boolean stopped;
   private boolean sound;
@@ -128,14 +135,8 @@ public final class Spool {
       return;
     }
     lazyWaiters.add(task);
-    if (!lazyTimerSet) {
-      lazyTimerSet = true;
-      loop.schedule(
-          LAZY_SYNC_MICROS,
-          () -> {
-            lazyTimerSet = false;
-            syncSoonest();
-          });
+        if (lazyTimer == null) {
+      lazyTimer = loop.schedule(LAZY_SYNC_MICROS, this::syncSoonest);
     }
   }
 
@@ -174,6 +175,10 @@ public final class Spool {
     syncDue = false;
     syncing = true;
     syncsBegun++;
+    if (lazyTimer != null) {
+      lazyTimer.cancel();
+      lazyTimer = null;
+    }
     List<Runnable> urgent = List.copyOf(urgentWaiters);
     List<Runnable> lazy = List.copyOf(lazyWaiters);
     urgentWaiters.clear();
@@ -201,19 +206,30 @@ public final class Spool {
     }
     urgent.forEach(Runnable::run);
     // Frames leave at the end of a task, so the urgent ones get a task of their own.
-    if (!lazy.isEmpty()) {
-      loop.execute(() -> lazy.forEach(Runnable::run));
+    if (!lazy.isEmpty() && lazySynced.isEmpty()) {
+      loop.schedule(0, this::runLazy);
+    }
+    lazySynced.addAll(lazy);
+  }
+
+  private void runLazy() {
+    for (int i = 0; i < LAZY_PER_TURN && !lazySynced.isEmpty(); i++) {
+      lazySynced.remove().run();
+    }
+    if (!lazySynced.isEmpty()) {
+      loop.schedule(0, this::runLazy);
     }
   }
 
   private boolean worthCompacting() {
     long nowNanos = loop.monotonicNanos();
-    if (compacting || nowNanos - nextCompactionCheckNanos < 0) {
+    long slackBytes = SLACK_BYTES_PER_AGENT * logs.size();
+    if (compacting || diskBytes <= slackBytes || nowNanos - nextCompactionCheckNanos < 0) {
       return false;
     }
     nextCompactionCheckNanos = nowNanos + 1_000_000_000;
     long heldBytes = logs.stream().mapToLong(AgentLog::heldBytes).sum();
-    return diskBytes > SLACK_BYTES_PER_AGENT * logs.size() + 4 * heldBytes;
+    return diskBytes > slackBytes + 4 * heldBytes;
   }
 
   /** Captures the state now, and returns what the writer must do after the block now due. */

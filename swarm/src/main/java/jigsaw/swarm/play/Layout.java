@@ -40,6 +40,11 @@ record Layout(Portion portion, int agents, int processes, int shares) {
     return portion.holds(agent) ? portion.rankOf(agent) % shares : -1;
   }
 
+  /** Its place in {@link #agentsOf} its share. */
+  int slotOf(int agent) {
+    return portion.rankOf(agent) / shares;
+  }
+
   List<Integer> agentsOf(int share) {
     return IntStream.iterate(share, rank -> rank < agents, rank -> rank + shares)
         .map(portion::agent)

@@ -22,6 +22,7 @@ final class Player {
   /** In the past, how much is played between two looks at the cluster's progress. */
   private static final int ITEMS_PER_LOOK = 20_000;
 
+  private static final int VOUCHES_PER_TURN = 16;
   private static final int ITEMS_PER_MARKER = 10;
   private static final long POLL_MICROS = 2000;
 
@@ -31,7 +32,8 @@ final class Player {
   private final Loop loop;
   private final Mission mission;
   private final AgentGroup group;
-  private final Map<Integer, Unit> units;
+  private final List<Unit> units;
+  private final Layout layout;
   private final ReadAhead trace;
   private final int burstMs;
   private final TraceClock clock;
@@ -54,6 +56,7 @@ final class Player {
     this.trace = trace;
     this.burstMs = burstMs;
     this.tally = tally;
+    layout = run.layout();
     liveFromMs = run.liveFromMs();
     // A workload states when it is live. A file is live once the player has reached the present.
     live = run.generated();
@@ -91,9 +94,9 @@ final class Player {
     long windowEndMs = window <= mission.lastWindow() ? mission.endOf(window) : Long.MAX_VALUE;
     long dueMs = Math.min(lineMs, windowEndMs);
     if (dueMs == Long.MAX_VALUE) {
-      units.values().forEach(Unit::resume);
-      units.values().forEach(unit -> unit.agent().markEndedWindows());
-      await(Waits.drained(units.values()), () -> finished.complete(null));
+      units.forEach(Unit::resume);
+      units.forEach(Player::markNow);
+      await(Waits.drained(units), () -> finished.complete(null));
       return false;
     }
     long lateMicros = TraceClock.realMicros() - dueMs * 1000;
@@ -106,7 +109,7 @@ final class Player {
     boolean past = dueMs < pastUntilMs;
     if (past && itemsSinceLook >= ITEMS_PER_LOOK) {
       itemsSinceLook = 0;
-      await(Waits.clusterKeepsUp(units.values()), this::play);
+      await(Waits.clusterKeepsUp(units), this::play);
       return false;
     }
     clock.reach(dueMs);
@@ -129,12 +132,25 @@ final class Player {
     window++;
     linesInTurn++;
     itemsSinceLook += ITEMS_PER_MARKER * units.size();
-    for (Unit unit : units.values()) {
-      unit.alive();
-      if (past) {
-        unit.agent().markEndedWindows();
-      }
+    if (past) {
+      units.forEach(Player::markNow);
+    } else {
+      vouchFrom(0);
     }
+  }
+
+  /** A few agents at a time: all at once would hold up the new window's first events. */
+  private void vouchFrom(int first) {
+    int end = Math.min(units.size(), first + VOUCHES_PER_TURN);
+    units.subList(first, end).forEach(Unit::alive);
+    if (end < units.size()) {
+      loop.schedule(POLL_MICROS / 2, () -> vouchFrom(end));
+    }
+  }
+
+  private static void markNow(Unit unit) {
+    unit.alive();
+    unit.agent().markEndedWindows();
   }
 
   /** Records the line and those of its agent that follow and are due with it, and counts them. */
@@ -182,6 +198,6 @@ final class Player {
   }
 
   private Unit unit(int agent) {
-    return Objects.requireNonNull(units.get(agent));
+    return units.get(layout.slotOf(agent));
   }
 }

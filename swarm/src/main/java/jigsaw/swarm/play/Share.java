@@ -33,7 +33,10 @@ final class Share implements GroupListener {
   /** The whole fleet connects at this pace, which a small cluster can follow. */
   private static final int CONNECTS_PER_S = 1500;
 
-  private static final long WATCH_MICROS = 1_000_000;
+  /** A look goes through every agent, and lines wait meanwhile. */
+  private static final int WATCH_S = 5;
+
+  private static final long WATCH_MICROS = WATCH_S * 1_000_000L;
   private static final int NEVER_REACHED_S = 10;
   private static final int OUT_OF_TOUCH_S = 60;
 
@@ -48,7 +51,7 @@ final class Share implements GroupListener {
       WorkerOutput output) {}
 
   /** What a player plays on. */
-  record Cast(Loop loop, AgentGroup group, Map<Integer, Unit> units, TraceClock clock) {}
+  record Cast(Loop loop, AgentGroup group, List<Unit> units, TraceClock clock) {}
 
   private final Stage stage;
   private final int index;
@@ -82,9 +85,9 @@ final class Share implements GroupListener {
             clock,
             stage.rulebook().mission().endsMs());
     AgentGroup group = new AgentGroup(stage.host(), loop, "spool-" + index, setup, members, this);
-    Map<Integer, Unit> units = new LinkedHashMap<>();
+    List<Unit> units = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
-      units.put(members.get(i).agent(), new Unit(group.agents().get(i), links.get(i)));
+      units.add(new Unit(group.agents().get(i), links.get(i)));
     }
     cast = new Cast(loop, group, units, clock);
   }
@@ -122,7 +125,7 @@ final class Share implements GroupListener {
 
   /** Tells the progress, and gives up on a cluster that is not there. */
   private void watch(Player player, CompletableFuture<Void> finished) {
-    List<Unit> inTouch = cast.units().values().stream().filter(Unit::inTouch).toList();
+    List<Unit> inTouch = cast.units().stream().filter(Unit::inTouch).toList();
     long linked = inTouch.stream().filter(unit -> unit.agent().linkCount() > 0).count();
     boolean neverReached = !inTouch.isEmpty() && connections() == 0;
     List<Unit> awaited =
@@ -133,8 +136,8 @@ final class Share implements GroupListener {
         player.waiting()
             && (awaited.isEmpty() ? inTouch : awaited)
                 .stream().allMatch(unit -> unit.agent().linkCount() == 0);
-    neverReachedS = neverReached ? neverReachedS + 1 : 0;
-    outOfTouchS = outOfTouch && !inTouch.isEmpty() ? outOfTouchS + 1 : 0;
+    neverReachedS = neverReached ? neverReachedS + WATCH_S : 0;
+    outOfTouchS = outOfTouch && !inTouch.isEmpty() ? outOfTouchS + WATCH_S : 0;
     if (neverReachedS >= NEVER_REACHED_S) {
       unreachable("no node has accepted a connection in " + NEVER_REACHED_S + " s");
     } else if (outOfTouchS >= OUT_OF_TOUCH_S) {
@@ -152,7 +155,7 @@ final class Share implements GroupListener {
   }
 
   private byte[] finalTally() {
-    for (Unit unit : cast.units().values()) {
+    for (Unit unit : cast.units()) {
       tally.heldByJammed += unit.inTouch() ? 0 : unit.agent().unacknowledgedEvents();
       tally.sentBytes += unit.link().outwardBytes();
       tally.receivedBytes += unit.link().inwardBytes();
@@ -162,7 +165,7 @@ final class Share implements GroupListener {
   }
 
   private long connections() {
-    return cast.units().values().stream().mapToLong(unit -> unit.link().connections()).sum();
+    return cast.units().stream().mapToLong(unit -> unit.link().connections()).sum();
   }
 
   private InetSocketAddress resolved(int node) {

@@ -1,5 +1,7 @@
 package jigsaw.swarm.play;
 
+import java.util.function.Consumer;
+import jigsaw.host.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,7 +73,7 @@ final class Share implements GroupListener {
     List<ProxyLink> links = new ArrayList<>();
     for (int agent : stage.run().layout().agentsOf(index)) {
       ProxyLink link = proxy.newLink();
-      Dialer dialer = stage.dialer().through(node -> proxy.entrance(link, resolved(node)));
+      Dialer dialer = on(loop, stage.dialer().through(node -> proxy.entrance(link, resolved(node))));
       links.add(link);
       members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
     }
@@ -84,7 +86,7 @@ final class Share implements GroupListener {
             SETTINGS,
             clock,
             stage.rulebook().mission().endsMs());
-    AgentGroup group = new AgentGroup(stage.host(), loop, "spool-" + index, setup, members, this);
+    AgentGroup group = new AgentGroup(stage.host(), new TickingLoop(loop), "spool-" + index, setup, members, this);
     List<Unit> units = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       units.add(new Unit(group.agents().get(i), links.get(i)));
@@ -166,6 +168,21 @@ final class Share implements GroupListener {
 
   private long connections() {
     return cast.units().stream().mapToLong(unit -> unit.link().connections()).sum();
+  }
+
+  /** Sockets live on the real loop, behind the agents' {@link TickingLoop}. */
+  private static Dialer on(Loop loop, Dialer dialer) {
+    return new Dialer() {
+      @Override
+      public Runnable dial(int node, Loop ticking, Consumer<Link> opened, Link.Handler handler) {
+        return dialer.dial(node, loop, opened, handler);
+      }
+
+      @Override
+      public void learn(int node, String name, String host, int port) {
+        dialer.learn(node, name, host, port);
+      }
+    };
   }
 
   private InetSocketAddress resolved(int node) {

@@ -259,7 +259,7 @@ public final class Agent {
   private void scheduleMarker() {
     Mission mission = group.mission();
     long nowMs = group.clockMs().getAsLong();
-    if (recorder.windowEndedBy(nowMs)) {
+    if (log.windowEndedBy(nowMs)) {
       markerAlarm.ringWithin(MARKER_RETRY_MS);
     } else if (log.nextWindow() <= log.lastWindow()) {
       // Under a sealed off the next marker is far away, unless an event breaks the promise.

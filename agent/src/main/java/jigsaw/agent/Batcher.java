@@ -29,8 +29,16 @@ final class Batcher {
   private final GroupParts group;
   private final Uplink uplink;
   private final Alarm alarm;
-  private Items gathered = new Items();
+  private RangeSet windows = new RangeSet();
   private @Nullable Flush waiting;
+
+  /** The events that have gathered follow each other, so two numbers say which. */
+  private long firstSeq;
+
+  private int count;
+
+  /** Bit {@code i} is for a piece, {@code i} events before the last, that the uplink has not had. */
+  private long pieces;
 
   /** The urgency for which the alarm is set, so that further such events need no clock. */
   private @Nullable Urgency timedFor;
@@ -45,13 +53,19 @@ final class Batcher {
   }
 
   boolean isEmpty() {
-    return gathered.isEmpty() && syncsAwaited == 0;
+    return nothingGathered() && syncsAwaited == 0;
   }
 
   void add(Event event, Urgency urgency) {
-    gathered.events().add(event.seq(), event.seq());
+    if (pieces < 0 || urgency == Urgency.NOW) {
+      flagPieces();
+    }
+    firstSeq = event.seq() - count++;
+    pieces = pieces << 1 | (urgency == Urgency.SOON ? 1 : 0);
     newestMs = Math.max(newestMs, event.timeMs());
-    uplink.flag(event.seq(), urgency);
+    if (urgency == Urgency.NOW) {
+      uplink.flag(event.seq(), urgency);
+    }
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }
@@ -68,7 +82,7 @@ final class Batcher {
 
   /** The window's last events leave with its marker, which seals nothing without them. */
   void add(RangeSet signedWindows) {
-    gathered.windows().addAll(signedWindows);
+    windows.addAll(signedWindows);
     newestMs = Math.max(newestMs, group.mission().endOf(signedWindows.max()));
     if (isLive()) {
       flush(false);
@@ -78,13 +92,15 @@ final class Batcher {
   }
 
   void flush(boolean urgent) {
-    if (gathered.isEmpty()) {
+    if (nothingGathered()) {
       return;
     }
     alarm.clear();
-    Items items = gathered;
+    flagPieces();
+    Items items = new Items(count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1), windows);
     boolean live = isLive();
-    gathered = new Items();
+    count = 0;
+    windows = new RangeSet();
     timedFor = null;
     long sync = group.spool().syncsBegun();
     if (waiting != null
@@ -109,6 +125,17 @@ final class Batcher {
   void close() {
     alarm.stop();
   }
+
+  /** Told of each piece by itself, the uplink's state would be fetched for every other event. */
+  private void flagPieces() {
+    for (; pieces != 0; pieces ^= Long.highestOneBit(pieces)) {
+      uplink.flag(firstSeq + count - Long.SIZE + Long.numberOfLeadingZeros(pieces), Urgency.SOON);
+    }
+  }
+
+  private boolean nothingGathered() {
+ return count == 0 && windows.isEmpty();
+ }
 
   private boolean isLive() {
     return group.presentMs() - newestMs < LIVE_AGE_MS;

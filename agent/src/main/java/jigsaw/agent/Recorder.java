@@ -127,10 +127,7 @@ final class Recorder {
     }
   }
 
-  boolean windowEndedBy(long timeMs) {
-    long window = log.nextWindow();
-    return window <= log.lastWindow() && mission.endOf(window) <= timeMs;
-  }
+  
 
   /** The event that ends an off always fits, since a restart takes an off at its word. */
   boolean hasRoomFor(Event event) {
@@ -193,7 +190,7 @@ final class Recorder {
   }
 
   private void markThrough(long timeMs) {
-    while (windowEndedBy(timeMs)) {
+    while (log.windowEndedBy(timeMs)) {
       long window = log.nextWindow();
       long lastEnded = Math.min(mission.windowOf(timeMs) - 1, log.lastWindow());
       if (lastEnded - window > MOST_MARKERS_AT_ONCE && log.allMarked()) {

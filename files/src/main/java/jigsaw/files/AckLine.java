@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import tools.jackson.core.io.JsonStringEncoder;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -11,13 +12,11 @@ import java.util.List;
 public record AckLine(String agent, long first, long last, long atMs) {
   /** The line, without its line break. */
   public String toJson() {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("agent", agent)
-        .put("first", first)
-        .put("last", last)
-        .put("at", atMs)
-        .toString();
+    // Without a tree, of which a fleet would build thousands a second.
+ StringBuilder out = new StringBuilder(96);
+    JsonStringEncoder.getInstance().quoteAsString(agent, out.append("{\"agent\":\""));
+    out.append("\",\"first\":").append(first).append(",\"last\":").append(last);
+    return out.append(",\"at\":").append(atMs).append('}').toString();
   }
 
   /**

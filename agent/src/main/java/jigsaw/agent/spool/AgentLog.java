@@ -37,6 +37,10 @@ public final class AgentLog {
   private DigestChain chain;
   private @Nullable Event last;
   private @Nullable Marker lastMarker;
+
+  /** The end of the last marker's window, kept here because every event asks. */
+  private long markedThroughMs;
+
   private long vouchedMs;
   private boolean offInDoubt;
 
@@ -80,9 +84,16 @@ public final class AgentLog {
 
   /** No new event may be stamped earlier: that would run backwards, or fall behind a marker. */
   public long floorMs() {
-    return Math.max(
-        last == null ? 0 : last.timeMs(),
-        lastMarker == null ? 0 : mission.endOf(lastMarker.window()));
+        return Math.max(last == null ? 0 : last.timeMs(), markedThroughMs);
+  }
+
+  /** Whether the window whose marker comes next has ended by then. */
+  public boolean windowEndedBy(long timeMs) {
+    if (lastMarker != null && timeMs - markedThroughMs < mission.windowMs()) {
+      return false;
+    }
+    long window = nextWindow();
+    return window <= lastWindow() && mission.endOf(window) <= timeMs;
   }
 
   /** The moment up to which the log is known to be complete, or to declare its own doubt. */
@@ -197,8 +208,8 @@ public final class AgentLog {
     long before = markedSeq();
     Marker marker = new Marker(agent, window, lastSeq(), chain.close(), withinLimits, new byte[0]);
     markers.put(marker.window(), marker);
-    lastMarker = marker;
-    vouch(mission.endOf(marker.window()));
+    setLastMarker(marker);
+    vouch(markedThroughMs);
     held.closeTail();
     release(before + 1, marker.lastSeq());
     return marker;
@@ -225,7 +236,7 @@ public final class AgentLog {
     acknowledged = RangeSet.read(in);
     in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
     for (Marker marker : in.list(this::readAccount)) {
-      lastMarker = marker;
+      setLastMarker(marker);
       chain = new DigestChain(mission.windowMs(), marker.digest());
     }
     in.list(this::readAccount).forEach(marker -> markers.put(marker.window(), marker));
@@ -235,6 +246,11 @@ public final class AgentLog {
         chunk.events().forEach(chain::add);
       }
     }
+  }
+
+  private void setLastMarker(Marker marker) {
+    lastMarker = marker;
+    markedThroughMs = mission.endOf(marker.window());
   }
 
   private long markedSeq() {

@@ -7,8 +7,12 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 
-/** A short run of consecutive events, encoded, at about ten bytes each. Immutable. */
-record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
+/**
+ * A short run of consecutive events, encoded, at about ten bytes each. Immutable. It keeps its last
+ * event's time and place, so that it can be copied without being read.
+ */
+record Chunk(long firstSeq, int count, long lastTimeMs, int lastLatE7, int lastLonE7, byte[] bytes) {
+
   long lastSeq() {
     return firstSeq + count - 1;
   }
@@ -33,6 +37,10 @@ record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
     Event first = EventCodec.read(fromSeq, EventCodec.skip(fromSeq - firstSeq, in), in);
     EventCodec.write(first, previous, out);
     int start = in.position();
+    if (throughSeq == lastSeq()) {
+      out.raw(bytes, start, bytes.length - start);
+      return Event.position(lastTimeMs, lastLatE7, lastLonE7);
+    }
     Event last = EventCodec.skip(throughSeq - fromSeq, first, in);
     out.raw(bytes, start, in.position() - start);
     return last;
@@ -43,6 +51,11 @@ record Chunk(long firstSeq, int count, long lastTimeMs, byte[] bytes) {
   }
 
   static Chunk read(ByteReader in) {
-    return new Chunk(in.varint(), in.count(), in.varint(), in.blob());
+    long firstSeq = in.varint();
+    int count = in.count();
+    long lastTimeMs = in.varint();
+    byte[] bytes = in.blob();
+    Event last = EventCodec.skip(count, new ByteReader(bytes));
+    return new Chunk(firstSeq, count, lastTimeMs, last.latE7(), last.lonE7(), bytes);
   }
 }

@@ -53,7 +53,7 @@ final class HeldEvents {
 
   /** Held events from {@code fromSeq} on, at least one and about {@code maxBytes}, as a copy. */
   EventBatch read(int agent, long fromSeq, long throughSeq, long maxBytes) {
-    ByteWriter out = new ByteWriter((int) Math.min(CHUNK_BYTES, 16 * (throughSeq - fromSeq + 2)));
+    ByteWriter out = new ByteWriter((int) (12 * Math.min(throughSeq - fromSeq + 3, CHUNK_BYTES)));
     Event previous = EventCodec.ORIGIN;
     long seq = fromSeq;
     int index = firstWhere(chunk -> chunk.lastSeq() >= fromSeq);
@@ -117,6 +117,6 @@ final class HeldEvents {
   }
 
   private Chunk tailChunk() {
-    return new Chunk(tailLast.seq() - tailCount + 1, tailCount, tailLast.timeMs(), tail.toBytes());
+    return new Chunk(tailLast.seq() - tailCount + 1, tailCount, tailLast.timeMs(), tailLast.latE7(), tailLast.lonE7(), tail.toBytes());
   }
 }

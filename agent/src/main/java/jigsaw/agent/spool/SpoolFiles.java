@@ -24,7 +24,7 @@ final class SpoolFiles {
   /** There from an off until a write fails. Even a full disk lets a file be deleted. */
   private static final String SOUND = "sound";
 
-  /** Overwriting zeros spares a sync the file system's own journal. */
+  /** Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them. */
   private static final int GROWTH_BYTES = 128 << 10;
 
   private final Disk disk;
@@ -86,7 +86,7 @@ final class SpoolFiles {
     long end = writtenBytes + block.remaining();
     file.write(writtenBytes, block);
     writtenBytes = end;
-    if (end > allocatedBytes) {
+    if (end > allocatedBytes && content.length < GROWTH_BYTES / 4) {
       file.write(end, ByteBuffer.allocate(GROWTH_BYTES));
       allocatedBytes = end + GROWTH_BYTES;
     }

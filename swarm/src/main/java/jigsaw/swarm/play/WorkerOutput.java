@@ -1,5 +1,8 @@
 package jigsaw.swarm.play;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,7 +23,7 @@ final class WorkerOutput {
   private static final int MAX_LINES = 200_000;
 
   /** Waking the writer for each acknowledgement would cost more than the agents' own work. */
-  private static final long GATHER_MS = 10;
+  private static final long GATHER_MS = 25;
 
   /** What a line says. */
   enum Kind {
@@ -33,11 +36,11 @@ final class WorkerOutput {
     TALLY,
     DONE;
 
-    private static final List<Kind> ALL = List.of(values());
+    private static final Map<String, Kind> BY_NAME = Stream.of(values()).collect(Collectors.toMap(Kind::name, kind -> kind));
 
     /** Empty for a line that the JVM itself wrote. */
     static Optional<Kind> of(String line) {
-      return ALL.stream().filter(kind -> line.startsWith(kind.name() + " ")).findFirst();
+      return Optional.ofNullable(BY_NAME.get(line.substring(0, Math.max(0, line.indexOf(' ')))));
     }
   }
 

@@ -24,7 +24,34 @@ final class Batcher {
   private static final long LIVE_AGE_MS = 3000;
 
   /** Items that wait for the sync after this many, which later ones of their sort may join. */
-  private record Flush(Items items, boolean urgent, boolean live, long sync) {}
+  private final class Flush implements Runnable {
+    private final boolean urgent;
+    private final boolean live;
+    private final long sync;
+    private Items items;
+
+    Flush(Items items, boolean urgent, boolean live, long sync) {
+      this.items = items;
+      this.urgent = urgent;
+      this.live = live;
+      this.sync = sync;
+    }
+
+    boolean isLike(Flush other) {
+      return sync == other.sync && urgent == other.urgent && live == other.live;
+    }
+
+    @Override
+    public void run() {
+      syncsAwaited--;
+      if (equals(waiting)) {
+        waiting = null;
+      }
+      if (!items.isEmpty()) {
+        uplink.send(items, urgent, live);
+      }
+    }
+  }
 
   private final GroupParts group;
   private final Uplink uplink;
@@ -92,34 +119,22 @@ final class Batcher {
   }
 
   void flush(boolean urgent) {
-    if (nothingGathered()) {
+    // Otherwise the urgent events would arrive first, and prove nothing across the gap.
+    Flush overtaken = urgent && waiting != null && waiting.live && !waiting.urgent ? waiting : null;
+    if (nothingGathered() && overtaken == null) {
       return;
     }
-    alarm.clear();
-    flagPieces();
-    Items items = new Items(count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1), windows);
-    boolean live = isLive();
-    count = 0;
-    windows = new RangeSet();
-    timedFor = null;
-    long sync = group.spool().syncsBegun();
-    if (waiting != null
-        && waiting.sync == sync
-        && waiting.urgent == urgent
-        && waiting.live == live) {
-      waiting.items.addAll(items);
+    Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
+    if (overtaken != null) {
+      flush.items.addAll(overtaken.items);
+      overtaken.items = new Items();
+    } else if (waiting != null && waiting.isLike(flush)) {
+      waiting.items.addAll(flush.items);
       return;
     }
-    waiting = new Flush(items, urgent, live, sync);
+    waiting = flush;
     syncsAwaited++;
-    group
-        .spool()
-        .whenSynced(
-            urgent,
-            () -> {
-              syncsAwaited--;
-              uplink.send(items, urgent, live);
-            });
+    group.spool().whenSynced(urgent, flush);
   }
 
   void close() {
@@ -131,6 +146,17 @@ final class Batcher {
     for (; pieces != 0; pieces ^= Long.highestOneBit(pieces)) {
       uplink.flag(firstSeq + count - Long.SIZE + Long.numberOfLeadingZeros(pieces), Urgency.SOON);
     }
+  }
+
+  private Items takeGathered() {
+    alarm.clear();
+    flagPieces();
+    RangeSet events = count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1);
+    Items items = new Items(events, windows);
+    count = 0;
+    windows = new RangeSet();
+    timedFor = null;
+    return items;
   }
 
   private boolean nothingGathered() {

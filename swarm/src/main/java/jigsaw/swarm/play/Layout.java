@@ -13,7 +13,7 @@ record Layout(Portion portion, int agents, int processes, int shares) {
   private static final int AGENTS_PER_SHARE = 750;
 
   /** Each process compiles the same code again, which a small machine feels for a minute. */
-  private static final int AGENTS_PER_PROCESS = 3 * AGENTS_PER_SHARE;
+  private static final int AGENTS_PER_PROCESS = 10 * AGENTS_PER_SHARE;
 
   /** Two links, and room for those being replaced. */
   private static final double FILES_PER_AGENT = 2.5;
@@ -29,7 +29,7 @@ record Layout(Portion portion, int agents, int processes, int shares) {
     long wanted =
         wantedProcesses > 0
             ? Math.max(wantedProcesses, Math.ceilDiv(agents, fitting))
-            : Math.ceilDiv(agents, Math.clamp(fitting * 2 / 3, 1, AGENTS_PER_PROCESS));
+            : Math.ceilDiv(agents, Math.clamp(fitting * 19 / 20, 1, AGENTS_PER_PROCESS));
     int processes = Math.clamp(wanted, 1, Math.max(1, agents));
     int sharesEach = Math.max(1, Math.ceilDiv(agents, processes * AGENTS_PER_SHARE));
     return new Layout(portion, agents, processes, processes * sharesEach);

@@ -64,7 +64,9 @@ final class Batcher {
 
   private int count;
 
-  /** Bit {@code i} is for a piece, {@code i} events before the last, that the uplink has not had. */
+  /**
+   * Bit {@code i} is for a piece, {@code i} events before the last, that the uplink has not had.
+   */
   private long pieces;
 
   /** The urgency for which the alarm is set, so that further such events need no clock. */
@@ -160,8 +162,8 @@ final class Batcher {
   }
 
   private boolean nothingGathered() {
- return count == 0 && windows.isEmpty();
- }
+    return count == 0 && windows.isEmpty();
+  }
 
   private boolean isLive() {
     return group.presentMs() - newestMs < LIVE_AGE_MS;

@@ -127,8 +127,6 @@ final class Recorder {
     }
   }
 
-  
-
   /** The event that ends an off always fits, since a restart takes an off at its word. */
   boolean hasRoomFor(Event event) {
     return hasRoom() || (spool.accepting() && log.isOff() && event.type() != EventType.OFF);

@@ -1,8 +1,8 @@
 package jigsaw.files;
 
-import tools.jackson.core.io.JsonStringEncoder;
 import java.nio.file.Path;
 import java.util.List;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * A range of an agent's events that the cluster acknowledged.
@@ -13,7 +13,7 @@ public record AckLine(String agent, long first, long last, long atMs) {
   /** The line, without its line break. */
   public String toJson() {
     // Without a tree, of which a fleet would build thousands a second.
- StringBuilder out = new StringBuilder(96);
+    StringBuilder out = new StringBuilder(96);
     JsonStringEncoder.getInstance().quoteAsString(agent, out.append("{\"agent\":\""));
     out.append("\",\"first\":").append(first).append(",\"last\":").append(last);
     return out.append(",\"at\":").append(atMs).append('}').toString();

@@ -84,7 +84,7 @@ public final class AgentLog {
 
   /** No new event may be stamped earlier: that would run backwards, or fall behind a marker. */
   public long floorMs() {
-        return Math.max(last == null ? 0 : last.timeMs(), markedThroughMs);
+    return Math.max(last == null ? 0 : last.timeMs(), markedThroughMs);
   }
 
   /** Whether the window whose marker comes next has ended by then. */

@@ -11,7 +11,8 @@ import jigsaw.core.log.EventCodec;
  * A short run of consecutive events, encoded, at about ten bytes each. Immutable. It keeps its last
  * event's time and place, so that it can be copied without being read.
  */
-record Chunk(long firstSeq, int count, long lastTimeMs, int lastLatE7, int lastLonE7, byte[] bytes) {
+record Chunk(
+    long firstSeq, int count, long lastTimeMs, int lastLatE7, int lastLonE7, byte[] bytes) {
 
   long lastSeq() {
     return firstSeq + count - 1;

@@ -117,6 +117,12 @@ final class HeldEvents {
   }
 
   private Chunk tailChunk() {
-    return new Chunk(tailLast.seq() - tailCount + 1, tailCount, tailLast.timeMs(), tailLast.latE7(), tailLast.lonE7(), tail.toBytes());
+    return new Chunk(
+        tailLast.seq() - tailCount + 1,
+        tailCount,
+        tailLast.timeMs(),
+        tailLast.latE7(),
+        tailLast.lonE7(),
+        tail.toBytes());
   }
 }

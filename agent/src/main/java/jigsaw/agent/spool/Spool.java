@@ -1,11 +1,10 @@
 package jigsaw.agent.spool;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
@@ -14,6 +13,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the logs of one loop's agents durable, with one sync for all that they appended meanwhile.
@@ -135,7 +135,7 @@ public final class Spool {
       return;
     }
     lazyWaiters.add(task);
-        if (lazyTimer == null) {
+    if (lazyTimer == null) {
       lazyTimer = loop.schedule(LAZY_SYNC_MICROS, this::syncSoonest);
     }
   }

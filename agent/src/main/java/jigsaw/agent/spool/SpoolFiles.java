@@ -24,7 +24,9 @@ final class SpoolFiles {
   /** There from an off until a write fails. Even a full disk lets a file be deleted. */
   private static final String SOUND = "sound";
 
-  /** Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them. */
+  /**
+   * Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them.
+   */
   private static final int GROWTH_BYTES = 128 << 10;
 
   private final Disk disk;

@@ -1,8 +1,6 @@
 package jigsaw.swarm.play;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import jigsaw.agent.AgentGroup;

@@ -1,13 +1,10 @@
 package jigsaw.swarm.play;
 
-import java.util.function.Consumer;
-import jigsaw.host.Link;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import jigsaw.agent.AgentGroup;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.GroupListener;
@@ -18,6 +15,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.files.TraceSource;
 import jigsaw.host.Dialer;
 import jigsaw.host.Host;
+import jigsaw.host.Link;
 import jigsaw.host.Loop;
 import jigsaw.net.TlsDialer;
 import jigsaw.net.Transport;
@@ -73,7 +71,8 @@ final class Share implements GroupListener {
     List<ProxyLink> links = new ArrayList<>();
     for (int agent : stage.run().layout().agentsOf(index)) {
       ProxyLink link = proxy.newLink();
-      Dialer dialer = on(loop, stage.dialer().through(node -> proxy.entrance(link, resolved(node))));
+      Dialer dialer =
+          on(loop, stage.dialer().through(node -> proxy.entrance(link, resolved(node))));
       links.add(link);
       members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
     }
@@ -86,7 +85,8 @@ final class Share implements GroupListener {
             SETTINGS,
             clock,
             stage.rulebook().mission().endsMs());
-    AgentGroup group = new AgentGroup(stage.host(), new TickingLoop(loop), "spool-" + index, setup, members, this);
+    AgentGroup group =
+        new AgentGroup(stage.host(), new TickingLoop(loop), "spool-" + index, setup, members, this);
     List<Unit> units = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       units.add(new Unit(group.agents().get(i), links.get(i)));

@@ -58,7 +58,10 @@ final class WorkerCommand {
     // Each process plans the whole fleet, whichever part of it is played here.
     command.add(
         "-XX:SoftMaxHeapSize="
-            + Math.max(512, layout.agents() / layout.processes() / 5 + layout.agents() * layout.portion().count() / 20)
+            + Math.max(
+                512,
+                layout.agents() / layout.processes() / 5
+                    + layout.agents() * layout.portion().count() / 20)
             + "m");
     String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
     if (extra != null && !extra.isBlank()) {

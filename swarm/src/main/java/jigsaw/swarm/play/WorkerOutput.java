@@ -1,19 +1,18 @@
 package jigsaw.swarm.play;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.files.AckLine;
 
 /**
@@ -36,7 +35,8 @@ final class WorkerOutput {
     TALLY,
     DONE;
 
-    private static final Map<String, Kind> BY_NAME = Stream.of(values()).collect(Collectors.toMap(Kind::name, kind -> kind));
+    private static final Map<String, Kind> BY_NAME =
+        Stream.of(values()).collect(Collectors.toMap(Kind::name, kind -> kind));
 
     /** Empty for a line that the JVM itself wrote. */
     static Optional<Kind> of(String line) {

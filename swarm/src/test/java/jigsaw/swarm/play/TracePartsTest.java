@@ -46,14 +46,14 @@ class TracePartsTest {
   @Test
   void processesFitTheLimitOnOpenFiles() {
     assertThat(Layout.of(Portion.WHOLE, 6000, 0, 20_000))
-        .isEqualTo(new Layout(Portion.WHOLE, 6000, 3, 9));
-    assertThat(Layout.of(Portion.WHOLE, 6000, 1, 20_000))
+        .isEqualTo(new Layout(Portion.WHOLE, 6000, 1, 8));
+    assertThat(Layout.of(Portion.WHOLE, 6000, 1, 10_000))
         .isEqualTo(new Layout(Portion.WHOLE, 6000, 2, 8));
     assertThat(Layout.of(Portion.WHOLE, 6000, 1000, 20_000))
         .isEqualTo(new Layout(Portion.WHOLE, 6000, 1000, 1000));
     assertThat(Layout.of(Portion.WHOLE, 5, 1000, 20_000))
         .isEqualTo(new Layout(Portion.WHOLE, 5, 5, 5));
-    assertThat(Layout.of(Portion.WHOLE, 600, 0, 1024).processes()).isEqualTo(8);
+    assertThat(Layout.of(Portion.WHOLE, 600, 0, 1024).processes()).isEqualTo(2);
   }
 
   @Test

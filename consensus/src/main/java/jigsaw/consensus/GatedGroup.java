@@ -35,7 +35,6 @@ final class GatedGroup implements Group {
     this.name = name;
     founders = members.stream().sorted().toList();
     String label = labelOf(name);
-    // It syncs, but the only sockets that wait for that are the group's own.
     loop = host.newLoop(label);
     RandomGenerator random = host.newRandom();
     parts =
@@ -47,7 +46,9 @@ final class GatedGroup implements Group {
             host.newWorker(label + "-snapshots"),
             random,
             new Channel(peers, label, loop, random),
-            new HistoryStore(host.disk(label)));
+            new KeepAlive(
+                peers, label + "-alive", host.newLoop(label + "-alive"), settings.heartbeatMs()),
+            new HistoryStore(host.disk(label), loop, host.newWorker(label + "-syncs")));
     status = idle(name, founders, List.of(), "is reading its disk");
   }
 

@@ -38,7 +38,7 @@ public interface Group {
     peers.listen(GatedGroup.labelOf(name), loop, (_, _, _) -> open.run());
   }
 
-  /** The member's thread. It waits for syncs, so it carries no sockets. */
+  /** The member's thread. Entries are synced on another. */
   Loop loop();
 
   /** For long work on {@link #loop}, which commits must not wait for. */
@@ -48,8 +48,8 @@ public interface Group {
   void start(StateMachine machine);
 
   /**
-   * Appends an entry of at most {@link #MAX_ENTRY_BYTES}, on the leader only. Entries proposed in
-   * one task share a sync.
+   * Appends an entry of at most {@link #MAX_ENTRY_BYTES}, on the leader only. It waits for no
+   * earlier one to commit.
    *
    * @param committed gets true after the entry is applied here. False means that this member does
    *     not lead, has too much pending, or lost the lead: the entry may still commit, or never

@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
+import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,8 @@ final class HistoryStore {
   }
 
   private final Disk disk;
+  private final Loop loop;
+  private final Loop syncer;
   private final List<LogEntry> entries = new ArrayList<>();
   private ByteWriter unwritten = new ByteWriter();
   private @Nullable Snapshot snapshot;
@@ -47,7 +50,18 @@ final class HistoryStore {
   private int term;
   private int votedFor = Group.NO_LEADER;
 
-  HistoryStore(Disk disk) {
+  /** How many writes there have been, and how many of them are durable. */
+  private long writes;
+
+  private long syncedWrites;
+  private boolean syncing;
+  private volatile boolean rewriting;
+  private List<Runnable> awaitingSync = new ArrayList<>();
+
+  /** It belongs to the loop. {@code syncer} does nothing but sync the log. */
+  HistoryStore(Disk disk, Loop loop, Loop syncer) {
+    this.loop = loop;
+    this.syncer = syncer;
     this.disk = disk;
   }
 
@@ -136,6 +150,64 @@ final class HistoryStore {
 
   /** Makes all changes durable. */
   void sync() {
+    write();
+    if (syncedWrites < writes) {
+      Objects.requireNonNull(log).sync();
+      syncedWrites = writes;
+    }
+  }
+
+  /**
+   * The same without waiting. The task runs later on the loop, unless the store is closed first.
+   * All that is asked for during one sync shares the next.
+   */
+  void syncSoon(Runnable durable) {
+    awaitingSync.add(durable);
+    if (!syncing) {
+      beginSync();
+    }
+  }
+
+  /** Whether a task waits for the disk. */
+  boolean isSyncing() {
+    return syncing;
+  }
+
+  /** Whether the loop itself waits for the disk. Any thread may call this. */
+  boolean isRewriting() {
+    return rewriting;
+  }
+
+  private void beginSync() {
+    DiskFile file = log;
+    syncing = file != null && !awaitingSync.isEmpty();
+    if (file == null || !syncing) {
+      return;
+    }
+    write();
+    long through = writes;
+    List<Runnable> waiting = awaitingSync;
+    awaitingSync = new ArrayList<>();
+    Runnable finish =
+        () -> {
+          syncedWrites = Math.max(syncedWrites, through);
+          beginSync();
+          if (log != null) {
+            waiting.forEach(Runnable::run);
+          }
+        };
+    if (syncedWrites == through) {
+      loop.execute(finish);
+    } else {
+      syncer.execute(
+          () -> {
+            file.sync();
+            loop.execute(finish);
+          });
+    }
+  }
+
+  private void write() {
     if (unwritten.size() == 0) {
       return;
     }
@@ -147,12 +219,13 @@ final class HistoryStore {
       allocatedBytes = logBytes + GROWTH.length;
     }
     unwritten.clear();
-    file.sync();
+    writes++;
   }
 
   void close() {
     if (log != null) {
-      log.close();
+      // After any sync of it that is under way.
+      syncer.execute(log::close);
       log = null;
     }
   }
@@ -163,9 +236,12 @@ final class HistoryStore {
     Checksummed.append(unwritten, out -> out.u8(FORMAT).varint(base.index()));
     recordTerm();
     entries.forEach(this::recordEntry);
+    rewriting = true;
     disk.replace(LOG_FILE, unwritten.toBytes());
+    rewriting = false;
     close();
     log = disk.open(LOG_FILE);
+    syncedWrites = writes;
     logBytes = unwritten.size();
     allocatedBytes = logBytes;
     unwritten = new ByteWriter();

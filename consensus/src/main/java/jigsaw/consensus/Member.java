@@ -7,6 +7,8 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.SnapshotEntry;
@@ -42,6 +44,7 @@ final class Member {
       Loop worker,
       RandomGenerator random,
       Channel channel,
+      KeepAlive keepAlive,
       HistoryStore store) {}
 
   private final RaftTasks tasks;
@@ -50,6 +53,9 @@ final class Member {
   private final RaftTransport transport;
   private final RaftNodeImpl node;
   private final Reads reads;
+  private final LogSyncs syncs;
+  private final Parts parts;
+  private final ScaledClock clock;
   private final Readiness readiness;
   private final Resignations resignations;
   private final RandomGenerator random;
@@ -68,6 +74,7 @@ final class Member {
       StateMachine machine,
       IntPredicate revoked,
       Runnable afterStep) {
+    this.parts = parts;
     this.revoked = revoked;
     this.afterStep = afterStep;
     random = parts.random;
@@ -76,9 +83,8 @@ final class Member {
     tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
     snapshots = new Snapshots(parts.store, parts.loop, parts.worker);
     applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
-    transport =
-        new RaftTransport(parts.channel, parts.group, parts.loop, tasks, applier, heartbeatMs);
-    ScaledClock clock = new ScaledClock(parts.loop, heartbeatMs);
+    transport = new RaftTransport(parts, tasks, applier);
+    clock = new ScaledClock(parts.loop, heartbeatMs);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -92,13 +98,16 @@ final class Member {
                 .setStateMachine(applier)
                 .setStore(new StoreAdapter(parts.store, tasks))
                 .build();
+    syncs = new LogSyncs(node, parts.store, tasks);
     resignations = new Resignations(node.state(), parts.channel, clock);
     readiness = new Readiness(parts.channel, parts.loop, heartbeatMs);
     reads = new Reads(node, parts.channel, tasks, random);
   }
 
   void start() {
-    transport.connect(node);
+    transport.connect(node, syncs);
+    parts.keepAlive.start(
+        busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))), parts.store::isRewriting);
     reads.start();
     readiness.start();
     resignations.start();
@@ -138,6 +147,8 @@ final class Member {
   }
 
   void tick(Goal wanted) {
+    clock.advance();
+    parts.keepAlive.ticked(Endpoint.nodesOf(node.state().remoteMembers()), parts.store.isSyncing());
     reads.tick();
     if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
       tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
@@ -146,6 +157,16 @@ final class Member {
       moveTowards(wanted);
     }
     tellLeader();
+  }
+
+  private void onAlive(Endpoint busy) {
+    LeaderState leader = node.state().leaderState();
+    FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(busy);
+    if (follower != null) {
+      follower.responseReceived(-1, clock.millis());
+    } else if (busy.equals(node.state().leader())) {
+      node.leaderHeartbeatReceived();
+    }
   }
 
   private void tellLeader() {
@@ -162,6 +183,7 @@ final class Member {
   void stop() {
     tasks.afterEach(() -> {});
     tasks.stop();
+    parts.keepAlive.stop();
     snapshots.stop();
     applier.stop();
     reads.failAll();
@@ -249,6 +271,7 @@ final class Member {
     if (node.state().logReplicationQuorumSize() != node.state().leaderElectionQuorumSize()) {
       throw new IllegalStateException("group " + node.getGroupId() + " would commit with half");
     }
+    syncs.syncIfLeading();
     resignations.announce();
     SnapshotEntry snapshot = node.state().log().snapshotEntry();
     if (snapshots.isNew(snapshot)) {
@@ -285,7 +308,7 @@ final class Member {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(TIMEOUT_BEATS)
-        .setLeaderElectionTimeoutMillis(2000)
+        .setLeaderElectionTimeoutMillis(3300)
         .setRaftNodeReportPublishPeriodSecs(100_000)
         .setCommitCountToTakeSnapshot(settings.entriesPerSnapshot())
         // This also sizes the log's ring, which would silently overwrite a longer restored log.

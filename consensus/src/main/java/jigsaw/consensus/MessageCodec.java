@@ -2,7 +2,6 @@ package jigsaw.consensus;
 
 import static jigsaw.consensus.Entries.MODELS;
 
-import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -16,7 +15,6 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
-import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -43,8 +41,7 @@ final class MessageCodec {
     this.group = group;
   }
 
-  /** An append request keeps only its first entries, up to about {@code entryBytes}. */
-  void write(RaftMessage message, int entryBytes, ByteWriter out) {
+  void write(RaftMessage message, ByteWriter out) {
     out.varint(message.getTerm());
     switch (message) {
       case AppendEntriesRequest m ->
@@ -54,7 +51,7 @@ final class MessageCodec {
               .varint(m.getCommitIndex())
               .varint(m.getQuerySequenceNumber())
               .varint(m.getFlowControlSequenceNumber())
-              .list(first(m.getLogEntries(), entryBytes), Entries::write);
+              .list(m.getLogEntries(), Entries::write);
       case AppendEntriesSuccessResponse m ->
           out.choice(Kind.APPENDED)
               .varint(m.getLastLogIndex())
@@ -181,14 +178,6 @@ final class MessageCodec {
               .setGranted(in.bool())
               .build();
     };
-  }
-
-  private static List<LogEntry> first(List<LogEntry> entries, int limitBytes) {
-    int count = 0;
-    for (long bytes = 0; count < entries.size() && bytes < limitBytes; count++) {
-      bytes += Entries.sizeOf(entries.get(count).getOperation());
-    }
-    return entries.subList(0, count);
   }
 
   private static void writeSnapshot(InstallSnapshotRequest m, ByteWriter out) {

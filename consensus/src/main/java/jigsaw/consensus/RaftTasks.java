@@ -1,6 +1,7 @@
 package jigsaw.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.FlushTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -39,10 +40,12 @@ final class RaftTasks implements RaftNodeExecutor {
     }
   }
 
-  /** The leader's sync comes this way, behind the proposals and messages that are waiting. */
+  /** MicroRaft submits only its flushes, which {@link LogSyncs} replaces. */
   @Override
   public void submit(Runnable task) {
-    loop.execute(() -> runNow(task));
+    if (!(task instanceof FlushTask)) {
+      execute(task);
+    }
   }
 
   /** The jitter keeps members from calling elections in step. */

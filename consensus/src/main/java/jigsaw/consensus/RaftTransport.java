@@ -15,7 +15,6 @@ import io.microraft.model.message.VoteRequest;
 import io.microraft.transport.Transport;
 import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** Carries MicroRaft's messages, and spares it the ones that only cost time. */
@@ -23,28 +22,31 @@ final class RaftTransport implements Transport {
   /** A restoring member stops taking entries when this much waits to be applied. */
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
+  private final Member.Parts parts;
   private final Channel channel;
   private final MessageCodec codec;
-  private final Loop loop;
   private final RaftTasks tasks;
   private final Applier applier;
   private final int heartbeatMs;
   private @Nullable RaftNodeImpl node;
-  private long acknowledgedNanos;
+  private @Nullable Pipeline pipeline;
+  private @Nullable LogSyncs syncs;
+  private long campaignedNanos;
 
-  RaftTransport(
-      Channel channel, String group, Loop loop, RaftTasks tasks, Applier applier, int heartbeatMs) {
-    this.channel = channel;
-    this.loop = loop;
+  RaftTransport(Member.Parts parts, RaftTasks tasks, Applier applier) {
+    this.parts = parts;
+    this.channel = parts.channel();
     this.tasks = tasks;
     this.applier = applier;
-    this.heartbeatMs = heartbeatMs;
-    codec = new MessageCodec(group);
-    acknowledgedNanos = loop.monotonicNanos();
+    heartbeatMs = parts.settings().heartbeatMs();
+    codec = new MessageCodec(parts.group());
+    campaignedNanos = parts.loop().monotonicNanos();
   }
 
-  void connect(RaftNodeImpl started) {
+  void connect(RaftNodeImpl started, LogSyncs itsSyncs) {
     node = started;
+    syncs = itsSyncs;
+    pipeline = new Pipeline(started.state(), parts.loop(), heartbeatMs);
     channel.on(Channel.Kind.RAFT, this::receive);
   }
 
@@ -53,16 +55,38 @@ final class RaftTransport implements Transport {
     if (target.equals(Endpoint.ABSENT) || isUseless(message)) {
       return;
     }
-    // A silent follower gets empty requests, not the same backlog at every retry.
-    int entryBytes = isReachable(target) ? Channel.CHUNK_BYTES : 0;
+    switch (message) {
+      case AppendEntriesRequest append -> {
+        Pipeline appends = Objects.requireNonNull(pipeline);
+        AppendEntriesRequest news = appends.news(target, append, isReachable(target));
+        if (news != null) {
+          transmit(target, news, appends.pairedIndex(target));
+        }
+      }
+      case AppendEntriesSuccessResponse success -> {
+        // Nobody awaits the answer to a mere notice of a commit.
+        if (success.getFlowControlSequenceNumber() != 0) {
+          Objects.requireNonNull(syncs).acknowledge(success, () -> transmit(target, success, 0));
+        }
+      }
+      case AppendEntriesFailureResponse refusal ->
+          transmit(target, refusal, likelyMatch(refusal.getExpectedNextIndex() - 1));
+      case PreVoteRequest _ -> {
+        campaignedNanos = parts.loop().monotonicNanos();
+        transmit(target, message, 0);
+      }
+      default -> transmit(target, message, 0);
+    }
+  }
+
+  /** The index is an append's {@link Pipeline#pairedIndex}, or a refusal's {@link #likelyMatch}. */
+  private void transmit(RaftEndpoint target, RaftMessage message, long index) {
     channel.send(
         Endpoint.nodeOf(target),
         Channel.Kind.RAFT,
         out -> {
-          codec.write(message, entryBytes, out);
-          if (message instanceof AppendEntriesFailureResponse refusal) {
-            out.varint(likelyMatch(refusal.getExpectedNextIndex() - 1));
-          }
+          codec.write(message, out);
+          out.varint(index);
         });
   }
 
@@ -80,57 +104,64 @@ final class RaftTransport implements Transport {
       // MicroRaft fails on a deposed leader's chunk while it knows no other leader.
       return !chunk.isSenderLeader();
     }
-    if (message instanceof AppendEntriesSuccessResponse success) {
-      // Nobody awaits the answer to a notice of a commit, except as a sign of life.
-      long nowNanos = loop.monotonicNanos();
-      if (success.getFlowControlSequenceNumber() == 0
-          && nowNanos - acknowledgedNanos < heartbeatMs * 500_000L) {
-        return true;
-      }
-      acknowledgedNanos = nowNanos;
-    }
     return false;
   }
 
   private void receive(int from, ByteReader in) {
     RaftMessage message = codec.read(from, in);
-    RaftNodeImpl raft = Objects.requireNonNull(node);
-    if (message instanceof AppendEntriesFailureResponse refusal) {
-      long likelyMatch = in.varint();
-      tasks.runNow(
-          () -> {
-            raft.handle(refusal);
-            tasks.execute(() -> skipBack(refusal, likelyMatch));
-          });
-    } else if (message instanceof AppendEntriesSuccessResponse success) {
-      tasks.runNow(
-          () -> {
-            raft.handle(success);
-            tasks.execute(() -> sendWaitingEntries(success.getSender()));
-          });
-    } else if (message instanceof InstallSnapshotRequest offer) {
-      tasks.runNow(
-          () -> {
-            raft.handle(offer);
-            tasks.execute(() -> declineIfPast(offer));
-          });
-    } else if (!(message instanceof AppendEntriesRequest)
-        || applier.waitingBytes() < MAX_WAITING_BYTES) {
-      tasks.runNow(() -> raft.handle(message));
+    long index = in.varint();
+    switch (message) {
+      case AppendEntriesRequest append -> {
+        if (applier.waitingBytes() < MAX_WAITING_BYTES) {
+          handle(append, () -> Objects.requireNonNull(syncs).paired(append.getTerm(), index));
+        }
+      }
+      case AppendEntriesSuccessResponse success -> handle(success, () -> sendNews(success));
+      case AppendEntriesFailureResponse refusal ->
+          handle(
+              refusal,
+              () -> {
+                boolean rewound = Objects.requireNonNull(pipeline).rewind(refusal);
+                if (skipBack(refusal, index) || rewound) {
+                  sendNews(refusal);
+                }
+              });
+      case InstallSnapshotRequest offer -> handle(offer, () -> declineIfPast(offer));
+      case PreVoteRequest rival when outranks(rival) -> {}
+      default -> handle(message, () -> {});
     }
   }
 
+  private void handle(RaftMessage message, Runnable then) {
+    tasks.runNow(
+        () -> {
+          Objects.requireNonNull(node).handle(message);
+          tasks.execute(then);
+        });
+  }
+
   /**
-   * Entries wait while a follower has yet to confirm a read. MicroRaft does not send them when it
-   * has, but only at the next heartbeat.
+   * Followers miss their leader at the same time. If each let the other go on, both would vote for
+   * themselves, so of two equal ones that have just asked only the lower number gets an answer.
    */
-  private void sendWaitingEntries(RaftEndpoint target) {
+  private boolean outranks(PreVoteRequest rival) {
+    return state().preCandidateState() != null
+        && parts.loop().monotonicNanos() - campaignedNanos < 2L * heartbeatMs * 1_000_000L
+        && Endpoint.nodeOf(rival.getSender()) > channel.self()
+        && rival.getLastLogTerm() == state().log().lastLogOrSnapshotTerm()
+        && rival.getLastLogIndex() == state().log().lastLogOrSnapshotIndex();
+  }
+
+  /** After some answers MicroRaft sends what is waiting only at the next heartbeat. */
+  private void sendNews(RaftMessage answer) {
     LeaderState leader = state().leaderState();
-    FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(target);
+    FollowerState follower =
+        leader == null ? null : leader.getFollowerStateOrNull(answer.getSender());
     if (follower != null
-        && follower.matchIndex() > 0
-        && follower.nextIndex() <= state().log().lastLogOrSnapshotIndex()) {
-      Objects.requireNonNull(node).sendAppendEntriesRequest(target);
+        && (answer instanceof AppendEntriesFailureResponse
+            || (follower.matchIndex() > 0
+                && follower.nextIndex() <= state().log().lastLogOrSnapshotIndex()))) {
+      Objects.requireNonNull(node).sendAppendEntriesRequest(answer.getSender());
     }
   }
 
@@ -164,7 +195,7 @@ final class RaftTransport implements Transport {
    * MicroRaft steps back one entry a round trip, and never behind what a follower once held, which
    * an overridden gate can take away. Lowering either index is always safe.
    */
-  private void skipBack(AppendEntriesFailureResponse refusal, long likelyMatch) {
+  private boolean skipBack(AppendEntriesFailureResponse refusal, long likelyMatch) {
     LeaderState leader = state().leaderState();
     FollowerState follower =
         leader == null ? null : leader.getFollowerStateOrNull(refusal.getSender());
@@ -173,12 +204,12 @@ final class RaftTransport implements Transport {
         || refusal.getExpectedNextIndex() < follower.nextIndex()
         || refusal.getExpectedNextIndex() > follower.nextIndex() + 1
         || likelyMatch + 1 >= follower.nextIndex()) {
-      return;
+      return false;
     }
     follower.matchIndex(0);
     follower.nextIndex(likelyMatch + 1);
     follower.resetRequestBackoff();
-    Objects.requireNonNull(node).sendAppendEntriesRequest(refusal.getSender());
+    return true;
   }
 
   private RaftState state() {

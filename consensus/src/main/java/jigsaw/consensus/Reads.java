@@ -1,7 +1,7 @@
 package jigsaw.consensus;
 
 import io.microraft.QueryPolicy;
-import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.statemachine.NoOp;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,10 +16,10 @@ import jigsaw.core.bytes.ByteReader;
 
 /**
  * Linearizable reads on any member. The leader confirms with a quorum that it still leads and names
- * its commit index; the reader then waits until it has applied that much.
+ * the end of its log; the reader then waits until it has applied that much.
  */
 final class Reads {
-  private static final int GIVE_UP_TICKS = 20;
+  private static final int GIVE_UP_TICKS = 30;
   private static final int MAX_PENDING = 10_000;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -33,13 +33,13 @@ final class Reads {
     }
   }
 
-  private final RaftNode node;
+  private final RaftNodeImpl node;
   private final Channel channel;
   private final RaftTasks tasks;
   private final Map<Long, Read> pending = new LinkedHashMap<>();
   private long nextId;
 
-  Reads(RaftNode node, Channel channel, RaftTasks tasks, RandomGenerator random) {
+  Reads(RaftNodeImpl node, Channel channel, RaftTasks tasks, RandomGenerator random) {
     // An answer to an earlier run's read can be sent to this run, so ids must not repeat.
     nextId = random.nextLong(Long.MAX_VALUE / 2);
     this.node = node;
@@ -103,11 +103,13 @@ final class Reads {
     confirm(index -> channel.send(from, Channel.Kind.READ_INDEX, o -> o.varint(id).varint(index)));
   }
 
-  private void confirm(LongConsumer commitIndex) {
+  /** The commit index would not do: a follower may know of a commit before the leader does. */
+  private void confirm(LongConsumer index) {
+    long lastIndex = node.state().log().lastLogOrSnapshotIndex();
     Member.whenDone(
         node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
         tasks,
-        commitIndex,
+        commitIndex -> index.accept(Math.max(commitIndex, lastIndex)),
         () -> {});
   }
 

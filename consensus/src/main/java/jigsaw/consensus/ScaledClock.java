@@ -6,19 +6,26 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import jigsaw.host.Loop;
 
-/** MicroRaft counts in whole seconds, so this monotonic clock makes one of them a heartbeat. */
+/**
+ * MicroRaft counts in whole seconds, so this monotonic clock makes one of them a heartbeat. It
+ * leaves out the time for which the loop was held: the others' messages are then unread, and not
+ * missing.
+ */
 final class ScaledClock extends Clock {
   /** MicroRaft takes time 0 for "never heard", which must lie long ago. */
   private static final long ORIGIN_MS = 1_000_000;
 
+  private static final long LONGEST_STEP_MS = 1500;
+
   private final Loop loop;
-  private final long startNanos;
   private final long nanosPerScaledMs;
   private long skippedMs;
+  private long readNanos;
+  private long countedNanos;
 
   ScaledClock(Loop loop, int heartbeatMs) {
     this.loop = loop;
-    startNanos = loop.monotonicNanos();
+    readNanos = loop.monotonicNanos();
     nanosPerScaledMs = heartbeatMs * 1000L;
   }
 
@@ -26,9 +33,17 @@ final class ScaledClock extends Clock {
     skippedMs += 1000 * beats;
   }
 
+  /** Call it at each heartbeat. */
+  void advance() {
+    long nowNanos = loop.monotonicNanos();
+    countedNanos += Math.min(nowNanos - readNanos, LONGEST_STEP_MS * nanosPerScaledMs);
+    readNanos = nowNanos;
+  }
+
   @Override
   public long millis() {
-    return ORIGIN_MS + skippedMs + (loop.monotonicNanos() - startNanos) / nanosPerScaledMs;
+    advance();
+    return ORIGIN_MS + skippedMs + countedNanos / nanosPerScaledMs;
   }
 
   @Override

@@ -13,7 +13,7 @@ record StoreAdapter(HistoryStore store, RaftTasks tasks) implements RaftStore {
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
     store.setTerm(state.getTerm(), Endpoint.nodeOf(state.getVotedFor()));
-    flush();
+    tasks.vital(store::sync);
   }
 
   @Override
@@ -26,10 +26,9 @@ record StoreAdapter(HistoryStore store, RaftTasks tasks) implements RaftStore {
     tasks.vital(() -> store.truncateFrom(index));
   }
 
+  /** {@link LogSyncs} holds back all that rests on a sync of entries. */
   @Override
-  public void flush() {
-    tasks.vital(store::sync);
-  }
+  public void flush() {}
 
   // Who this member is, and who founded the group, follow from the stored history.
 

@@ -42,6 +42,12 @@ final class LedgerMachine implements StateMachine {
     peers.listen(TOPIC, group.loop(), (node, run, message) -> receive(node, message));
   }
 
+  /** Keeps the member's loop in one task. In the simulation only a sync takes time. */
+  void holdLoop(long forMs) {
+    cluster.world.machine(peers.self()).disk().holdSyncs(forMs);
+    group.loop().execute(ledger::sync);
+  }
+
   @Override
   public void apply(long index, byte[] entry) {
     cluster.applied(count, new ByteReader(entry).int64());

@@ -201,7 +201,7 @@ class MembershipChangeTest {
   }
 
   private static boolean grantsVote(String topic, byte[] message) {
-    if (!topic.startsWith("raft")) {
+    if (!topic.equals("raft-g")) {
       return false;
     }
     ByteReader in = new ByteReader(message);

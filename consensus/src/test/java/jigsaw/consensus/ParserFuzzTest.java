@@ -51,7 +51,7 @@ class ParserFuzzTest {
             .build();
     ParserFuzzer.fuzz(
         Stream.of(append, install)
-            .map(message -> bytesOf(out -> codec.write(message, 1000, out)))
+            .map(message -> bytesOf(out -> codec.write(message, out)))
             .toList(),
         bytes -> codec.read(0, new ByteReader(bytes)));
   }

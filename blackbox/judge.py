@@ -47,6 +47,7 @@ class Judge(Tally):
         script = self.run["script"]
         return {
             *(() if self._fleet.is_tolerant else ["tolerant"]),
+            *(["prompt"] if script.startswith("revoke") else ()),  # Two machines are out.
             *(() if script == "keys" else ["revoked"]),
             *(() if script in ("faults", "retention", "upgrade") else ["copies"]),
             *(() if script == "faults" else ["progress"]),
@@ -63,8 +64,9 @@ class Judge(Tally):
 
     def _check_run(self, outcomes: dict[Subject, Outcome]) -> None:
         self.expect("run", not self.run["errors"], self.run["errors"])
+        load = range(min(map(min, filter(None, self._acked.values()))), self._fleet.ends)
         for fault in self.run["faults"]:
-            self.expect("run", fault["from"] < self._fleet.ends, "after the load:", fault)
+            self.expect("run", fault["from"] in load, "not under load:", fault)
         for planted in json_lines(self._history / "fleet" / "planted.jsonl"):
             window = self._fleet.window_of(epoch_ms(planted["at"]))
             is_broken = window in outcomes[planted["rule"], planted["place"]].broken

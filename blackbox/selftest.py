@@ -132,6 +132,7 @@ def in_every_feed(index: int, **fields: object) -> Callable[[History], None]:
 ONE_PIECE = [{"agent": "a", "first": 1, "last": 4}]
 CORRUPTIONS: list[tuple[str, str, Callable[[History], object]]] = [
     ("run", "no lookups", lambda h: h["lookups"].clear()),
+    ("run", "a fault before the load", lambda h: [ack.update(at=54_000) for ack in h["acks"]]),
     ("stored", "a lost event", lambda h: h["evidence"].pop()),
     ("stored", "a repeated event", lambda h: h["evidence"].append(h["evidence"][-1])),
     ("stored", "events out of order", lambda h: h["evidence"].reverse()),

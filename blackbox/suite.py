@@ -10,7 +10,7 @@ from .cluster import JIGSAW, PORTS
 from .scripts import SCRIPTS
 from .tally import INCOMPLETE, LATE, WRONG
 
-SMALL = "--agents=400", "--rate=5", "--start=+40s", "--duration=240s"
+SMALL = "--agents=400", "--rate=5", "--start=+60s", "--duration=240s"
 STANDARD = "--start=+110s", "--duration=180s"
 QUICK_COMPILER = "-XX:TieredStopAtLevel=1"  # Compiling is most of a small cluster's cost.
 MEANINGS = {WRONG: "WRONG", INCOMPLETE: "INCOMPLETE", LATE: "right, but LATE", 0: "held"}

@@ -1,7 +1,33 @@
 # The independent check
 
 A model wrote `blackbox/` from the specification and `docs/`, without reading the monitor's source.
-[promises.md](../docs/promises.md) describes its seven faults and eleven checks.
+[promises.md](../docs/promises.md) describes its faults and checks.
+
+## After 0.2.0
+
+The checker now judges the default tolerance, and has scripts for moves, revocations and wrong clocks.
+
+**Tolerance.** The contract lets a monitor round outwards, so no one set of `too_close` windows is right. The checker has two
+bounds: a history that it can construct forbids a Clear, and only the rounded bounds allow doubt. On 1,000 agents at 20 events a
+second, `jigsaw check` doubted all 25 windows inside the first, 9 of the 456 between the two, and none of the 38,109 outside.
+The outer bound was wrong at first: it failed three runs on the window after a budget's breach. The sum at a window's end has
+pieces stamped after it, so the contract lets it show in the next. The bound is now a second longer.
+
+These are all the runs that were judged. Each had 200 or 400 agents at 5 events a second, on 14 cores with 8 to 11 runnable
+threads for each. **None gave a wrong answer or lost an event.** None had the standard load.
+
+| code of | `--script` | result |
+|---|---|---|
+| `5158ab8` | `clocks`, `keys`, `drain-survivor`, `rebalance-old`, `revoke-learner` | All held |
+| `a636ce0` | `blackbox.cases` | All nine passed |
+| `a636ce0` | `keys`, with the old key's links kept open | Two Violations took 6.7 and 10.7 s. `swarm` was up to 12.9 s late |
+| `a636ce0` | `faults` | `prompt` and `progress` failed: `swarm` began to play three minutes late |
+| `d9d9e16` | `upgrade` from 0.2.0, `retention` | The same, by two minutes. The last fault of `retention` came after the load |
+| `d9d9e16` | `drain-leaver`, `revoke-survivor` | All held. With two machines out throughout, the second has no case of `prompt`, and no longer needs one |
+
+The late runs had most of their faults before the player had caught up, so they show little. `run` now fails a fault that comes before
+the first acknowledgement. Other runs were stopped unjudged: eight clusters at once starved each other, since a node spent 25 s
+of CPU on warming up. Small runs now do without the optimising compiler.
 
 ## At the standard load
 

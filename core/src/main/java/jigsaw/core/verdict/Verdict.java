@@ -123,7 +123,13 @@ public record Verdict(
         && next.evidence == evidence
         && next.contradicted == contradicted
         && next.broke == broke
-        && (evidence != Evidence.LOST || agentsOf(next.missing).equals(agentsOf(missing)));
+        && (evidence != Evidence.LOST || agentsOf(next.missing).equals(agentsOf(missing)))
+        && (evidence != Evidence.LOST || next.awaitsASpool() == awaitsASpool());
+  }
+
+  /** Such windows can still be decided, which a run of others with the same agents would hide. */
+  private boolean awaitsASpool() {
+    return missing.stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
   }
 
   /** One run of both records: the events of both, and what the later one lacks. */

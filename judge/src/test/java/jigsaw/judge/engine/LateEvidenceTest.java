@@ -9,6 +9,7 @@ import static jigsaw.judge.sample.Field.lat;
 import static jigsaw.judge.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
@@ -219,6 +220,20 @@ class LateEvidenceTest {
 
     assertThat(shard.verdict(ZONES, 10).isAllClear()).isTrue();
     assertThat(shard.verdict(SITES, 190).isAllClear()).isTrue();
+  }
+
+  @Test
+  void aWindowThatAwaitsASpoolDoesNotJoinARunThatIsLostForGood() {
+    Verdict awaiting = lostFor(10, Missing.Cause.DECLARED_LOST);
+
+    assertThat(awaiting.isContinuedBy(lostFor(20, Missing.Cause.TOO_CLOSE))).isFalse();
+    assertThat(awaiting.isContinuedBy(lostFor(20, Missing.Cause.DECLARED_LOST))).isTrue();
+  }
+
+  private static Verdict lostFor(long second, Missing.Cause cause) {
+    Verdict.Subject about = new Verdict.Subject(ZONES, 0, at(second), at(second + 10));
+    return Verdict.unknown(
+        about, Evidence.LOST, List.of(new Missing(LATE, 1, 1, at(0), cause)), true);
   }
 
   /** The mission with only so many of its rules. */

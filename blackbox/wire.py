@@ -1,4 +1,4 @@
-"""An agent written from docs/wire-protocol.md, which can also break that page's rules."""
+"""An agent written from docs/robot/wire-protocol.md, which can also break that page's rules."""
 
 import base64
 import hashlib

@@ -23,7 +23,7 @@ a load average of 45 to 90, had all 268,320 verdicts right and every event store
 
 ## The final code for five minutes
 
-Commit `03ee9f2`, on an idle 32-core AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has the
+Commit `03ee9f2`, on an idle 32-core AMD EPYC virtual machine. [docs/reference/performance.md](../docs/reference/performance.md) has the
 commands and the other figures. These six runs are all that were made, in turn, and the judge passed each. Waits are the
 median, p99 and worst in ms, with the number of samples. The agents' lines were about 1 ms late at p99.
 

@@ -39,4 +39,4 @@ now needs the stamp to be lost as well, and the cluster still answers that with 
 ## Not fixed
 
 A flood of valid events is [bounded by a quota](flooding.md). See
-[security](../docs/security.md).
+[security](../docs/cluster/security.md).

@@ -1,6 +1,6 @@
 # Bugs found by the simulation
 
-[The simulation](../docs/simulation.md) was the first thing to run agents, squads, shards, the control group and readers
+[The simulation](../docs/internals/simulation.md) was the first thing to run agents, squads, shards, the control group and readers
 together under faults. Each part had already passed its own seeded tests, and every bug below lies between two parts.
 
 A seed repeats only on the build that it ran on. CI keeps these seeds, but their schedules shift as the code changes, so
@@ -60,7 +60,7 @@ returns. About 2% of seeds reach this overlap, and are excused from `ACKNOWLEDGE
 Seed 7200224 with `--retention 1` fails `CLEAR_IS_COMPLETE` on `8bda896`. A retired robot restarted 26 s later, and its
 `blind` proved that it had stayed in a cell. The Clears before and after were contradicted, but one was not: two events
 of another agent in that stretch had expired two seconds earlier. That is the
-[stated limit](../docs/concepts.md#contradicted-clears) of a late piece. The check does not know it, and is unchanged.
+[stated limit](../docs/getting-started/concepts.md#contradicted-clears) of a late piece. The check does not know it, and is unchanged.
 
 Seed 7200902 with `--retention 1` fails `VIOLATION_IS_PROMPT` there too, and is open. After a lost spool came in, a broken
 budget window stayed Unknown with the cause `expired`. The check excuses that cause, but read a longer run, which names

@@ -1,7 +1,7 @@
 # The cluster's CPU
 
 The target is 2 cores at the standard load. `baseline` needed 5.9 and release 0.1.0 about 3. This page has the work
-outside the fold; [fold.md](fold.md) has the rest, and [docs/performance.md](../docs/performance.md) the final figures.
+outside the fold; [fold.md](fold.md) has the rest, and [docs/reference/performance.md](../docs/reference/performance.md) the final figures.
 
 Unless a section says otherwise, a figure is from one run of the command below, on ten cores of a 32-core AMD EPYC virtual
 machine, with async-profiler in each node. The judge passed each. Figures are thousandths of a core, for all three nodes.

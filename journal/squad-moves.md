@@ -1,6 +1,6 @@
 # Moving a squad without losing evidence
 
-The protocol is in [docs/squad-moves.md](../docs/squad-moves.md).
+The protocol is in [docs/internals/squad-moves.md](../docs/internals/squad-moves.md).
 
 ## The problem
 

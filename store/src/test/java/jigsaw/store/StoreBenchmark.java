@@ -19,9 +19,9 @@ import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 
 /**
- * Fills one stripe on real files, as fast as it goes, and prints the figures of docs/storage.md.
- * Arguments: an empty folder, the minutes of mission to write, and the batches in each commit (120
- * makes a hundred commits for each second of the mission).
+ * Fills one stripe on real files, as fast as it goes, and prints the figures of
+ * docs/internals/storage.md. Arguments: an empty folder, the minutes of mission to write, and the
+ * batches in each commit (120 makes a hundred commits for each second of the mission).
  */
 final class StoreBenchmark {
   private static final int AGENTS = 3_000;

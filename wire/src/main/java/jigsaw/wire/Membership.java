@@ -9,7 +9,7 @@ import jigsaw.core.bytes.MalformedException;
 /**
  * Which nodes hold one squad in one epoch, and the steps by which one takes another's place. Any
  * two {@link #voters} are a quorum, and every quorum of an epoch meets every quorum of the next.
- * The protocol is in docs/squad-moves.md.
+ * The protocol is in docs/internals/squad-moves.md.
  *
  * @param epoch rises by one with each step
  * @param members three nodes, with the leaver among them until the move ends

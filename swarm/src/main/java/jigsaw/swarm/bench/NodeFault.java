@@ -11,7 +11,8 @@ import jigsaw.files.Json;
 import jigsaw.files.Spelling;
 
 /**
- * A fault that befalls some nodes and is undone later. docs/failures.md describes each kind.
+ * A fault that befalls some nodes and is undone later. docs/cluster/failures.md describes each
+ * kind.
  *
  * @param nodes their indexes
  * @param afterMs from the start of the live part

@@ -7,7 +7,10 @@ import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import jigsaw.swarm.generate.Mishap.Kind;
 
-/** Plans what real fleets do, before any task is planted. docs/workloads.md gives the rates. */
+/**
+ * Plans what real fleets do, before any task is planted. docs/internals/workloads.md gives the
+ * rates.
+ */
 final class Mishaps {
   private static final long MINUTE_MS = 60_000;
   private static final long SWAP_EVERY_MS = 30 * MINUTE_MS;

@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 import jigsaw.files.Json;
 import jigsaw.files.Spelling;
 
-/** The named workloads. docs/workloads.md gives every detail. */
+/** The named workloads. docs/internals/workloads.md gives every detail. */
 public enum Preset {
   STANDARD(300_000, 6000, 20),
   LOSSY(300_000, 6000, 20),

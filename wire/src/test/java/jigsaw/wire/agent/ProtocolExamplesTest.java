@@ -33,7 +33,7 @@ import jigsaw.wire.keys.VerifyingKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Holds the examples of docs/wire-protocol.md to the code. */
+/** Holds the examples of docs/robot/wire-protocol.md to the code. */
 class ProtocolExamplesTest {
   private static final long T = 1_799_128_800_000L;
   private static final long WINDOW = T / 10_000;
@@ -167,7 +167,7 @@ class ProtocolExamplesTest {
   private static Map<String, byte[]> examples() throws IOException {
     Matcher blocks =
         Pattern.compile("```hex ([a-z ]+)\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../docs/wire-protocol.md")));
+            .matcher(Files.readString(Path.of("../docs/robot/wire-protocol.md")));
     Map<String, byte[]> examples = new HashMap<>();
     while (blocks.find()) {
       examples.put(

@@ -23,7 +23,8 @@ threads for each. **None gave a wrong answer or lost an event.** None had the st
 | `a636ce0` | `keys`, with the old key's links kept open | Two Violations took 6.7 and 10.7 s. `swarm` was up to 12.9 s late |
 | `a636ce0` | `faults` | `prompt` and `progress` failed: `swarm` began to play three minutes late |
 | `d9d9e16` | `upgrade` from 0.2.0, `retention` | The same, by two minutes. The last fault of `retention` came after the load |
-| `d9d9e16` | `drain-leaver`, `revoke-survivor` | All held. With two machines out throughout, the second has no case of `prompt`, and no longer needs one |
+| `d9d9e16` | `drain-leaver`, `rebalance-learner` | All held |
+| `d9d9e16` | `revoke-survivor` | Only `run` failed: the first revocation came a second before the first acknowledgement |
 
 The late runs had most of their faults before the player had caught up, so they show little. `run` now fails a fault that comes before
 the first acknowledgement. Other runs were stopped unjudged: eight clusters at once starved each other, since a node spent 25 s

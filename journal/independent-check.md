@@ -14,7 +14,7 @@ The outer bound was wrong at first: it failed three runs on the window after a b
 pieces stamped after it, so the contract lets it show in the next. The bound is now a second longer.
 
 These are all the runs that were judged. Each had 200 or 400 agents at 5 events a second, on 14 cores with 8 to 11 runnable
-threads for each. **None gave a wrong answer or lost an event.** None had the standard load.
+threads for each. **None was seen to give a wrong answer or to lose an acknowledged event.** None had the standard load.
 
 | code of | `--script` | result |
 |---|---|---|
@@ -25,6 +25,7 @@ threads for each. **None gave a wrong answer or lost an event.** None had the st
 | `d9d9e16` | `upgrade` from 0.2.0, `retention` | The same, by two minutes. The last fault of `retention` came after the load |
 | `d9d9e16` | `drain-leaver`, `rebalance-learner` | All held |
 | `d9d9e16` | `revoke-survivor` | Only `run` failed: the first revocation came a second before the first acknowledgement |
+| `d9d9e16` | `drain-learner` | **Failed** `run`, `stored`, `right` and `feed`: one agent never found the cluster again after all its nodes were drained. Its events stayed unacknowledged, and its places Unknown |
 
 The late runs had most of their faults before the player had caught up, so they show little. `run` now fails a fault that comes before
 the first acknowledgement. Other runs were stopped unjudged: eight clusters at once starved each other, since a node spent 25 s

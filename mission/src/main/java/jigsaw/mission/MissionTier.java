@@ -180,7 +180,15 @@ public final class MissionTier {
       members.put(
           shard,
           new ShardMember(
-              host, peers, first, () -> known, shard, founding, () -> placement, settings));
+              host,
+              peers,
+              first,
+              () -> known,
+              shard,
+              founding,
+              () -> placement,
+              settings,
+              queries.feedRouter()));
       if (!isPlaced(shard)) {
         loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
       }

@@ -8,11 +8,13 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.wire.Cursor;
 
-/** One reader's place in the feed. It fetches only while the reader waits for a page. */
+/**
+ * One reader's place in the feed. It fetches about a page ahead, and stops when the reader does.
+ */
 public interface Feed {
   /**
    * Completes as soon as there is a record, or with none after about a second. Call it again only
-   * after it has completed.
+   * after it has completed. It may complete on a shard's thread, so do no work there.
    */
   CompletableFuture<Page> next();
 

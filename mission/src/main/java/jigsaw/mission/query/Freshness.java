@@ -7,7 +7,7 @@ import jigsaw.consensus.Group;
  * show that: a member that cannot be heard still gets heartbeats, but no entries.
  */
 final class Freshness {
-  private static final long RENEW_AFTER_NANOS = Question.Follow.HOLD_MICROS * 1000;
+  private static final long RENEW_AFTER_NANOS = 200_000_000;
   private static final long STALE_AFTER_NANOS = 4 * RENEW_AFTER_NANOS;
 
   private final Group group;

@@ -1,14 +1,9 @@
 package jigsaw.mission.query;
 
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteReader;
@@ -18,7 +13,6 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.ledger.DamagedLedgerException;
-import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.LedgerRepair;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class QueryServer {
   private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
-  private static final int MAX_FOLLOWERS = 4096;
   private static final int MAX_IN_HAND = 64;
 
-  private record Call(int node, long number, String replyTopic) {}
-
-  private record Follower(long position, Loop.Timer expiry) {}
+  record Call(int node, long number, String replyTopic) {}
 
   private final int shard;
   private final Fencing.Keeper fences;
@@ -44,9 +35,9 @@ public final class QueryServer {
   private final Loop worker;
   private final ShardView state;
   private final LedgerRepair repair;
-  private final Map<Call, Follower> followers = new LinkedHashMap<>();
   private final Set<Call> inHand = new HashSet<>();
-  private final Freshness freshness;
+  private final FeedPublisher feed;
+  private final FeedRouter ownReaders;
 
   public QueryServer(
       int shard,
@@ -55,7 +46,9 @@ public final class QueryServer {
       Loop worker,
       ShardView state,
       LedgerRepair repair,
-      Fencing.Keeper fences) {
+      Fencing.Keeper fences,
+      FeedRouter ownReaders) {
+    this.ownReaders = ownReaders;
     this.shard = shard;
     this.fences = fences;
     this.peers = peers;
@@ -64,7 +57,7 @@ public final class QueryServer {
     this.worker = worker;
     this.state = state;
     this.repair = repair;
-    freshness = new Freshness(group);
+    feed = new FeedPublisher(group, state, this::answer);
     peers.listen(
         Question.topic(shard),
         loop,
@@ -73,15 +66,7 @@ public final class QueryServer {
 
   /** Pushes new records to the readers that wait for them. */
   public void onApplied() {
-    Iterator<Map.Entry<Call, Follower>> waiting = followers.entrySet().iterator();
-    while (waiting.hasNext()) {
-      Map.Entry<Call, Follower> next = waiting.next();
-      if (next.getValue().position < state.ledger().records()) {
-        next.getValue().expiry.cancel();
-        sendFeed(next.getKey(), next.getValue().position);
-        waiting.remove();
-      }
-    }
+    feed.publish();
   }
 
   private void receive(int node, ByteReader in) {
@@ -93,7 +78,7 @@ public final class QueryServer {
             node,
             number,
             question instanceof Question.Follow ? Question.FEED_REPLY_TOPIC : Question.REPLY_TOPIC);
-    if (inHand.contains(call) || followers.containsKey(call)) {
+    if (inHand.contains(call)) {
       return;
     }
     if (!group.serving()) {
@@ -130,48 +115,13 @@ public final class QueryServer {
   }
 
   private void follow(Call call, long position) {
-    if (position < state.ledger().records()) {
-      sendFeed(call, position);
-    } else if (followers.size() >= MAX_FOLLOWERS) {
-      refuse(call);
-    } else {
-      freshness.renew();
-      followers.put(
-          call,
-          new Follower(position, loop.schedule(Question.Follow.HOLD_MICROS, () -> expire(call))));
-    }
-  }
-
-  /** "Nothing new" from a member that is cut off, or behind the reader, would mislead. */
-  private void expire(Call call) {
-    Follower follower = followers.remove(call);
-    if (follower != null
-        && group.serving()
-        && freshness.isFresh()
-        && follower.position == state.ledger().records()) {
-      answer(call, out -> writeBlocks(edition(), List.of(), out));
-    } else if (follower != null) {
-      refuse(call);
-    }
-  }
-
-  private void sendFeed(Call call, long position) {
-    List<FeedBlock> recent = state.ledger().recentFrom(position);
-    if (!recent.isEmpty()) {
-      answer(call, out -> writeBlocks(edition(), recent, out));
-    } else if (takeInHand(call)) {
-      Supplier<List<FeedBlock>> older = state.ledger().feedFrom(position);
-      int edition = edition();
-      answerOnWorker(call, out -> writeBlocks(edition, older.get(), out));
+    if (!feed.subscribe(call, position) && takeInHand(call)) {
+      answerOnWorker(call, feed.read(position));
     }
   }
 
   private int edition() {
     return state.selector().mission().edition();
-  }
-
-  private static void writeBlocks(int edition, List<FeedBlock> blocks, ByteWriter out) {
-    out.varint(edition).list(blocks, (block, to) -> to.blob(block.payload()));
   }
 
   private boolean takeInHand(Call call) {
@@ -235,8 +185,11 @@ public final class QueryServer {
     worker.execute(
         () -> {
           try {
-            answer(call, body);
+            ByteWriter out = reply(call, true);
+            body.accept(out);
+            // First, because the answer may bring the same call's next question.
             loop.execute(() -> inHand.remove(call));
+            send(call, out);
           } catch (DamagedLedgerException e) {
             LOG.warn("shard {}: {}; repairing it from the other members", shard, e.getMessage());
             loop.execute(
@@ -251,12 +204,20 @@ public final class QueryServer {
   private void answer(Call call, Consumer<ByteWriter> body) {
     ByteWriter out = reply(call, true);
     body.accept(out);
-    peers.send(call.node, call.replyTopic, out.toBytes());
+    send(call, out);
+  }
+
+  private void send(Call call, ByteWriter reply) {
+    if (call.node == peers.self() && call.replyTopic.equals(Question.FEED_REPLY_TOPIC)) {
+      ownReaders.deliver(call.node, reply.toBytes());
+    } else {
+      peers.send(call.node, call.replyTopic, reply.toBytes());
+    }
   }
 
   private void refuse(Call call) {
     inHand.remove(call);
-    peers.send(call.node, call.replyTopic, reply(call, false).toBytes());
+    send(call, reply(call, false));
   }
 
   private static ByteWriter reply(Call call, boolean answered) {

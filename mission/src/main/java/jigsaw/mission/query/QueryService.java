@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -18,11 +19,10 @@ import jigsaw.wire.Placement;
 
 /** Serves queries by asking each shard's members, of which this node may be one. */
 public final class QueryService implements MissionQueries {
-  private final Loop feedLoop;
   private final Loop loop;
   private final Loop worker;
   private final Supplier<Edition> known;
-  private final ShardCalls feedCalls;
+  private final FeedRouter feeds;
   private final ShardCalls calls;
   private final Cursor start;
 
@@ -43,15 +43,13 @@ public final class QueryService implements MissionQueries {
       Supplier<Placement> placement,
       long clusterId,
       long random) {
-    this.feedLoop = feedLoop;
     this.loop = loop;
     this.worker = worker;
     this.known = known;
     // A member tells calls apart by node and number, so the two series lie far apart.
-    this.feedCalls =
-        new ShardCalls(
-            feedLoop, peers, Question.FEED_REPLY_TOPIC, placement, random + Long.MIN_VALUE);
-    this.calls = new ShardCalls(loop, peers, Question.REPLY_TOPIC, placement, random);
+    IntSupplier edition = () -> known.get().rules().mission().edition();
+    this.feeds = new FeedRouter(feedLoop, peers, placement, edition, random + Long.MIN_VALUE);
+    this.calls = new ShardCalls(loop, peers, placement, random);
     this.start = Cursor.start(clusterId, placement.get().shardCount());
   }
 
@@ -84,8 +82,12 @@ public final class QueryService implements MissionQueries {
         || after.positions().size() != start.positions().size()) {
       throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
     }
-    return new PulledFeed(
-        feedLoop, feedCalls, () -> known.get().rules().mission().edition(), after);
+    return feeds.open(after);
+  }
+
+  /** What this node's own members give their records to. */
+  public FeedRouter feedRouter() {
+    return feeds;
   }
 
   @Override

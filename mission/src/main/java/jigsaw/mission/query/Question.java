@@ -21,11 +21,8 @@ sealed interface Question {
   /** Asks for the leader, the shard's time and the feed's length. */
   record Head() implements Question {}
 
-  /** Asks for the feed's blocks from a position. With none yet, the member holds the question. */
-  record Follow(long position) implements Question {
-    /** The member then answers with no blocks, which tells the asker that it is alive. */
-    static final long HOLD_MICROS = 200_000;
-  }
+  /** Subscribes to the feed from a position, or renews that. It may get any number of replies. */
+  record Follow(long position) implements Question {}
 
   /** Asks for a {@link ScanPage}. Only a member at the same edition of the mission answers. */
   record Scan(int edition, Selection selection, Detail detail, ScanPage.Resume from)

@@ -19,7 +19,7 @@ import jigsaw.wire.Placement;
  */
 final class ShardCalls {
   private static final long PAUSE_MICROS = 30_000;
-  private static final long SILENCE_MICROS = Question.Follow.HOLD_MICROS + 150_000;
+  private static final long SILENCE_MICROS = 350_000;
 
   private final Loop loop;
   private final Peers peers;
@@ -29,14 +29,15 @@ final class ShardCalls {
   private long nextNumber;
 
   /** {@code firstNumber} is random, so that a reply to an earlier run of this node fits no call. */
-  ShardCalls(
-      Loop loop, Peers peers, String replyTopic, Supplier<Placement> placement, long firstNumber) {
+  ShardCalls(Loop loop, Peers peers, Supplier<Placement> placement, long firstNumber) {
     this.loop = loop;
     this.peers = peers;
     this.placement = placement;
     this.nextNumber = firstNumber;
     peers.listen(
-        replyTopic, loop, (node, incarnation, message) -> receive(node, new ByteReader(message)));
+        Question.REPLY_TOPIC,
+        loop,
+        (node, incarnation, message) -> receive(node, new ByteReader(message)));
   }
 
   /** {@code outcome} gets the answer, or nothing if no member gave one in time. */

@@ -16,6 +16,7 @@ import jigsaw.host.WallClock;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.ledger.LedgerRepair;
+import jigsaw.mission.query.FeedRouter;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.QueryServer;
 import jigsaw.wire.Placement;
@@ -54,7 +55,8 @@ public final class ShardMember implements StateMachine {
       int shard,
       Placement founding,
       Supplier<Placement> placement,
-      GroupSettings settings) {
+      GroupSettings settings,
+      FeedRouter ownReaders) {
     this.shard = shard;
 
     this.placement = placement;
@@ -90,7 +92,8 @@ public final class ShardMember implements StateMachine {
             host.newBackgroundWorker("pages-" + shard),
             state,
             repair,
-            this::fence);
+            this::fence,
+            ownReaders);
     peers.listen(
         ToShard.topic(shard),
         group.loop(),

@@ -205,9 +205,7 @@ class MissionTierTest {
         .write(out);
     runTo(cluster, 2000);
     byte[] message =
-        new ToShard.Numbered(
-                0, 7, ToShard.NO_STREAM, StreamPosition.NONE, List.of(), 1, 1, true, out.toBytes())
-            .toBytes();
+        new ToShard.Numbered(0, 7, ToShard.NO_STREAM, List.of(), 1, 1, out.toBytes()).toBytes();
     cluster.world.machine(0).host().peers().send(cluster.leader(), ToShard.topic(0), message);
     runTo(cluster, 6000);
     assertThat(cluster.world.network().malformed())
@@ -220,7 +218,7 @@ class MissionTierTest {
   }
 
   @Test
-  void aReportThatReliesOnWhatTheShardLacksIsRefused() {
+  void aReportThatBuildsOnWhatTheShardLacksIsRefused() {
     Cluster cluster = new Cluster(9, 1, 5);
     runTo(cluster, 2000);
     SimHost sender = cluster.world.machine(0).host();
@@ -234,25 +232,22 @@ class MissionTierTest {
             (_, _, bytes) -> answers.add(FromShard.read(bytes)));
     ByteWriter empty = new ByteWriter();
     Report.of(List.of()).write(empty);
-    List<ToShard.Reliance> lacked = List.of(new ToShard.Reliance(1, new StreamPosition(5, 1)));
+    ToShard.Prerequisite lacked = new ToShard.Prerequisite(1, new StreamPosition(5, 1));
     sender
         .peers()
         .send(
             cluster.leader(),
             ToShard.topic(0),
             new ToShard.Numbered(
-                    stripe,
-                    7,
-                    ToShard.NO_STREAM,
-                    StreamPosition.NONE,
-                    lacked,
-                    1,
-                    1,
-                    false,
-                    empty.toBytes())
+                    stripe, 7, ToShard.NO_STREAM, List.of(lacked), 1, 1, empty.toBytes())
                 .toBytes());
     runTo(cluster, 2500);
-    assertThat(answers).containsExactly(new FromShard.UnknownStream(0, 7, ToShard.NO_STREAM));
+    assertThat(answers).noneMatch(FromShard.Ack.class::isInstance);
+
+    byte[] claim = new ToShard.Claim(stripe, lacked).toBytes();
+    sender.peers().send(cluster.leader(), ToShard.topic(0), claim);
+    runTo(cluster, 3000);
+    assertThat(answers).contains(new FromShard.Forgotten(0, lacked.position()));
   }
 
   @Test

@@ -22,7 +22,6 @@ import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
-import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 
 /** The least that a squad replica must do: fold the fleet's logs, report, resend and testify. */
@@ -108,11 +107,9 @@ final class Reporter implements FoldSink {
                 0,
                 stream.id,
                 stream.replaces,
-                StreamPosition.NONE,
                 List.of(),
                 ++stream.sent,
                 fleet.mission.version(),
-                !report.facts().isEmpty(),
                 out.toBytes()));
         send(shard, stream.unacknowledged.getLast());
       }

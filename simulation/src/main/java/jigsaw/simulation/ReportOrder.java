@@ -23,7 +23,7 @@ import jigsaw.wire.report.ToShard;
 
 /**
  * Checks that no report seals an emission before a total that holds it has left the same node, or
- * the node that it relies on.
+ * the node whose snapshot it went on from.
  */
 final class ReportOrder {
   private record Cell(int rule, int zone, int squad, long second) {}
@@ -32,7 +32,7 @@ final class ReportOrder {
 
   private final Stage stage;
 
-  /** All totals that each sender has given or relied on, in order. */
+  /** All totals that each sender has given or built on, in order. */
   private final Map<Sender, List<SquadTotal>> totals = new HashMap<>();
 
   private final Map<Sender, Map<Cell, Long>> largest = new HashMap<>();
@@ -53,8 +53,10 @@ final class ReportOrder {
       return;
     }
     Sender sender = new Sender(node, shard);
-    for (ToShard.Reliance other : sent.reliances()) {
-      stage.referee().note("facts left to the speaker", other);
+    for (ToShard.Prerequisite other : sent.prerequisites()) {
+      if (other.node() != node) {
+        stage.referee().note("takeovers from a shipped snapshot", other);
+      }
       totalsOf(new Sender(other.node(), shard))
           .subList(0, totalsThrough.getOrDefault(other.position(), 0))
           .forEach(total -> add(sender, total));

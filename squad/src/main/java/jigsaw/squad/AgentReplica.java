@@ -20,7 +20,7 @@ final class AgentReplica {
   final int index;
   final SquadReplica squad;
 
-  /** Stored here, known to be synced on two machines, and folded. */
+  /** Stored here, and known to be synced on two machines. */
   Holdings durable = Holdings.none();
 
   /** Stored here, not known to be durable, and waiting to be replicated from the disk. */
@@ -105,7 +105,7 @@ final class AgentReplica {
   /** The latest problem of each cause, and a wrong digest for as long as it holds up sealing. */
   List<Problem> problemsAt(long wallMs) {
     List<Problem> all = new ArrayList<>(problems.values());
-    if (squad.fold.coverage(index).fault() == Missing.Cause.WRONG_DIGEST) {
+    if (squad.fold != null && squad.fold.coverage(index).fault() == Missing.Cause.WRONG_DIGEST) {
       all.add(
           new Problem(
               Problem.Cause.WRONG_DIGEST, "its latest marker does not match its events", wallMs));

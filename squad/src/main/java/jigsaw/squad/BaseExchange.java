@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.Base;
@@ -56,22 +57,21 @@ final class BaseExchange {
   /**
    * Follows bases that the store has adopted.
    *
-   * @return whether it has dropped a squad whose fold needs what has expired, and so must start
-   *     anew
+   * @return the squads whose folds need what has expired, and so must begin again
    */
-  boolean follow(List<Base> adopted) {
-    boolean dropped = false;
+  Set<SquadReplica> follow(List<Base> adopted) {
+    Set<SquadReplica> overtaken = new LinkedHashSet<>();
     for (Base base : adopted) {
       AgentReplica agent = replicas.agent(base.agent());
-      if (agent != null && agent.squad.fold.hasPassed(base)) {
+      if (agent != null) {
         replicas.followStore(agent);
         agent.noteChange();
-      } else if (agent != null) {
-        replicas.drop(agent.squad);
-        dropped = true;
+        if (agent.squad.fold != null && !agent.squad.fold.hasPassed(base)) {
+          overtaken.add(agent.squad);
+        }
       }
     }
     stripe.count(Counters.Name.BASES_ADOPTED, adopted.size());
-    return dropped;
+    return overtaken;
   }
 }

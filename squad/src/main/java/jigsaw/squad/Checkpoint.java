@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,33 +13,31 @@ import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.report.StreamPosition;
+import jigsaw.wire.report.ToShard.Prerequisite;
 
 /**
  * A stripe's state as one checksummed file.
  *
- * @param squads by squad, its partial state with the exact ranges folded
- * @param streams by shard, what the folds have reported and the shard may not have
+ * @param durable by squad and slot, what was known to be durable here
+ * @param snapshots the latest one of each squad, whichever replica took it
  */
-record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams) {
+record Checkpoint(Map<Integer, List<Holdings>> durable, List<Snapshot> snapshots) {
   static final Checkpoint NONE = new Checkpoint(Map.of(), List.of());
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   byte[] toBytes(Mission mission) {
-    ByteWriter out = new ByteWriter(1 << 16).u8(FORMAT);
+    ByteWriter out = new ByteWriter((1 << 16) + Snapshots.sizeBytes(snapshots)).u8(FORMAT);
     out.text(mission.name()).varint(mission.version()).varint(mission.startsMs());
-    out.list(squads.entrySet(), (squad, to) -> to.varint(squad.getKey()).blob(squad.getValue()));
     out.list(
-        streams,
-        (saved, to) -> {
-          saved.committed().write(to);
-          to.list(saved.uncommitted(), Report::write);
-        });
+        durable.entrySet(),
+        (squad, to) -> to.varint(squad.getKey()).list(squad.getValue(), Holdings::write));
+    Snapshots.write(snapshots, out);
     return out.int32(checksum(out.array(), out.size())).toBytes();
   }
 
   /** Throws {@link MalformedException} if the file is damaged or is not of this mission. */
-  static Checkpoint read(byte[] file, Rulebook rulebook) {
+  static Checkpoint read(byte[] file, Rulebook rulebook, int self) {
     int length = file.length - Integer.BYTES;
     if (length < 0 || checksum(file, length) != ByteBuffer.wrap(file).getInt(length)) {
       throw new MalformedException("its checksum is wrong");
@@ -51,21 +50,44 @@ record Checkpoint(Map<Integer, byte[]> squads, List<ReportStream.Saved> streams)
         || in.varint() != mission.startsMs()) {
       throw new MalformedException("it is of another mission, or a later version of it");
     }
+    if (format < 3) {
+      return readOwnFolds(in, format, rulebook, self);
+    }
+    Map<Integer, List<Holdings>> durable = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      durable.put(in.index(), in.list(Holdings::read));
+    }
+    return new Checkpoint(durable, Snapshots.read(in));
+  }
+
+  /** In versions 1 and 2 every replica had folded all that was durable there. */
+  private static Checkpoint readOwnFolds(ByteReader in, int format, Rulebook rulebook, int self) {
     Map<Integer, byte[]> squads = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       squads.put(in.index(), in.blob());
     }
-    return new Checkpoint(
-        squads,
-        in.list(
-            shard ->
-                new ReportStream.Saved(
-                    StreamPosition.read(shard),
-                    shard.list(
-                        one ->
-                            format == 1
-                                ? Report.readFirstVersion(rulebook, one)
-                                : Report.read(rulebook, one)))));
+    OpenReports open =
+        OpenReports.of(
+            in.list(
+                shard ->
+                    new OpenReports.OfShard(
+                        List.of(new Prerequisite(self, StreamPosition.read(shard))),
+                        shard.list(
+                            one ->
+                                format == 1
+                                    ? Report.readFirstVersion(rulebook, one)
+                                    : Report.read(rulebook, one)))));
+    Map<Integer, List<Holdings>> durable = new TreeMap<>();
+    List<Snapshot> snapshots = new ArrayList<>();
+    squads.forEach(
+        (squad, bytes) -> {
+          ByteReader state = new ByteReader(bytes);
+          List<Holdings> folded = state.list(Holdings::read);
+          long size = folded.stream().mapToLong(h -> h.events().size() + h.windows().size()).sum();
+          durable.put(squad, folded);
+          snapshots.add(new Snapshot(squad, size, state.raw(state.remaining()), open));
+        });
+    return new Checkpoint(durable, snapshots);
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -1,101 +1,142 @@
 package jigsaw.squad;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.rule.Rulebook;
+import jigsaw.core.fold.SquadFold;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes checkpoints without holding up the loop: one squad in each slice, then the uncommitted
- * reports, and the file on a worker. The reports are taken last, so they include all that any of
- * the saved folds had reported; that they may include more is harmless, as merges are idempotent.
+ * Takes snapshots of the squads that this stripe folds, ships them, and saves every squad's latest
+ * one. It encodes one squad in each slice and writes on a worker, so as not to hold up the loop.
+ * The open reports are taken last, so they include all that any of the snapshots had reported; that
+ * they may include more is harmless, as merges are idempotent.
  */
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final String FILE = "checkpoint";
+
+  /** A takeover, like a restart, folds again what has come in about this time. */
   private static final long INTERVAL_MS = 5000;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Encoded(SquadFold fold, long size, byte[] bytes) {}
 
   private final StripeContext stripe;
   private final Replicas replicas;
   private final Reports reports;
+  private final SnapshotShipping shipping;
   private final Disk disk;
   private final Loop worker;
+  private final Deque<SquadReplica> left = new ArrayDeque<>();
+  private final Map<SquadReplica, Encoded> encoded = new LinkedHashMap<>();
+  private final ByteWriter out = new ByteWriter(16 << 10);
   private long dueMs;
-  private long savedChanges;
-  private boolean underWay;
-  private boolean abandoned;
+  private boolean encoding;
+  private boolean writing;
 
-  Checkpointer(StripeContext stripe, Replicas replicas, Reports reports, Disk disk, Loop worker) {
+  /** Tells whether there is anything new to save. */
+  private long savedSize;
+
+  Checkpointer(
+      StripeContext stripe,
+      Replicas replicas,
+      Reports reports,
+      SnapshotShipping shipping,
+      Disk disk,
+      Loop worker) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.reports = reports;
+    this.shipping = shipping;
     this.disk = disk;
     this.worker = worker;
-    // At a random phase, so that a squad's three replicas do not all pause together.
+    // At a random phase, so that the stripes do not all pause together.
     this.dueMs = stripe.nowMs() + stripe.random().nextLong(INTERVAL_MS);
   }
 
   /** Blocks. Without a usable checkpoint, all stored evidence is confirmed and folded again. */
-  static Checkpoint load(Disk disk, Rulebook rulebook) {
+  static Checkpoint load(Disk disk, StripeContext stripe) {
     byte[] file = disk.readAll(FILE);
     try {
-      return file == null ? Checkpoint.NONE : Checkpoint.read(file, rulebook);
+      return file == null
+          ? Checkpoint.NONE
+          : Checkpoint.read(file, stripe.rulebook(), stripe.peers().self());
     } catch (MalformedException e) {
-      LOG.warn("folding all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
+      LOG.warn("reading all stored evidence, as a checkpoint is unusable: {}", e.getMessage());
       return Checkpoint.NONE;
     }
   }
 
-  /** Gives the loop the checkpoint that is on the disk. */
-  void reload(Consumer<Checkpoint> loaded) {
-    worker.execute(
-        () -> {
-          Checkpoint latest = load(disk, stripe.rulebook());
-          stripe.loop().execute(() -> loaded.accept(latest));
-        });
-  }
-
-  /** The folds have been replaced, so those that are saved so far no longer fit the reports. */
-  void abandon() {
-    abandoned = underWay;
-  }
-
   void tick() {
-    if (!underWay && stripe.nowMs() >= dueMs && replicas.parcelsFolded() != savedChanges) {
-      underWay = true;
-      abandoned = false;
-      savedChanges = replicas.parcelsFolded();
-      queueStep(new ArrayDeque<>(replicas.squads()), new TreeMap<>());
+    if (!encoding && stripe.nowMs() >= dueMs) {
+      encoding = true;
+      left.addAll(replicas.folding());
+      stripe.scheduler().defer(Priority.REPLAY, this::step);
     }
   }
 
-  private void queueStep(Deque<SquadReplica> left, Map<Integer, byte[]> saved) {
-    stripe.scheduler().defer(Priority.REPLAY, () -> step(left, saved));
-  }
-
-  private int step(Deque<SquadReplica> left, Map<Integer, byte[]> saved) {
+  private int step() {
     SquadReplica squad = left.poll();
-    if (abandoned || reports.streams().stream().anyMatch(ReportStream::overflowed)) {
-      underWay = false;
-      dueMs = stripe.nowMs() + INTERVAL_MS;
-    } else if (squad == null) {
-      Checkpoint checkpoint = new Checkpoint(saved, reports.save());
-      worker.execute(() -> write(checkpoint));
+    if (squad == null) {
+      finish();
     } else {
-      ByteWriter out = new ByteWriter(16 << 10);
-      squad.write(out);
-      saved.put(squad.index, out.toBytes());
-      queueStep(left, saved);
+      SquadFold fold = squad.fold;
+      if (fold != null) {
+        out.clear();
+        fold.write(out);
+        encoded.put(squad, new Encoded(fold, fold.size(), out.toBytes()));
+      }
+      stripe.scheduler().defer(Priority.REPLAY, this::step);
     }
     return Parcel.STEP_EVENTS / 2;
+  }
+
+  private void finish() {
+    // A fold that has been replaced meanwhile may have had its reports dropped with it.
+    encoded.entrySet().removeIf(entry -> !entry.getValue().fold.equals(entry.getKey().fold));
+    if (!encoded.isEmpty() && !reports.hasOverflowed()) {
+      OpenReports open = reports.open();
+      List<Snapshot> taken = new ArrayList<>();
+      encoded.forEach(
+          (squad, state) -> {
+            taken.add(new Snapshot(squad.index, state.size, state.bytes, open));
+            squad.keepIfLater(taken.getLast());
+          });
+      shipping.ship(taken);
+    }
+    encoded.clear();
+    encoding = false;
+    // Uneven, or one of two active replicas might always be just ahead of the other.
+    dueMs = stripe.nowMs() + INTERVAL_MS - stripe.random().nextLong(INTERVAL_MS / 10);
+    if (!writing) {
+      save();
+    }
+  }
+
+  private void save() {
+    List<Snapshot> snapshots =
+        replicas.squads().stream().map(squad -> squad.snapshot).filter(Objects::nonNull).toList();
+    long size = replicas.batchesDurable() + snapshots.stream().mapToLong(Snapshot::size).sum();
+    if (size == savedSize) {
+      return;
+    }
+    savedSize = size;
+    writing = true;
+    Map<Integer, List<Holdings>> durable = new TreeMap<>();
+    replicas.squads().forEach(squad -> durable.put(squad.index, squad.copyOfDurable()));
+    Checkpoint checkpoint = new Checkpoint(durable, snapshots);
+    worker.execute(() -> write(checkpoint));
   }
 
   private void write(Checkpoint checkpoint) {
@@ -109,8 +150,7 @@ final class Checkpointer {
         .loop()
         .execute(
             () -> {
-              underWay = false;
-              dueMs = stripe.nowMs() + INTERVAL_MS;
+              writing = false;
               stripe.count(Counters.Name.CHECKPOINTS, fits ? 1 : 0);
               stripe.count(Counters.Name.CHECKPOINT_BYTES, fits ? file.length : 0);
             });

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -16,11 +17,6 @@ import jigsaw.store.Expiry;
 
 /** One round of retention on one stripe: finds each agent's next base, and frees the space. */
 final class ExpiryRound {
-  /**
-   * The other replicas wait this much longer, so that as a rule only the speaker reads the logs.
-   */
-  private static final int DEPUTY_PATIENCE_DIVISOR = 8;
-
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Expiry expiry;
@@ -29,8 +25,7 @@ final class ExpiryRound {
   private final Consumer<Map<Integer, Long>> done;
   private final Deque<AgentReplica> left = new ArrayDeque<>();
   private final List<Base> found = new ArrayList<>();
-  private long agedForSpeaker;
-  private long agedForDeputy;
+  private long agedGeneration;
 
   /** {@code done} is given, by agent, the last number of its base. */
   ExpiryRound(
@@ -52,14 +47,10 @@ final class ExpiryRound {
     replicas.squads().stream()
         .filter(squad -> terms.squads().contains(squad.index))
         .forEach(squad -> left.addAll(squad.agents));
-    long agedMs = terms.nowMs() - terms.keepMs();
     expiry.findGenerationBefore(
-        agedMs - terms.keepMs() / DEPUTY_PATIENCE_DIVISOR,
-        generation -> agedForDeputy = generation);
-    expiry.findGenerationBefore(
-        agedMs,
+        terms.nowMs() - terms.keepMs(),
         generation -> {
-          agedForSpeaker = generation;
+          agedGeneration = generation;
           cutNext();
         });
   }
@@ -74,11 +65,11 @@ final class ExpiryRound {
       return;
     }
     Mission mission = stripe.mission();
-    Coverage sealed = agent.squad.fold.coverage(agent.index);
+    Coverage sealed = Objects.requireNonNull(agent.squad.fold).coverage(agent.index);
     Base present = logs.store().base(agent.index);
     expiry.study(
         agent.index,
-        agedGeneration(agent),
+        agedGeneration,
         log -> Optional.ofNullable(Cutter.next(mission, sealed, present, log, terms.needs())),
         next -> {
           next.ifPresent(found::add);
@@ -88,13 +79,10 @@ final class ExpiryRound {
 
   /**
    * A replica that is not reconciled may lack markers, or have a disk whose ages mean nothing yet.
+   * A standby is sent the bases.
    */
   private boolean mayCut(AgentReplica agent) {
-    return agent.squad.reconciled && !agent.squad.dropped && agedGeneration(agent) > 0;
-  }
-
-  private long agedGeneration(AgentReplica agent) {
-    return agent.squad.speaker ? agedForSpeaker : agedForDeputy;
+    return agent.squad.reconciled && agent.squad.fold != null && agedGeneration > 0;
   }
 
   private void finish() {

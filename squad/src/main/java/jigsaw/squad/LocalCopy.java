@@ -122,8 +122,8 @@ final class LocalCopy {
     long known = durable.intersects(first, last) ? durable.within(first, last).size() : 0;
     if (known < batch.count()) {
       stripe.count(Counters.Name.EVENTS_DURABLE, batch.isMarker() ? 0 : batch.count() - known);
-      replicas.onDurable(agent, batch, urgent);
       durable.add(first, last);
+      replicas.onDurable(agent, batch, urgent);
       agent.noteGrowth(sender);
     }
   }

@@ -12,9 +12,6 @@ final class Peer {
 
   long lastHeardMs = Long.MIN_VALUE / 2;
 
-  /** Whether it last said that it is steady, under the placement that this stripe follows. */
-  boolean steady;
-
   /** What it last said of {@link PeerChannels#mayHaveMissedBlocks}. */
   boolean mayHaveMissedBlocks;
 

@@ -34,10 +34,6 @@ final class PeerChannels {
   private final class Channel {
     final Peer peer;
 
-    /** By priority, how many datagrams there have been, so that a loss is noticed. */
-    final long[] sent = new long[Priority.values().length];
-
-    final long[] received = new long[sent.length];
     final List<ByteWriter> unsent = List.of(new ByteWriter(), new ByteWriter(), new ByteWriter());
 
     Channel(int node) {
@@ -48,12 +44,7 @@ final class PeerChannels {
       ByteWriter out = unsent.get(priority.ordinal());
       flush.request();
       if (out.size() == 0) {
-        out.u8(FORMAT)
-            .varint(stripe.mission().version())
-            .varint(++sent[priority.ordinal()])
-            .bool(mayHaveMissedBlocks())
-            .varint(placementVersion)
-            .bool(stripe.steadiness().isSteady());
+        out.u8(FORMAT).varint(stripe.mission().version()).bool(mayHaveMissedBlocks());
       }
       return out;
     }
@@ -103,7 +94,6 @@ final class PeerChannels {
   void follow(long version, Set<Integer> nodes) {
     placementVersion = version;
     interruptedMs = stripe.nowMs();
-    stripe.steadiness().upset();
     channels.keySet().retainAll(nodes);
   }
 
@@ -127,8 +117,7 @@ final class PeerChannels {
       if (nowMs - channel.peer.lastHeardMs > INTERRUPTION_MS) {
         interruptedMs = nowMs;
       }
-      if (nowMs - channel.peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
-        stripe.steadiness().upset();
+      if (nowMs - channel.peer.lastHeardMs > 150) {
         silent.accept(channel.peer);
       }
     }
@@ -174,14 +163,7 @@ final class PeerChannels {
     }
     Peer peer = channel.peer;
     peer.lastHeardMs = stripe.nowMs();
-    long number = in.varint();
-    if (number != channel.received[priority.ordinal()] + 1 || peer.incarnation != incarnation) {
-      stripe.steadiness().upset();
-    }
-    channel.received[priority.ordinal()] = number;
     peer.mayHaveMissedBlocks = in.bool();
-    boolean samePlacement = in.varint() == placementVersion;
-    peer.steady = in.bool() && samePlacement;
     if (peer.incarnation != incarnation) {
       peer.incarnation = incarnation;
       interruptedMs = stripe.nowMs();

@@ -5,10 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.fold.FoldExtent;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.RangeSet;
-import jigsaw.wire.report.StreamPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ sealed interface PeerMessage {
   void write(ByteWriter out);
 
   static PeerMessage read(ByteReader in) {
-    return switch (in.index(11)) {
+    return switch (in.index(12)) {
       case 0 -> Append.read(in);
       case 1 -> Ack.read(in);
       case 10 -> new Rewind(in.int64(), in.varint(), in.varint());
@@ -29,7 +27,9 @@ sealed interface PeerMessage {
       case 5 -> new RollCall(in.int64(), in.list(ByteReader::index));
       case 6 ->
           new Roll(in.int64(), in.varint(), in.bool(), in.index(), in.list(Summary::readBody));
-      case 8 -> new Vouch(in.index(), FoldExtent.read(in), in.list(StreamPosition::read));
+      case 8 ->
+          new Status(in.bool(), in.bool(), RangeSet.read(in), RangeSet.read(in), RangeSet.read(in));
+      case 11 -> new SnapshotPart(in.int64(), in.index(), in.bool(), in.blob());
       case 9 -> new NewBase(Base.read(in));
       default -> new Proof(Parcel.read(in));
     };
@@ -193,13 +193,34 @@ sealed interface PeerMessage {
   }
 
   /**
-   * All facts from this much of a squad's evidence are committed, by these positions of the sender.
+   * What a standby needs to know of the sender.
+   *
+   * @param diskAils its disk is full, or has been slow within the last second
+   * @param stalledShards those that have acknowledged none of its waiting reports for a while
+   * @param active the squads that it folds and reports
+   * @param incomplete the squads of which it may lack evidence
    */
-  record Vouch(int squad, FoldExtent extent, List<StreamPosition> byShard) implements PeerMessage {
+  record Status(
+      boolean hearsYou,
+      boolean diskAils,
+      RangeSet stalledShards,
+      RangeSet active,
+      RangeSet incomplete)
+      implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      extent.write(out.u8(8).varint(squad));
-      out.list(byShard, StreamPosition::write);
+      stalledShards.write(out.u8(8).bool(hearsYou).bool(diskAils));
+      active.write(out);
+      incomplete.write(out);
+    }
+  }
+
+  /** Some bytes of the {@link Snapshots} that the sender took together. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record SnapshotPart(long id, int offset, boolean last, byte[] bytes) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(11).int64(id).varint(offset).bool(last).blob(bytes);
     }
   }
 

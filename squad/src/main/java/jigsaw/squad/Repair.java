@@ -172,7 +172,6 @@ final class Repair {
   private void send(Request request) {
     long id = stripe.random().nextLong();
     requests.put(id, request);
-    stripe.steadiness().upset();
     channels.send(
         request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
   }

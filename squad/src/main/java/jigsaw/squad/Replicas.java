@@ -4,21 +4,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.fold.SquadFold;
-import jigsaw.core.log.Base;
-import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Marker;
 import jigsaw.store.EncodedBatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The squads of one stripe, and what they do with evidence once it is durable. */
+/** The squads of one stripe, and their agents. */
 final class Replicas {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
   private static final long PROBLEM_LOG_INTERVAL_MS = 60_000;
@@ -26,14 +18,14 @@ final class Replicas {
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Reports reports;
-  private final Signatures signatures;
+  private final Folds folds;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
   private @Nullable AgentReplica[] agents;
 
-  private long parcelsFolded;
+  private long batchesDurable;
 
-  Replicas(StripeContext stripe, StoredLogs logs, Reports reports, Signatures signatures) {
-    this.signatures = signatures;
+  Replicas(StripeContext stripe, StoredLogs logs, Reports reports, Folds folds) {
+    this.folds = folds;
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
@@ -59,66 +51,38 @@ final class Replicas {
     return agent != null && agent.squad.peers.contains(peer) ? agent : null;
   }
 
-  long parcelsFolded() {
-    return parcelsFolded;
+  /** The squads that have a fold here. */
+  List<SquadReplica> folding() {
+    return squads.values().stream().filter(squad -> squad.fold != null).toList();
   }
 
-  /** Starts a replica from its checkpoint, if it has one, and from what the store holds. */
-  SquadReplica add(int index, byte @Nullable [] checkpoint) {
+  long batchesDurable() {
+    return batchesDurable;
+  }
 
-    SquadReplica squad =
-        new SquadReplica(index, stripe.peers().self(), newFold(index), reports.sinkOf(index));
+  /** Starts a standby from the checkpoint, and from what the store holds. */
+  SquadReplica add(int index, Checkpoint checkpoint) {
+    SquadReplica squad = new SquadReplica(index, stripe.peers().self(), reports.sinkOf(index));
     addMembers(squad);
-    if (checkpoint != null) {
-      try {
-        squad.restore(new ByteReader(checkpoint));
-      } catch (MalformedException e) {
-        LOG.warn("folding squad {} anew, as its checkpoint is unusable: {}", index, e.getMessage());
-        return add(index, null);
-      }
+    List<Holdings> durable = checkpoint.durable().getOrDefault(index, List.of());
+    for (int slot = 0; slot < Math.min(durable.size(), squad.agents.size()); slot++) {
+      squad.agents.get(slot).durable = durable.get(slot);
     }
-    if (checkpoint == null) {
-      basesOf(squad).forEach(squad.fold::skipTo);
-    } else if (!basesOf(squad).stream().allMatch(squad.fold::hasPassed)) {
-      return add(index, null);
-    }
+    checkpoint.snapshots().stream().filter(one -> one.squad() == index).forEach(squad::keepIfLater);
     for (AgentReplica agent : squad.agents) {
       followStore(agent);
       agent.unconfirmed = logs.held(agent.index).minus(agent.durable);
       logs.proofs(agent.index).forEach(proof -> dispute(agent, disputedNumber(proof)));
     }
     squads.put(index, squad);
-    squad.fold.reportAllCoverage();
     return squad;
   }
 
-  /**
-   * Carries each squad's state over to the stripe's new mission version, as a checkpoint would. One
-   * that cannot be is dropped, for the placement to start afresh from the store.
-   */
   void followMission() {
     agents = Arrays.copyOf(agents, stripe.mission().agents().size());
-    stripe.steadiness().upset();
-    for (SquadReplica squad : List.copyOf(squads.values())) {
-      ByteWriter state = new ByteWriter(16 << 10);
-      squad.fold.write(state);
-      SquadFold fold = newFold(squad.index);
-      try {
-        fold.restore(new ByteReader(state.toBytes()));
-      } catch (MalformedException e) {
-        LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
-        drop(squad);
-        continue;
-      }
-      squad.fold = fold;
-
+    for (SquadReplica squad : squads.values()) {
       addMembers(squad);
-      // A node that has lost its configuration may hold bases of agents that it did not know.
-      if (!basesOf(squad).stream().allMatch(fold::hasPassed)) {
-        drop(squad);
-        continue;
-      }
-      fold.reportAllCoverage();
+      folds.followMission(squad);
     }
   }
 
@@ -133,28 +97,13 @@ final class Replicas {
     agent.baseVersion = logs.store().expiry().version(agent.index);
   }
 
-  private List<Base> basesOf(SquadReplica squad) {
-    return squad.agents.stream()
-        .map(agent -> logs.store().base(agent.index))
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  private SquadFold newFold(int index) {
-    return new SquadFold(
-        stripe.rulebook(),
-        index,
-        logs.store(),
-        reports.sinkOf(index),
-        signatures::isSignedByUnrevoked);
-  }
-
   private void addMembers(SquadReplica squad) {
     List<Integer> members = stripe.rulebook().roster().members(squad.index);
     for (int member : members.subList(squad.agents.size(), members.size())) {
       AgentReplica agent = new AgentReplica(member, squad);
       // A node that has lost its configuration may hold evidence of agents that it did not know.
-      agent.unconfirmed.addAll(logs.held(member));
+      followStore(agent);
+      agent.unconfirmed = logs.held(member).minus(agent.durable);
       agents[member] = agent;
       squad.agents.add(agent);
     }
@@ -162,32 +111,15 @@ final class Replicas {
 
   void drop(SquadReplica squad) {
     squad.dropped = true;
-    squad.fold.foldDeferred();
-    squad.reports.release();
+    folds.stop(squad);
     squads.remove(squad.index);
     squad.agents.forEach(agent -> agents[agent.index] = null);
   }
 
-  /** Folds a batch that has become durable. It may overlap what is folded. */
+  /** Takes a batch that is now among the agent's durable ranges. It may overlap earlier ones. */
   void onDurable(AgentReplica agent, EncodedBatch batch, boolean urgent) {
-    SquadFold fold = agent.squad.fold;
-    Parcel parcel = Parcel.of(batch);
-    if (urgent) {
-      fold.foldDeferredOf(agent.index);
-    }
-    reports.beginFolding(urgent, parcel.firstTimeMs(stripe.mission()));
-    switch (parcel) {
-      case Parcel.OfEvents(EventBatch events) -> {
-        if (urgent || agent.squad.reports.isSpeaking()) {
-          fold.fold(events);
-        } else {
-          fold.foldLater(events);
-        }
-      }
-      case Parcel.OfMarker(Marker marker) -> fold.fold(marker);
-    }
-    reports.endFolding();
-    parcelsFolded++;
+    folds.onDurable(agent.squad, batch, urgent);
+    batchesDurable++;
   }
 
   static long disputedNumber(Parcel proof) {
@@ -201,8 +133,9 @@ final class Replicas {
       return false;
     }
     agent.disputes.add(seq, seq);
-    stripe.steadiness().upset();
-    agent.squad.fold.twoAccounts(agent.index, seq);
+    if (agent.squad.fold != null) {
+      agent.squad.fold.twoAccounts(agent.index, seq);
+    }
     agent.noteChange();
     String subject = seq == 0 ? "a window's marker" : "event " + seq;
     noteProblem(agent, Problem.Cause.CONFLICT, "it gave two accounts of " + subject);
@@ -215,25 +148,5 @@ final class Replicas {
     if (before == null || wallMs - before.atMs() > PROBLEM_LOG_INTERVAL_MS) {
       LOG.warn("agent {}: {}", stripe.mission().agents().get(agent.index).name(), detail);
     }
-  }
-
-  /** Lets each fold that has had input re-read what a closed gap now lets it seal. */
-  void catchUp() {
-    for (SquadReplica squad : squads.values()) {
-      if (squad.fold.mayBeBehind() && !squad.catchingUp) {
-        squad.catchingUp = true;
-        stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> catchUp(squad));
-      }
-    }
-  }
-
-  private int catchUp(SquadReplica squad) {
-
-    squad.catchingUp = !squad.dropped && squad.fold.catchUp(Parcel.STEP_EVENTS);
-    if (!squad.catchingUp) {
-      return 0;
-    }
-    stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> catchUp(squad));
-    return Parcel.STEP_EVENTS;
   }
 }

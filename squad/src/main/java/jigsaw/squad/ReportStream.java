@@ -6,13 +6,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.report.Fact;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.report.Report;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
-import org.jspecify.annotations.Nullable;
+import jigsaw.wire.report.ToShard.Prerequisite;
 
 /**
  * This stripe's ordered stream of reports to one shard. A report is kept until the shard has
@@ -29,8 +28,8 @@ final class ReportStream {
   private static final long FIRST_PATIENCE_MS = 200;
   private static final long LAST_PATIENCE_MS = 800;
 
-  /** What even a report of mere coverage, or to a shard that is only slow, may take. */
-  private static final long LONGEST_WAIT_MS = 1000;
+  /** Reports that wait for longer than this with no acknowledgement at all are worth a probe. */
+  private static final long LATE_MS = 75;
 
   private static final long TERM_MEMORY_MS = 3000;
 
@@ -39,14 +38,8 @@ final class ReportStream {
   /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
   private static final long STALLED_MS = 5000;
 
-  /** What a checkpoint keeps: how far the shard had committed, and all that came after. */
-  record Saved(StreamPosition committed, List<Report> uncommitted) {
-    static final Saved NOTHING = new Saved(StreamPosition.NONE, List.of());
-  }
-
-  /** {@code vouched} are the facts that it leaves to another replica, unless the shard refuses. */
   private record Sent(
-      long number, long sentMs, Report report, List<Fact> vouched, byte[] message) {}
+      long number, long sentMs, Report report, List<Prerequisite> prerequisites, byte[] message) {}
 
   /** What leaves at the end of the present task. It never holds coverage. */
   final Outbox urgent = new Outbox();
@@ -57,8 +50,11 @@ final class ReportStream {
   private final StripeContext stripe;
   private final String topic;
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
-  private final List<Fact> vouched = new ArrayList<>();
-  private final List<ToShard.Reliance> reliances = new ArrayList<>();
+  private final ByteWriter body = new ByteWriter(256);
+
+  /** Those that the next report will name. */
+  private final List<Prerequisite> prerequisites = new ArrayList<>();
+
   private long unacknowledgedBytes;
   private List<Integer> members;
   private int leader;
@@ -84,6 +80,11 @@ final class ReportStream {
   private long claimAtMs = Long.MIN_VALUE;
   private long progressMs;
   private boolean overflowed;
+  private boolean probeDue;
+  private long lastSentMs = Long.MIN_VALUE;
+
+  /** When the latest committed report was first sent. */
+  private long committedSentMs = Long.MIN_VALUE;
 
   ReportStream(StripeContext stripe, int shard, List<Integer> members, int maxWaitingItems) {
     this.stripe = stripe;
@@ -102,32 +103,42 @@ final class ReportStream {
     members = newMembers;
   }
 
-  /** Leaves the facts out, as another replica's stream has had as much committed. */
-  void rely(ToShard.Reliance other, List<Fact> facts) {
-    reliances.removeIf(
-        held -> held.node() == other.node() && other.position().includes(held.position()));
-    if (reliances.stream()
-        .noneMatch(
-            held -> held.node() == other.node() && held.position().includes(other.position()))) {
-      reliances.add(other);
+  /** Goes on from where another stream was. Whatever is given later builds on that. */
+  void inherit(OpenReports.OfShard other) {
+    other.committed().forEach(needed -> addUnlessImplied(prerequisites, needed));
+    other.uncommitted().forEach(lazy::addAll);
+  }
+
+  private static void addUnlessImplied(List<Prerequisite> all, Prerequisite added) {
+    StreamPosition position = added.position();
+    if (!position.equals(StreamPosition.NONE)
+        && all.stream().noneMatch(held -> held.position().includes(position))) {
+      all.removeIf(held -> position.includes(held.position()));
+      all.add(added);
     }
-    vouched.addAll(facts);
   }
 
-  /** The position that holds all that the stream was given, or null while some is not sent. */
-  @Nullable StreamPosition sentThrough() {
-    if (overflowed || !urgent.isEmpty() || hasBatch()) {
-      return null;
-    }
-    return unacknowledged.isEmpty() ? committed : new StreamPosition(stream, nextNumber - 1);
+  /** All that this stream takes the shard to have committed. */
+  private List<Prerequisite> assumed() {
+    List<Prerequisite> all = new ArrayList<>(prerequisites);
+    addUnlessImplied(all, new Prerequisite(stripe.peers().self(), committed));
+    unacknowledged.forEach(sent -> sent.prerequisites.forEach(one -> addUnlessImplied(all, one)));
+    return all;
   }
 
-  boolean hasCommitted(StreamPosition position) {
-    return committed.includes(position);
+  /** Sends a report, if need be an empty one, unless one has left since then. */
+  void probe(long sinceMs) {
+    probeDue |= lastSentMs < sinceMs;
+    send();
   }
 
-  private boolean hasBatch() {
-    return !lazy.isEmpty() || !reliances.isEmpty();
+  boolean hasCommittedSentFrom(long sinceMs) {
+    return committedSentMs >= sinceMs;
+  }
+
+  /** Whether the shard seems not to take this stream's reports. */
+  boolean isLate() {
+    return overflowed || hasWaited(LATE_MS);
   }
 
   /** Brings the next batch forward to the first tick at which the shard has committed all. */
@@ -146,9 +157,9 @@ final class ReportStream {
     while (!overflowed
         && unacknowledged.size() < WINDOW_REPORTS
         && unacknowledgedBytes < WINDOW_BYTES) {
-      if (!urgent.isEmpty()) {
+      if (!urgent.isEmpty() || probeDue) {
         sendNext(urgent, true);
-      } else if (batchDue && hasBatch()) {
+      } else if (batchDue && !lazy.isEmpty()) {
         sendNext(lazy, false);
       } else {
         batchDue = false;
@@ -157,10 +168,10 @@ final class ReportStream {
     }
   }
 
-  private void sendNext(Outbox outbox, boolean commitAtOnce) {
+  private void sendNext(Outbox outbox, boolean isUrgent) {
     int items = REPORT_ITEMS;
     Report report = outbox.take(items);
-    ByteWriter body = new ByteWriter(256);
+    body.clear();
     int coverageBytes = report.write(body);
     while (body.size() > ToShard.MAX_BODY_BYTES && items > 1) {
       outbox.addAll(report);
@@ -169,20 +180,19 @@ final class ReportStream {
       body.clear();
       coverageBytes = report.write(body);
     }
-    // Coverage leaves in batches only, so it cannot overtake what the next batch relies on.
-    List<ToShard.Reliance> relied = commitAtOnce ? List.of() : drain(reliances);
-    List<Fact> leftOut = commitAtOnce ? List.of() : drain(vouched);
+    List<Prerequisite> needed = List.copyOf(prerequisites);
+    prerequisites.clear();
+    probeDue = false;
+    lastSentMs = stripe.nowMs();
     int version = stripe.mission().version();
     byte[] message =
         new ToShard.Numbered(
                 stripe.index(),
                 stream,
                 committed.stream() == stream ? ToShard.NO_STREAM : replaces,
-                nextNumber == 1 ? committed : StreamPosition.NONE,
-                relied,
+                needed,
                 nextNumber,
                 version,
-                commitAtOnce,
                 body.toBytes())
             .toBytes();
     if (unacknowledged.isEmpty()) {
@@ -190,20 +200,13 @@ final class ReportStream {
       resendAtMs = stripe.nowMs() + patienceMs;
     }
 
-    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, leftOut, message));
+    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, needed, message));
     unacknowledgedBytes += message.length;
     stripe.count(Counters.Name.REPORTS, 1);
     stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
-    stripe.count(Counters.Name.FACTS_VOUCHED_FOR, leftOut.size());
     stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);
-    stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, commitAtOnce ? message.length : 0);
+    stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, isUrgent ? message.length : 0);
     transmit(leader, message);
-  }
-
-  private static <T> List<T> drain(List<T> items) {
-    List<T> drained = List.copyOf(items);
-    items.clear();
-    return drained;
   }
 
   void transmit(int node, byte[] message) {
@@ -223,6 +226,7 @@ final class ReportStream {
     }
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().number() <= ack.through()) {
       committed = new StreamPosition(stream, unacknowledged.getFirst().number());
+      committedSentMs = unacknowledged.getFirst().sentMs();
       progressMs = stripe.nowMs();
       unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
       patienceMs = FIRST_PATIENCE_MS;
@@ -254,22 +258,22 @@ final class ReportStream {
     if (refusal.stream() != stream) {
       return false;
     }
-    Saved now = save();
+    OpenReports.OfShard now = open();
     boolean incomplete = overflowed;
-    restart(now);
+    restart();
+    inherit(now);
     overflowed = incomplete;
     replaces = refusal.held();
     return true;
   }
 
-  /** Forgets all that came after that state, and goes on from it on a new stream. */
-  void restart(Saved from) {
-    stripe.steadiness().upset();
+  /** Forgets all that it was given, and opens a new stream. */
+  void restart() {
     unacknowledged.clear();
     unacknowledgedBytes = 0;
     dropWaiting();
-    from.uncommitted().forEach(lazy::addAll);
-    committed = from.committed();
+    committed = StreamPosition.NONE;
+    lastSentMs = Long.MIN_VALUE;
     overflowed = false;
     stream = newStream();
     nextNumber = 1;
@@ -277,9 +281,9 @@ final class ReportStream {
     resentThrough = 0;
   }
 
-  /** Whether the shard has lost what this stream relies on. */
+  /** Whether the shard has lost what this stream builds on. */
   boolean isLost(FromShard.Forgotten news) {
-    return news.claimed().equals(committed);
+    return assumed().stream().anyMatch(one -> one.position().equals(news.claimed()));
   }
 
   /** Whether state has been dropped. Nothing more is sent, and nothing may be saved. */
@@ -294,30 +298,27 @@ final class ReportStream {
 
   /** How much waits for a shard that is taking it. What waits for a stalled one is dropped. */
   int waitingCount() {
-    return isStalled() ? 0 : urgent.size() + lazy.size();
+    return hasWaited(STALLED_MS) ? 0 : urgent.size() + lazy.size();
   }
 
-  private boolean isStalled() {
-    return !unacknowledged.isEmpty() && stripe.nowMs() - progressMs > STALLED_MS;
+  private boolean hasWaited(long ms) {
+    return !unacknowledged.isEmpty() && stripe.nowMs() - progressMs > ms;
   }
 
-  Saved save() {
-    return new Saved(committed, uncommitted());
+  OpenReports.OfShard open() {
+    return new OpenReports.OfShard(assumed(), uncommitted());
   }
 
   private void dropWaiting() {
     urgent.take(urgent.size());
     lazy.take(lazy.size());
-    vouched.clear();
-    reliances.clear();
+    prerequisites.clear();
   }
 
   /** All partial state that is not known to be committed. Coverage is left to the folds. */
   private List<Report> uncommitted() {
     return Stream.concat(
-            unacknowledged.stream()
-                .flatMap(sent -> Stream.of(sent.report(), Report.of(sent.vouched()))),
-            Stream.of(urgent.peek(), lazy.peek(), Report.of(List.copyOf(vouched))))
+            unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
         .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
         .filter(report -> !report.isEmpty())
         .toList();
@@ -327,16 +328,13 @@ final class ReportStream {
     if (hurried && unacknowledged.isEmpty()) {
       sendBatch();
     }
-    overflowed |= urgent.size() + lazy.size() > maxWaitingItems && isStalled();
+    overflowed |= urgent.size() + lazy.size() > maxWaitingItems && hasWaited(STALLED_MS);
     if (overflowed) {
       dropWaiting();
     }
-    if (overflowed || isLate()) {
-      stripe.steadiness().upset();
-    }
-    if (stripe.nowMs() >= claimAtMs && !committed.equals(StreamPosition.NONE)) {
+    if (stripe.nowMs() >= claimAtMs) {
       claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;
-      transmit(leader, new ToShard.Claim(stripe.index(), committed).toBytes());
+      assumed().forEach(one -> transmit(leader, new ToShard.Claim(stripe.index(), one).toBytes()));
     }
     if (unacknowledged.isEmpty() || stripe.nowMs() < resendAtMs) {
       return;
@@ -349,22 +347,6 @@ final class ReportStream {
         transmitAgain(member, unacknowledged.getFirst());
       }
     }
-  }
-
-  /**
-   * While acknowledgements still come, the shard is merely slow, and more speakers would slow it
-   * more.
-   */
-  private boolean isLate() {
-    long nowMs = stripe.nowMs();
-    boolean stalled = nowMs - progressMs > FIRST_PATIENCE_MS;
-    for (Sent sent : unacknowledged) {
-      long allowedMs = stalled && sent.report().hasState() ? FIRST_PATIENCE_MS : LONGEST_WAIT_MS;
-      if (nowMs - sent.sentMs() > allowedMs) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void resend() {

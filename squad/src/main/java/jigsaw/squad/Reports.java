@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -16,8 +17,7 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
-import jigsaw.wire.report.StreamPosition;
-import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
 final class Reports implements FoldSink {
@@ -28,7 +28,7 @@ final class Reports implements FoldSink {
   private static final int BACKED_UP_ITEMS = MAX_WAITING_ITEMS / 4;
 
   /** Input that is older than this when it is folded is no live traffic. */
-  private static final long LIVE_AGE_MS = 3000;
+  static final long LIVE_AGE_MS = 3000;
 
   /** With no newer word of what is hot, a continuation could be a violation's last piece. */
   private static final long HINT_LIFE_MS = 220;
@@ -43,6 +43,9 @@ final class Reports implements FoldSink {
   private final Coalesced sendUrgent;
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
+
+  /** The squads of one takeover share theirs, and one copy is enough. */
+  private @Nullable OpenReports inherited;
 
   private boolean urgent;
   private boolean past = true;
@@ -76,13 +79,43 @@ final class Reports implements FoldSink {
     }
   }
 
-  /** Goes back to what a checkpoint had saved. */
-  void restart(List<ReportStream.Saved> byShard) {
-    for (int shard = 0; shard < streams.size(); shard++) {
-      streams
-          .get(shard)
-          .restart(shard < byShard.size() ? byShard.get(shard) : ReportStream.Saved.NOTHING);
+  /** Forgets all that it was given. Each fold must then begin again from a snapshot. */
+  void restart() {
+    sinks.values().forEach(SquadReports::release);
+    streams.forEach(ReportStream::restart);
+    inherited = null;
+  }
+
+  /** Takes on what the shards may lack of a snapshot's facts. */
+  void inherit(OpenReports open) {
+    if (!open.equals(inherited)) {
+      List<OpenReports.OfShard> byShard = open.byShard(stripe.rulebook());
+      if (byShard.size() != streams.size()) {
+        throw new MalformedException("its reports are for " + byShard.size() + " shards");
+      }
+      for (int shard = 0; shard < streams.size(); shard++) {
+        streams.get(shard).inherit(byShard.get(shard));
+      }
+      inherited = open;
     }
+  }
+
+  void sendBatch() {
+    streams.forEach(ReportStream::sendBatch);
+  }
+
+  RangeSet stalledShards() {
+    RangeSet stalled = new RangeSet();
+    for (int shard = 0; shard < streams.size(); shard++) {
+      if (streams.get(shard).isLate()) {
+        stalled.add(shard, shard);
+      }
+    }
+    return stalled;
+  }
+
+  boolean hasOverflowed() {
+    return streams.stream().anyMatch(ReportStream::overflowed);
   }
 
   /** By shard. */
@@ -94,23 +127,18 @@ final class Reports implements FoldSink {
     return sinks.computeIfAbsent(squad, _ -> new SquadReports(this));
   }
 
-  /** By shard, what a checkpoint keeps, with all that the squads hold back. */
-  List<ReportStream.Saved> save() {
-    List<Report> held = sinks.values().stream().flatMap(SquadReports::heldState).toList();
-    List<Doubt> doubts = held.stream().flatMap(report -> report.doubts().stream()).toList();
-    List<ReportStream.Saved> byShard = new ArrayList<>();
+  /** What a snapshot needs beside it. That includes what the squads hold back. */
+  OpenReports open() {
+    List<Fact> held =
+        sinks.values().stream().flatMap(sink -> sink.held.peek().facts().stream()).toList();
+    List<OpenReports.OfShard> byShard = new ArrayList<>();
     for (ReportStream stream : streams) {
-      List<Fact> facts =
-          held.stream()
-              .flatMap(report -> report.facts().stream())
-              .filter(fact -> streamOf(fact).equals(stream))
-              .toList();
-      ReportStream.Saved saved = stream.save();
-      List<Report> reports = new ArrayList<>(saved.uncommitted());
-      reports.add(new Report(facts, doubts, List.of(), List.of()));
-      byShard.add(new ReportStream.Saved(saved.committed(), reports));
+      OpenReports.OfShard open = stream.open();
+      List<Report> reports = new ArrayList<>(open.uncommitted());
+      reports.add(Report.of(held.stream().filter(fact -> streamOf(fact).equals(stream)).toList()));
+      byShard.add(new OpenReports.OfShard(open.committed(), reports));
     }
-    return byShard;
+    return OpenReports.of(byShard);
   }
 
   /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
@@ -134,7 +162,7 @@ final class Reports implements FoldSink {
   private int waitingCount() {
     int count = 0;
     for (SquadReports sink : sinks.values()) {
-      count += sink.heldCount();
+      count += sink.held.size();
     }
     for (ReportStream stream : streams) {
       count += stream.waitingCount();
@@ -155,20 +183,18 @@ final class Reports implements FoldSink {
       boolean wasHinted = hinted[shard];
       hinted[shard] = stripe.nowMs() - hintedMs[shard] < HINT_LIFE_MS;
       if (wasHinted && !hinted[shard]) {
-        sinks.values().stream()
-            .filter(SquadReports::isSpeaking)
-            .forEach(SquadReports::releaseState);
+        sinks.values().forEach(SquadReports::release);
         streams.get(shard).sendBatch();
       }
     }
     streams.forEach(ReportStream::tick);
     if (isBackedUp()) {
-      sinks.values().forEach(SquadReports::releaseState);
-      streams.forEach(ReportStream::sendBatch);
+      sinks.values().forEach(SquadReports::release);
+      sendBatch();
     }
   }
 
-  boolean isUrgent(Fact fact) {
+  private boolean isUrgent(Fact fact) {
     return urgent || hot.contains(fact.rule(), fact.place());
   }
 
@@ -195,26 +221,9 @@ final class Reports implements FoldSink {
     return squads.minus(nearByShard.set(shard, squads));
   }
 
-  /** Leaves out facts of which a peer has had as much committed, by those positions. */
-  void rely(int node, List<StreamPosition> byShard, Report vouched) {
-    vouched.doubts().forEach(this::doubt);
-    Map<Integer, List<Fact>> facts = new TreeMap<>();
-    for (Fact fact : vouched.facts()) {
-      facts
-          .computeIfAbsent(placement.shardOf(fact.rule(), fact.place()), _ -> new ArrayList<>())
-          .add(fact);
-    }
-    facts.forEach(
-        (shard, ofShard) ->
-            streams.get(shard).rely(new ToShard.Reliance(node, byShard.get(shard)), ofShard));
-  }
-
-  /** Adds what a squad has held back to the next batch. */
-  void addAll(Report held) {
-    held.facts().forEach(fact -> streamOf(fact).lazy.fact(fact));
-    held.doubts().forEach(this::doubt);
-    held.coverage().forEach(this::coverage);
-    held.outlines().forEach(this::outline);
+  /** Takes a fact that has been held back, and so is in no hurry. */
+  void addToBatch(Fact fact) {
+    streamOf(fact).lazy.fact(fact);
   }
 
   private ReportStream streamOf(Fact fact) {

@@ -1,5 +1,7 @@
 package jigsaw.squad;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -16,16 +18,24 @@ import jigsaw.wire.report.ToShard;
 
 /** Acts on what the mission tier sends to one stripe. */
 final class ShardInbox implements Peers.Receiver {
-  private static final int MOST_UNANSWERED = 4096;
+  private static final int MOST_QUESTIONS = 4096;
+
+  /** Longer than a takeover takes, from the failure on. */
+  private static final long MEMORY_MS = 1000;
 
   private record Question(int node, int shard, Inquiry inquiry, int squad) {}
+
+  private record Asked(Question question, long askedMs) {}
 
   private final StripeContext stripe;
   private final Reports reports;
   private final Replicas replicas;
   private final Consumer<HotPlaces> becameHot;
   private final IntConsumer shardLostReports;
-  private final Set<Question> unanswered = new HashSet<>();
+  private final Set<Question> queued = new HashSet<>();
+
+  /** The questions that came while the squad had no whole fold here. */
+  private final Deque<Asked> recent = new ArrayDeque<>();
 
   ShardInbox(
       StripeContext stripe,
@@ -53,7 +63,7 @@ final class ShardInbox implements Peers.Receiver {
       case FromShard.Leader news -> stream.onLeader(news);
       case FromShard.UnknownStream refusal -> {
         if (stream.reopen(refusal)) {
-          replicas.squads().forEach(squad -> squad.fold.reportAllCoverage());
+          replicas.squads().forEach(SquadReplica::reportAllCoverage);
           stream.sendBatch();
         }
       }
@@ -64,8 +74,7 @@ final class ShardInbox implements Peers.Receiver {
       }
       case FromShard.Ask ask -> {
         if (ask.missionVersion() <= version) {
-          onInquiry(
-              node, ask.shard(), ask.everyReplica(), Inquiry.read(new ByteReader(ask.inquiry())));
+          onInquiry(node, ask.shard(), Inquiry.read(new ByteReader(ask.inquiry())));
         }
       }
       case FromShard.Hot hot -> {
@@ -89,28 +98,52 @@ final class ShardInbox implements Peers.Receiver {
     if (!squads.isEmpty()) {
       replicas.squads().stream()
           .filter(squad -> squads.contains(squad.index))
-          .forEach(squad -> squad.fold.reportAllCoverage());
+          .forEach(SquadReplica::reportAllCoverage);
     }
   }
 
-  private void onInquiry(int node, int shard, boolean everyReplica, Inquiry inquiry) {
+  private void onInquiry(int node, int shard, Inquiry inquiry) {
+    long nowMs = stripe.nowMs();
+    while (!recent.isEmpty()
+        && (recent.size() > MOST_QUESTIONS || nowMs - recent.getFirst().askedMs > MEMORY_MS)) {
+      recent.removeFirst();
+    }
     for (int squad : inquiry.squads()) {
-      Question question = new Question(node, shard, inquiry, squad);
       SquadReplica replica = replicas.squad(squad);
-      if (replica != null
-          && (everyReplica || replica.reports.isSpeaking())
-          && unanswered.size() < MOST_UNANSWERED
-          && unanswered.add(question)) {
-        stripe.scheduler().defer(Scheduler.Queue.INQUIRIES, () -> answer(question));
+      Question question = new Question(node, shard, inquiry, squad);
+      if (replica != null && replica.fold != null) {
+        answerSoon(question);
+      }
+      if (replica != null && (replica.fold == null || replica.backlog != null)) {
+        recent.add(new Asked(question, nowMs));
       }
     }
   }
 
+  /** Answers what a failed primary may have left unanswered, without waiting to be asked again. */
+  void answerRecent(SquadReplica squad) {
+    recent.stream()
+        .filter(
+            one -> one.question.squad == squad.index && stripe.nowMs() - one.askedMs <= MEMORY_MS)
+        .map(Asked::question)
+        .distinct()
+        .forEach(this::answerSoon);
+  }
+
+  /** A replay raises inquiries by the hundred, and their answers may have to be read from disk. */
+  private void answerSoon(Question question) {
+    if (stripe.loop().wallMs() - question.inquiry.toMs() < Reports.LIVE_AGE_MS) {
+      answer(question);
+    } else if (queued.size() < MOST_QUESTIONS && queued.add(question)) {
+      stripe.scheduler().defer(Scheduler.Queue.INQUIRIES, () -> answer(question));
+    }
+  }
+
   private int answer(Question question) {
-    unanswered.remove(question);
+    queued.remove(question);
     SquadReplica squad = replicas.squad(question.squad());
     // A budget's proof is sound however little of it is told.
-    if (squad != null) {
+    if (squad != null && squad.fold != null) {
       ByteWriter testimony = new ByteWriter();
       squad.fold.testify(question.inquiry()).answering(question.inquiry()).write(testimony);
       ToShard answer =

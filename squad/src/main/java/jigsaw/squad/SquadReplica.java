@@ -1,11 +1,12 @@
 package jigsaw.squad;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.wire.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class SquadReplica {
   final int index;
   private final int self;
-  SquadFold fold;
   final SquadReports reports;
   final List<AgentReplica> agents = new ArrayList<>();
 
@@ -32,14 +32,23 @@ final class SquadReplica {
   /** The replica that gets urgent batches first, or null if that is this one. */
   @Nullable Peer primary;
 
-  /** Whether this is the replica that reports for all three while they are steady. */
-  boolean speaker;
+  /** The nodes in the order in which they are to fold and report. */
+  private List<Integer> ranking = List.of();
 
-  /** While it does not speak, when it next sets its facts aside for the speaker to vouch for. */
-  long setAsideAtMs;
+  /** Whether this replica folds and reports. If not, it stands by. */
+  boolean active;
 
-  /** When it last left the speaking to another replica. */
-  long quietAtMs = Long.MIN_VALUE / 2;
+  /** How long it has stood by while no other replica was fit to report. */
+  int unservedTicks;
+
+  /** Null on a standby, and until an active replica has loaded its snapshot. */
+  @Nullable SquadFold fold;
+
+  /** What the fold has yet to read from the store. */
+  @Nullable FoldBacklog backlog;
+
+  /** The latest from any replica. Without one, a fold begins with the bases. */
+  @Nullable Snapshot snapshot;
 
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   boolean reconciled;
@@ -50,27 +59,74 @@ final class SquadReplica {
   /** Whether the placement has moved the squad away, so that work still queued is void. */
   boolean dropped;
 
-  boolean catchingUp;
+  boolean sealing;
 
   /** Whether some agent may have unconfirmed entries, and when they may next be replicated. */
   boolean hasUnconfirmed;
 
   long reconfirmAtMs = Long.MIN_VALUE;
 
-  SquadReplica(int index, int self, SquadFold fold, SquadReports reports) {
+  SquadReplica(int index, int self, SquadReports reports) {
     this.self = self;
     this.reports = reports;
     this.index = index;
-    this.fold = fold;
   }
 
-  void enter(Membership next, IntFunction<Peer> peerOf) {
+  void enter(Membership next, int stripes, IntFunction<Peer> peerOf) {
     membership = next;
     peers = next.holders().stream().filter(node -> node != self).map(peerOf::apply).toList();
     partners = next.voters().contains(self) ? peersAmong(next.voters()) : List.of();
-    speaker = next.voters().getFirst() == self;
-    primary = speaker ? null : peerOf.apply(next.voters().getFirst());
+    ranking = rank(next.voters(), stripes);
+    primary = active || isPrimary() ? null : peerOf.apply(ranking.getFirst());
     agents.forEach(agent -> agent.durableAt.keySet().retainAll(peers));
+  }
+
+  /** Squads take turns in who comes second, so that two nodes share a dead one's folding. */
+  private List<Integer> rank(List<Integer> voters, int stripes) {
+    List<Integer> ranked = new ArrayList<>(voters);
+    if (index / (voters.size() * stripes) % 2 == 1) {
+      Collections.reverse(ranked.subList(1, ranked.size()));
+    }
+    return ranked;
+  }
+
+  /** Whether this replica is the one that is active while nothing fails. */
+  boolean isPrimary() {
+    return ranking.getFirst() == self;
+  }
+
+  boolean isOutrankedBy(Peer peer) {
+    int rank = ranking.indexOf(peer.node);
+    return rank >= 0 && !ranking.subList(0, rank).contains(self);
+  }
+
+  /** Whether it has the squad's past, and gets its new evidence without delay. */
+  boolean isWhole() {
+    return reconciled && votes();
+  }
+
+  /** Returns whether it has kept the snapshot. */
+  boolean keepIfLater(Snapshot other) {
+    boolean later = snapshot == null || other.size() >= snapshot.size();
+    snapshot = later ? other : snapshot;
+    return later;
+  }
+
+  /** The hint for an agent. Only a fold knows where agents are. */
+  long hotRules(int agent, HotPlaces hot) {
+    return fold == null ? 0 : fold.hotRules(agent, hot);
+  }
+
+  void forEachAgentIn(HotPlaces places, IntConsumer agent) {
+    if (fold != null) {
+      fold.forEachAgentIn(places, agent);
+    }
+  }
+
+  void reportAllCoverage() {
+    if (fold != null) {
+      fold.reportAllCoverage();
+    }
   }
 
   List<Peer> peersAmong(List<Integer> nodes) {
@@ -107,25 +163,6 @@ final class SquadReplica {
     return heard;
   }
 
-  boolean hasSilentPeer(long nowMs) {
-    for (Peer peer : peers) {
-      if (nowMs - peer.lastHeardMs > Steadiness.USUAL_WAIT_MS) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean arePeersSteady() {
-    for (Peer peer : peers) {
-      if (!peer.steady) {
-        return false;
-      }
-    }
-    // A replica without a vote gets no stream.
-    return !membership.isMoving();
-  }
-
   SquadStatus status(long nowMs) {
     int copies = reconciled && !isLearner() ? 1 : 0;
     for (Peer peer : peersAmong(membership.members())) {
@@ -136,16 +173,9 @@ final class SquadReplica {
     return new SquadStatus(index, reconciled, copies);
   }
 
-  /** Writes the partial state together with the exact ranges that it was folded from. */
-  void write(ByteWriter out) {
-    out.list(agents, (agent, to) -> agent.durable.write(to));
-    fold.write(out);
-  }
-
-  void restore(ByteReader in) {
-    agents
-        .subList(0, in.index(agents.size() + 1))
-        .forEach(agent -> agent.durable = Holdings.read(in));
-    fold.restore(in);
+  List<Holdings> copyOfDurable() {
+    return agents.stream()
+        .map(agent -> new Holdings(agent.durable.events().copy(), agent.durable.windows().copy()))
+        .toList();
   }
 }

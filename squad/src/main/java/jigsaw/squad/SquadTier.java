@@ -100,8 +100,7 @@ public final class SquadTier {
               new AtomicReference<>(rulebook),
               host.newRandom(),
               new Scheduler(loop),
-              new Counters(),
-              new Steadiness(loop)),
+              new Counters()),
           slot);
     }
   }
@@ -114,7 +113,7 @@ public final class SquadTier {
         () -> {
           EvidenceStore store =
               DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
-          Checkpoint checkpoint = Checkpointer.load(disk, context.rulebook());
+          Checkpoint checkpoint = Checkpointer.load(disk, context);
           slot.loop.execute(
               () -> {
                 slot.start =

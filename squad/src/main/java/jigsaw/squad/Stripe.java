@@ -32,7 +32,6 @@ final class Stripe implements PeerChannels.Listener {
   /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */
   private static final int TICKS_PER_REPORT = 7;
 
-  private static final int TICKS_PER_OVERDUE_CHECK = 10;
   private static final int TICKS_PER_SWEEP = 160;
 
   private final StripeContext context;
@@ -40,7 +39,9 @@ final class Stripe implements PeerChannels.Listener {
   private final PeerChannels channels;
   private final Reports reports;
   private final Replicas replicas;
-  private final Speakers speakers;
+  private final Folds folds;
+  private final Roles roles;
+  private final SnapshotShipping shipping;
   private final Replication replication;
   private final Reconfirmer reconfirmer;
   private final Repair repair;
@@ -55,7 +56,6 @@ final class Stripe implements PeerChannels.Listener {
   private final BaseExchange bases;
   private final Eraser eraser;
   private Placement placement;
-  private boolean reloading;
   private long ticks;
 
   Stripe(
@@ -70,8 +70,10 @@ final class Stripe implements PeerChannels.Listener {
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
-    replicas = new Replicas(context, logs, reports, signatures);
-    speakers = new Speakers(context, replicas, reports, channels);
+    folds = new Folds(context, logs, reports, signatures);
+    replicas = new Replicas(context, logs, reports, folds);
+    roles = new Roles(context, logs, replicas, folds, reports, channels);
+    shipping = new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
     replication = new Replication(context, logs, replicas, channels);
     reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
     repair = new Repair(context, logs, replicas, replication.copy, channels);
@@ -84,11 +86,11 @@ final class Stripe implements PeerChannels.Listener {
     census = new Census(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
     eraser = new Eraser(context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
-    checkpointer = new Checkpointer(context, replicas, reports, checkpointDisk, checkpointWorker);
+    checkpointer =
+        new Checkpointer(context, replicas, reports, shipping, checkpointDisk, checkpointWorker);
   }
 
   void start(Placement placement, Checkpoint checkpoint) {
-    reports.restart(checkpoint.streams());
     place(placement, checkpoint);
     logs.store().onDamage(this::onDamage);
     logs.store().expiry().onAdopted(this::onBases);
@@ -97,6 +99,11 @@ final class Stripe implements PeerChannels.Listener {
     ShardInbox inbox =
         new ShardInbox(
             context, reports, replicas, sessions::hintAgentsIn, this::onShardLostReports);
+    folds.onCaughtUp(
+        squad -> {
+          inbox.answerRecent(squad);
+          sessions.hintAgentsIn(reports.hotPlaces());
+        });
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
     tick();
   }
@@ -114,27 +121,15 @@ final class Stripe implements PeerChannels.Listener {
 
   private void onShardLostReports(int shard) {
     LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
-    rewind(Checkpoint.NONE);
-  }
-
-  private void refoldDroppedReports() {
-    LOG.warn("a shard is back after its outbox overflowed; folding again from the checkpoint");
-    reloading = true;
-    checkpointer.reload(
-        checkpoint -> {
-          reloading = false;
-          rewind(checkpoint);
-        });
+    replicas.squads().forEach(squad -> squad.snapshot = null);
+    refoldAll();
   }
 
   /** Does to the folds and streams what a restart would. The store gives back all that is later. */
-  private void rewind(Checkpoint checkpoint) {
+  private void refoldAll() {
     context.count(Counters.Name.REFOLDS, 1);
-    checkpointer.abandon();
-    List.copyOf(replicas.squads()).forEach(replicas::drop);
-    reports.restart(checkpoint.streams());
-    place(placement, checkpoint);
-    sessions.sweep();
+    reports.restart();
+    replicas.squads().stream().filter(squad -> squad.active).forEach(folds::start);
   }
 
   private void place(Placement placement, Checkpoint checkpoint) {
@@ -148,15 +143,14 @@ final class Stripe implements PeerChannels.Listener {
           && membership.holders().contains(self)
           && !eraser.isErasing(index)) {
         peerNodes.addAll(membership.holders());
-        enter(
-            squad != null ? squad : replicas.add(index, checkpoint.squads().get(index)),
-            membership);
+        enter(squad != null ? squad : replicas.add(index, checkpoint), membership);
       } else if (squad != null) {
         replicas.drop(squad);
       }
     }
     channels.follow(placement.version(), peerNodes);
     replication.followPeers();
+    roles.followPeers();
     eraser.follow(placement);
   }
 
@@ -169,7 +163,7 @@ final class Stripe implements PeerChannels.Listener {
       throw new IllegalStateException(
           "squad " + squad.index + " went back from " + before + " to " + next);
     }
-    squad.enter(next, channels::peer);
+    squad.enter(next, placement.stripes(), channels::peer);
     if (next.epoch() == before.epoch() + 1) {
       reconciler.enterEpoch(squad);
     } else {
@@ -179,11 +173,9 @@ final class Stripe implements PeerChannels.Listener {
   }
 
   private void onBases(List<Base> adopted) {
-    if (bases.follow(adopted)) {
+    for (SquadReplica overtaken : bases.follow(adopted)) {
       context.count(Counters.Name.REFOLDS, 1);
-      checkpointer.abandon();
-      place(placement, Checkpoint.NONE);
-      sessions.sweep();
+      folds.start(overtaken);
     }
   }
 
@@ -200,38 +192,32 @@ final class Stripe implements PeerChannels.Listener {
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
     channels.tick(nudges::onSilence);
-    boolean slowDisk = logs.syncWaitMs() > Steadiness.USUAL_WAIT_MS;
-    if (logs.isFull() || slowDisk) {
-      context.steadiness().upset();
-    }
-    boolean tookOver = speakers.tick();
+    boolean slowDisk = logs.syncWaitMs() > 150;
+    roles.tick(ticks % TICKS_PER_SUMMARY == 0);
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
       replication.tick();
       reconfirmer.tick();
     }
     sessions.tick();
-    if (replication.live.longestWaitMs() > Steadiness.USUAL_WAIT_MS || slowDisk) {
-      context.steadiness().upset();
+    if (replication.live.longestWaitMs() > 150 || slowDisk) {
       nudges.onSlowness();
     }
     summaries.tick();
     repair.tick(replication.isBusyWithReplay());
     reconciler.tick();
-    replicas.catchUp();
+    folds.tick(replicas.squads());
     checkpointer.tick();
+    shipping.tick();
     eraser.tick();
     reports.tick();
     context.scheduler().tick();
-    if (!reloading && reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
-      refoldDroppedReports();
+    if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
+      LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
+      refoldAll();
     }
-    if (ticks % TICKS_PER_OVERDUE_CHECK == 0) {
-      replicas.squads().forEach(squad -> squad.fold.reportOverdue(context.loop().wallMs()));
-    }
-    if (ticks % TICKS_PER_REPORT == 0 || tookOver) {
-      reports.streams().forEach(ReportStream::sendBatch);
-      speakers.vouch();
+    if (ticks % TICKS_PER_REPORT == 0) {
+      reports.sendBatch();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
       sessions.sweep();
@@ -254,7 +240,8 @@ final class Stripe implements PeerChannels.Listener {
       case PeerMessage.Supply supply -> repair.onSupply(peer, supply);
       case PeerMessage.RollCall call -> reconciler.onRollCall(peer, call);
       case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
-      case PeerMessage.Vouch vouch -> speakers.onVouch(peer, vouch);
+      case PeerMessage.Status status -> roles.onStatus(peer, status);
+      case PeerMessage.SnapshotPart part -> shipping.onPart(peer, part);
       case PeerMessage.Proof proof -> {
         AgentReplica agent = replicas.sharedWith(peer, proof.other().agent());
         if (agent != null) {

@@ -19,8 +19,7 @@ record StripeContext(
     AtomicReference<Rulebook> followed,
     RandomGenerator random,
     Scheduler scheduler,
-    Counters counters,
-    Steadiness steadiness) {
+    Counters counters) {
   /** The latest version of the mission that the stripe follows. Any thread may call this. */
   Rulebook rulebook() {
     return Objects.requireNonNull(followed.get());

@@ -162,10 +162,10 @@ class ParserFuzzTest {
           CRC32C crc = new CRC32C();
           crc.update(content);
           byte[] sealed = new ByteWriter().raw(content).int32((int) crc.getValue()).toBytes();
-          for (byte[] squad : Checkpoint.read(sealed, cluster.rulebook).squads().values()) {
-            ByteReader in = new ByteReader(squad);
-            in.list(Holdings::read);
-            new SquadFold(cluster.rulebook, 0, new NothingStored(), new Outbox()).restore(in);
+          for (Snapshot one : Checkpoint.read(sealed, cluster.rulebook, 0).snapshots()) {
+            one.open().byShard(cluster.rulebook);
+            new SquadFold(cluster.rulebook, 0, new NothingStored(), new Outbox())
+                .restore(new ByteReader(one.fold()));
           }
         });
   }

@@ -60,44 +60,6 @@ class ReportingTest {
   }
 
   @Test
-  void whileAllAreSteadyOneReplicaReportsWhatIsNotUrgent() {
-    world.runFor(3000);
-    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
-    world.runFor(1000);
-    assertThat(shard.nodesThatSentFacts).containsExactly(0);
-
-    world.runFor(40_000);
-    assertThat(shard.nodesThatSentFacts).containsExactly(0);
-    assertThat(cluster.counter(1, Counters.Name.FACTS_VOUCHED_FOR)).isEqualTo(1);
-  }
-
-  @Test
-  void whatWasLeftToTheSpeakerIsSentIfTheShardLacksIt() {
-    world.runFor(3000);
-    shard.lacksReliances = true;
-    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
-    cluster.await(() -> cluster.counter(1, Counters.Name.FACTS_VOUCHED_FOR) > 0, 25_000);
-    cluster.await(() -> shard.nodesThatSentFacts.contains(1), 500);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"crash", "pause", "disk", "shard", "origin"})
-  void theOthersSpeakUpWhenTheSpeakerFails(String failure) {
-    world.runFor(3000);
-    TestLink link = cluster.connect(0, 1);
-    switch (failure) {
-      case "crash" -> cluster.node(0).crash();
-      case "pause" -> cluster.node(0).pause();
-      case "disk" -> cluster.node(0).disk().holdSyncs(10_000);
-      case "shard" -> world.network().cut(0, 4);
-      default -> world.network().cut(0, 1);
-    }
-    link.send(cluster.emission(0, 1, 100));
-
-    cluster.await(() -> shard.hasViolation(0), 500);
-  }
-
-  @Test
   void anAgentThatIsBackOnIsNotReportedAsOverdueUntilItsMarkerIsDue() {
     long onMs = World.START_MS + 3 * TestCluster.WINDOW_MS;
     List<Event> off =
@@ -114,18 +76,6 @@ class ReportingTest {
     assertThat(shard.decider.coverageOf(0).received().isEmpty()).isTrue();
     world.runFor(TestCluster.WINDOW_MS);
     assertThat(shard.decider.coverageOf(0).received().contains(2)).isTrue();
-  }
-
-  @Test
-  void aHiccupMakesTheOthersSendTheirFactsButNoCoverage() {
-    world.runFor(TestCluster.WINDOW_MS);
-    markFirstWindow(0, List.of());
-    long before = cluster.counter(2, Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER);
-    cluster.node(0).disk().holdSyncs(300);
-    cluster.connect(0, 1).send(cluster.emission(0, 1, 10));
-    cluster.await(() -> shard.nodesThatSentFacts.contains(2), 500);
-    world.runFor(500);
-    assertThat(cluster.counter(2, Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER)).isEqualTo(before);
   }
 
   @Test

@@ -42,9 +42,6 @@ final class StandInShard {
   private final Map<Long, Long> takenOfStream = new HashMap<>();
   private long aheadMs;
 
-  /** Makes it seem to have lost what one replica relies on from another. */
-  boolean lacksReliances;
-
   private int leader;
   private long term = 1;
 
@@ -121,13 +118,14 @@ final class StandInShard {
     }
     switch (message) {
       case ToShard.Numbered report -> {
-        if (includes(report.base())) {
+        if (report.prerequisites().stream().allMatch(needed -> includes(needed.position()))) {
           peers.send(node, replyTopic, apply(node, report).toBytes());
         }
       }
       case ToShard.Claim claim -> {
-        if (!includes(claim.committed())) {
-          peers.send(node, replyTopic, new FromShard.Forgotten(0, claim.committed()).toBytes());
+        StreamPosition claimed = claim.committed().position();
+        if (!includes(claimed)) {
+          peers.send(node, replyTopic, new FromShard.Forgotten(0, claimed).toBytes());
         }
       }
       case ToShard.Answer answer ->
@@ -148,10 +146,6 @@ final class StandInShard {
 
   private FromShard apply(int node, ToShard.Numbered report) {
     Received held = streams.computeIfAbsent(2 * node + report.stripe(), _ -> new Received());
-    if (report.reliances().stream()
-        .anyMatch(other -> lacksReliances || !includes(other.position()))) {
-      return new FromShard.UnknownStream(0, report.stream(), held.stream);
-    }
     if (held.stream != report.stream()) {
       if (report.number() != 1 || report.replaces() != held.stream) {
         return new FromShard.UnknownStream(0, report.stream(), held.stream);

@@ -51,8 +51,6 @@ public final class SquadFold {
   /** By slot, the latest latitude and longitude, side by side so that a search reads one array. */
   private final int[] positions;
 
-  private final Deferred deferred;
-
   private final TrustedMarkers trusted;
 
   /** For markers that have all been checked against the keys that the mission has now. */
@@ -80,12 +78,11 @@ public final class SquadFold {
             .map(agent -> new AgentFold(rulebook, agent, folders, stored, trusted.before(sink)))
             .toList();
     this.positions = new int[2 * agents.size()];
-    this.deferred = new Deferred(rulebook.roster().members(squad));
   }
 
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
   public void fold(int agent, byte[] bytes, int offset, int length) {
-    current(agent).fold(bytes, offset, length);
+    of(agent).fold(bytes, offset, length);
     noteChange(rulebook.roster().slotOf(agent));
   }
 
@@ -95,45 +92,16 @@ public final class SquadFold {
     fold(batch.agent(), out.array(), 0, out.size());
   }
 
-  /**
-   * Takes events whose facts are not needed yet, as another replica reports them. They are folded
-   * with their agent's next few, or before anything that depends on them.
-   */
-  public void foldLater(EventBatch batch) {
-    int slot = rulebook.roster().slotOf(batch.agent());
-    if (deferred.add(slot, batch)) {
-      notePosition(slot, batch.last());
-    } else {
-      fold(batch);
-    }
-  }
-
-  /** Folds all that {@link #foldLater} has kept. */
-  public void foldDeferred() {
-    IntStream.range(0, agents.size()).forEach(this::foldDeferredIn);
-  }
-
-  public void foldDeferredOf(int agent) {
-    foldDeferredIn(rulebook.roster().slotOf(agent));
-  }
-
-  private void foldDeferredIn(int slot) {
-    EventBatch batch = deferred.take(slot);
-    if (batch != null) {
-      fold(batch);
-    }
-  }
-
   public void fold(Marker marker) {
     trusted.check(marker);
-    current(marker.agent()).fold(marker);
+    of(marker.agent()).fold(marker);
     noteChange(rulebook.roster().slotOf(marker.agent()));
   }
 
   /** Starts a log from its base. Nothing after the base may have been folded. */
   public void skipTo(Base base) {
     trusted.check(base.marker());
-    current(base.agent()).skipTo(base);
+    of(base.agent()).skipTo(base);
     folders.forEach(folder -> folder.skippedThrough(base.throughMs()));
     noteChange(rulebook.roster().slotOf(base.agent()));
   }
@@ -148,16 +116,9 @@ public final class SquadFold {
         && coverage.markedEndMs() >= rulebook.mission().endOf(base.marker().window());
   }
 
-  /** Whether an urgent batch is urgent to the squad too, and not a repeat of what another found. */
-  public boolean isNews(EventBatch batch) {
-    EventView before = current(batch.agent()).log().edge(batch.firstSeq() - 1);
-    return folders.stream()
-        .anyMatch(folder -> folder.isNews(batch, before == null ? null : before.toEvent()));
-  }
-
   /** The agent gave two accounts of that number or, for 0, of a window. It blocks from here on. */
   public void twoAccounts(int agent, long seq) {
-    current(agent).twoAccounts(seq);
+    of(agent).twoAccounts(seq);
   }
 
   /**
@@ -217,7 +178,7 @@ public final class SquadFold {
       AgentFold agent = of(member);
       // An agent that has just come back on owes no marker for the time that it was off.
       if (agent.markedEndMs() < dueMs && agent.coverage().sealedThroughMs() < dueMs) {
-        current(member).reportIfChanged();
+        of(member).reportIfChanged();
       }
       Service service = mission.service(member);
       if (!service.lost() && !service.isOverBy(agent.markedEndMs())) {
@@ -234,7 +195,6 @@ public final class SquadFold {
 
   /** Reports every agent's coverage, as a new stream needs. */
   public void reportAllCoverage() {
-    foldDeferred();
     agents.forEach(AgentFold::reportCoverage);
     reportOutline();
   }
@@ -247,21 +207,17 @@ public final class SquadFold {
             agents.stream().map(AgentFold::coverage).map(trusted::limit).toList()));
   }
 
-  /** What the sink has been given the facts of. */
-  public FoldExtent extent() {
-    return new FoldExtent(
-        rulebook.mission().edition(),
-        agents.stream().noneMatch(agent -> agent.owesThePast() || agent.owesTotals()),
-        agents.stream()
-            .map(
-                agent ->
-                    new FoldExtent.Agent(
-                        agent.log().numbers().copy(), agent.windows().copy(), agent.markedEndMs()))
-            .toList());
+  /** The live set, which the caller must not change. */
+  public RangeSet foldedWindows(int agent) {
+    return of(agent).windows();
+  }
+
+  /** How many events and markers it has folded or skipped. */
+  public long size() {
+    return agents.stream().mapToLong(a -> a.log().numbers().size() + a.windows().size()).sum();
   }
 
   public Testimony testify(Inquiry inquiry) {
-    foldDeferred();
     Testimony testimony = folders.get(inquiry.rule()).testify(inquiry, stored);
     return inquiry.fromMs() <= stored.expiredThroughMs() ? testimony.ofWhatRemains() : testimony;
   }
@@ -292,7 +248,6 @@ public final class SquadFold {
    * Writes a checkpoint. It is whole only with all that the sink has taken and not yet delivered.
    */
   public void write(ByteWriter out) {
-    foldDeferred();
     out.u8(VERSION)
         .varint(rulebook.mission().edition())
         .varint(folders.size())
@@ -330,7 +285,6 @@ public final class SquadFold {
     }
     EventView latest = agent.log().tail();
     if (latest != null) {
-      deferred.followFrom(slot, latest.seq());
       notePosition(slot, latest);
     }
   }
@@ -338,12 +292,6 @@ public final class SquadFold {
   private void notePosition(int slot, EventView latest) {
     positions[2 * slot] = latest.latE7();
     positions[2 * slot + 1] = latest.lonE7();
-  }
-
-  /** The agent's state, with nothing deferred. */
-  private AgentFold current(int agent) {
-    foldDeferredOf(agent);
-    return of(agent);
   }
 
   private Shape shapeOf(long hotKey) {

@@ -11,18 +11,10 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Testimony;
-import org.jspecify.annotations.Nullable;
 
 /** Turns one squad's durable events into facts for one rule. */
 public interface Folder {
   Track newTrack(int agent);
-
-  /**
-   * Whether events that an agent holds urgent are news to its squad, apart from any hint.
-   *
-   * @param before the event before them, if that is the last one folded
-   */
-  boolean isNews(EventBatch batch, @Nullable Event before);
 
   /** Folds events, which it has seen before, for places that have been added since. */
   default void foldPast(int agent, List<Event> events, IntPredicate added) {}

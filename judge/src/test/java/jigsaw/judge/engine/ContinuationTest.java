@@ -159,14 +159,12 @@ class ContinuationTest implements FoldSink, EventSource {
     fold.fold(sighting(0, 1000));
     move(1, 1000, OUTSIDE_M);
     EventBatch repeat = sighting(1, 2000);
-    assertThat(fold.isNews(repeat)).isFalse();
     fold.fold(repeat);
     assertThat(held.take(Integer.MAX_VALUE).facts())
         .singleElement()
         .matches(fact -> fact.rule() == SITES);
 
     EventBatch renewal = sighting(1, 1000 + LOOKBACK_MS - LONGEST_DEFERRAL_MS);
-    assertThat(fold.isNews(renewal)).isTrue();
     fold.fold(renewal);
     assertThat(held.isEmpty()).isTrue();
   }

@@ -63,9 +63,6 @@ final class Replica implements FoldSink, EventSource {
   /** Does some of the waiting work, or with {@code all} every bit of it. */
   void work(long nowMs, boolean all) {
     for (SquadFold fold : folds) {
-      if (all) {
-        fold.foldDeferred();
-      }
       fold.catchUp(all ? Integer.MAX_VALUE : random.nextInt(1, 4));
       if (all || random.nextInt(4) == 0) {
         fold.reportOverdue(nowMs);
@@ -166,10 +163,8 @@ final class Replica implements FoldSink, EventSource {
     SquadFold fold = folds.get(rulebook.roster().squadOf(delivery.agent()));
     if (delivery.batch() == null) {
       fold.fold(Objects.requireNonNull(delivery.marker()));
-    } else if (stream % 2 == 0) {
-      fold.fold(delivery.batch());
     } else {
-      fold.foldLater(delivery.batch());
+      fold.fold(delivery.batch());
     }
   }
 

@@ -68,19 +68,25 @@ final class Intake {
       acknowledge(source);
       return;
     }
-    if ((!current && sent.replaces() != lane.taken.stream()) || lacksReliance(sent)) {
+    if (!current && sent.replaces() != lane.taken.stream()) {
       stripes.send(source, new FromShard.UnknownStream(shard, sent.stream(), lane.taken.stream()));
       return;
     }
     int bytes = sent.report().length + OVERHEAD_BYTES;
-    if (lane.takenBytes > MAX_BYTES_EACH || !state.includes(source, sent.base())) {
+    if (lane.takenBytes > MAX_BYTES_EACH
+        || !sent.prerequisites().stream().allMatch(needed -> has(sent.stripe(), needed))) {
       return;
     }
     Report report = input.report(sent);
     Waiting arrived =
         new Waiting(
             new Entry.StreamReport(
-                source, sent.stream(), sent.replaces(), sent.base(), sent.number(), report),
+                source,
+                sent.stream(),
+                sent.replaces(),
+                ownBase(source, sent),
+                sent.number(),
+                report),
             bytes);
     if (!lane.early.isEmpty()
         && lane.early.firstEntry().getValue().report.stream() != sent.stream()) {
@@ -95,10 +101,18 @@ final class Intake {
   }
 
   /** Committed state precedes this leader's entries in every log, so the entry need not say so. */
-  private boolean lacksReliance(ToShard.Numbered sent) {
-    return sent.reliances().stream()
-        .anyMatch(
-            other -> !state.includes(new Source(other.node(), sent.stripe()), other.position()));
+  boolean has(int stripe, ToShard.Prerequisite needed) {
+    return state.includes(new Source(needed.node(), stripe), needed.position());
+  }
+
+  /** The source's earlier stream that a new one goes on from, which must stay remembered. */
+  private static StreamPosition ownBase(Source source, ToShard.Numbered sent) {
+    for (ToShard.Prerequisite needed : sent.prerequisites()) {
+      if (sent.number() == 1 && needed.node() == source.node()) {
+        return needed.position();
+      }
+    }
+    return StreamPosition.NONE;
   }
 
   /** Frees the room of committed reports, and acknowledges them. */

@@ -9,7 +9,6 @@ import jigsaw.core.report.Report;
 import jigsaw.host.Loop;
 import jigsaw.host.WallClock;
 import jigsaw.wire.report.FromShard;
-import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 
@@ -112,12 +111,12 @@ final class Leadership {
   /**
    * The read rules out that this leader is deposed, and merely behind the one that acknowledged.
    */
-  private void check(Source source, StreamPosition claimed) {
-    if (!state.includes(source, claimed)) {
+  private void check(Source source, ToShard.Prerequisite claimed) {
+    if (!intake.has(source.stripe(), claimed)) {
       group.read(
           current -> {
-            if (current && !ended && !state.includes(source, claimed)) {
-              stripes.send(source, new FromShard.Forgotten(shard, claimed));
+            if (current && !ended && !intake.has(source.stripe(), claimed)) {
+              stripes.send(source, new FromShard.Forgotten(shard, claimed.position()));
             }
           });
     }

@@ -9,7 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
  * one that does not lead answers with {@link FromShard.Leader}.
  */
 public sealed interface ToShard {
-  int FORMAT = 2;
+  int FORMAT = 3;
 
   /** Stands for no stream. Streams have any other random number, and never reuse one. */
   long NO_STREAM = 0;
@@ -37,34 +37,29 @@ public sealed interface ToShard {
    *     FromShard.UnknownStream} told it, or at first {@link #NO_STREAM}. Report 1 opens the stream
    *     only while that is true, so no late message can reopen an old stream. Once a report is
    *     acknowledged, later ones give {@link #NO_STREAM}.
-   * @param base what earlier streams had reported, and this one will not repeat. Report 1 opens the
-   *     stream only if the shard still has that. Later reports give {@link StreamPosition#NONE}.
-   * @param reliances what other replicas have had committed, and this one therefore leaves out. A
-   *     shard that lacks it answers with {@link FromShard.UnknownStream}.
+   * @param prerequisites what other streams had committed, and this one builds on and will not
+   *     repeat. A shard that lacks any of it ignores the report, and a {@link Claim} finds out why.
    * @param number from 1
-   * @param urgent commit it at once, instead of with the next batch
    * @param report the bytes of core's Report
    */
   record Numbered(
       int stripe,
       long stream,
       long replaces,
-      StreamPosition base,
-      List<Reliance> reliances,
+      List<Prerequisite> prerequisites,
       long number,
       int missionVersion,
-      boolean urgent,
       byte[] report)
       implements ToShard {}
 
-  /** A position in the stream of the same stripe on another node. */
-  record Reliance(int node, StreamPosition position) {
-    private void write(ByteWriter out) {
+  /** A position in a stream of the same stripe, on this node or another. */
+  record Prerequisite(int node, StreamPosition position) {
+    public void write(ByteWriter out) {
       position.write(out.varint(node));
     }
 
-    private static Reliance read(ByteReader in) {
-      return new Reliance(in.index(), StreamPosition.read(in));
+    public static Prerequisite read(ByteReader in) {
+      return new Prerequisite(in.index(), StreamPosition.read(in));
     }
   }
 
@@ -79,21 +74,19 @@ public sealed interface ToShard {
    * The shard has acknowledged this much. If it no longer has that, it answers with {@link
    * FromShard.Forgotten}, and otherwise not at all.
    */
-  record Claim(int stripe, StreamPosition committed) implements ToShard {}
+  record Claim(int stripe, Prerequisite committed) implements ToShard {}
 
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
       case Numbered m -> {
-        // Most reports are a few dozen bytes, and need none of the three.
-        boolean plain =
-            m.replaces == NO_STREAM && m.base.equals(StreamPosition.NONE) && m.reliances.isEmpty();
+        // Most reports are a few dozen bytes, and need neither.
+        boolean plain = m.replaces == NO_STREAM && m.prerequisites.isEmpty();
         out.u8(plain ? 3 : 0).int64(m.stream);
         if (!plain) {
-          m.base.write(out.varint(m.replaces));
-          out.list(m.reliances, Reliance::write);
+          out.varint(m.replaces).list(m.prerequisites, Prerequisite::write);
         }
-        out.varint(m.number).varint(m.missionVersion).bool(m.urgent).blob(m.report);
+        out.varint(m.number).varint(m.missionVersion).blob(m.report);
       }
       case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.testimony);
@@ -113,14 +106,12 @@ public sealed interface ToShard {
               stripe,
               in.int64(),
               plain ? NO_STREAM : in.varint(),
-              plain ? StreamPosition.NONE : StreamPosition.read(in),
-              plain ? List.of() : in.list(Reliance::read),
+              plain ? List.of() : in.list(Prerequisite::read),
               in.varint(),
               in.index(),
-              in.bool(),
               in.blob());
       case 1 -> new Answer(stripe, in.index(), in.blob());
-      default -> new Claim(stripe, StreamPosition.read(in));
+      default -> new Claim(stripe, Prerequisite.read(in));
     };
   }
 }

@@ -9,7 +9,6 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
@@ -148,11 +147,6 @@ final class EmissionFolder implements Folder {
       tally.raised = true;
       raised.add(tally);
     }
-  }
-
-  @Override
-  public boolean isNews(EventBatch batch, @Nullable Event before) {
-    return batch.events().stream().anyMatch(event -> rule.isLarge(event, rule.zonesOf(event)));
   }
 
   @Override

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -12,7 +11,6 @@ import jigsaw.core.report.Near;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Track;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Reports one squad's sightings. A repeat can wait while an earlier one still counts. */
 final class SightingFolder implements Folder {
@@ -76,18 +74,6 @@ final class SightingFolder implements Folder {
 
   private Fact fact(int site, int kind, Sighting seen) {
     return new Sightings(rule.index(), site, kind, rule.periodOf(seen.timeMs()), seen, seen);
-  }
-
-  @Override
-  public boolean isNews(EventBatch batch, @Nullable Event before) {
-    for (Event event : batch.events()) {
-      for (int site : rule.sitesOf(event, rule.mission().agents().get(batch.agent()))) {
-        if (!isRepeat(site, rule.kindOf(event), event.timeMs())) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private boolean isRepeat(int site, int kind, long timeMs) {

@@ -1,0 +1,91 @@
+package jigsaw.squad;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this stripe can leave the reporting to one peer. A peer that is only busy is healthy, and
+ * so is one whose trouble this stripe shares: taking over would add work and gain nothing.
+ */
+final class PeerHealth {
+  /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
+  private static final int SILENT_TICKS = 5;
+
+  /** How long a peer may take to make itself heard after this stripe has learned of it. */
+  private static final int INTRODUCTION_TICKS = 40;
+
+  /** A shard that the peer cannot get a report committed at. */
+  private static final class Stall {
+    final long heardMs;
+
+    /** When this stripe saw one of its own later reports committed there. */
+    long overtakenMs = Long.MAX_VALUE / 4;
+
+    Stall(long heardMs) {
+      this.heardMs = heardMs;
+    }
+
+    /** A slow shard answers in turn, and soon answers the peer too. */
+    boolean isThePeersAlone(long nowMs) {
+      return nowMs > overtakenMs && nowMs - overtakenMs >= overtakenMs - heardMs;
+    }
+  }
+
+  private final Peer peer;
+  private final Map<Integer, Stall> stalls = new TreeMap<>();
+  private PeerMessage.@Nullable Status status;
+  private long seenHeardMs;
+  private int silentTicks = SILENT_TICKS - INTRODUCTION_TICKS;
+  private boolean healthy = true;
+  private long unhealthyMs = Long.MIN_VALUE / 2;
+
+  PeerHealth(Peer peer) {
+    this.peer = peer;
+  }
+
+  void onStatus(PeerMessage.Status next, long nowMs, List<ReportStream> streams) {
+    status = next;
+    RangeSet stalled = next.stalledShards();
+    stalls.keySet().removeIf(shard -> !stalled.contains(shard));
+    for (int shard = 0; shard < streams.size(); shard++) {
+      if (stalled.contains(shard)) {
+        streams.get(shard).probe(stalls.computeIfAbsent(shard, _ -> new Stall(nowMs)).heardMs);
+      }
+    }
+  }
+
+  void tick(long nowMs, boolean ownDiskAils, List<ReportStream> streams) {
+    boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
+    seenHeardMs = peer.lastHeardMs;
+    silentTicks = inTouch ? 0 : Math.min(silentTicks + 1, SILENT_TICKS);
+    healthy = silentTicks < SILENT_TICKS && (ownDiskAils || status == null || !status.diskAils());
+    for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
+      Stall stall = entry.getValue();
+      if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
+        stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
+      }
+      healthy &= !stall.isThePeersAlone(nowMs);
+    }
+    unhealthyMs = healthy ? unhealthyMs : nowMs;
+  }
+
+  boolean isHealthy() {
+    return healthy;
+  }
+
+  boolean isHealthySince(long sinceMs) {
+    return unhealthyMs < sinceMs;
+  }
+
+  /** A peer that has yet to introduce itself may be. */
+  boolean isActiveFor(int squad) {
+    return status == null || status.active().contains(squad);
+  }
+
+  boolean isWholeFor(int squad) {
+    return status == null || !status.incomplete().contains(squad);
+  }
+}

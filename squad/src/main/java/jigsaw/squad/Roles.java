@@ -1,0 +1,169 @@
+package jigsaw.squad;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.log.RangeSet;
+
+/**
+ * Decides for which squads this stripe is <i>active</i>, and so folds and reports, and for which it
+ * stands by. Nobody is elected: each replica goes by what its peers say, and two that are active at
+ * once only repeat each other. The placement's order ranks them, and its first is the primary.
+ */
+final class Roles {
+  /** A standby leaves this long to each healthy one that ranks above it. */
+  private static final int TURN_TICKS = 3;
+
+  /** An active replica may take this long to reconcile, as all do after a start. */
+  private static final int RECONCILE_TICKS = 40;
+
+  /** How long a peer must have been healthy before a squad is left to it again. */
+  private static final long PROBATION_MS = 3000;
+
+  private static final long SLOW_SYNC_MS = 100;
+  private static final long SLOW_SYNC_MEMORY_MS = 1000;
+  private static final long HEARD_WITHIN_MS = 125;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final Folds folds;
+  private final Reports reports;
+  private final PeerChannels channels;
+  private final Map<Peer, PeerHealth> healths = new LinkedHashMap<>();
+  private long slowSyncMs = Long.MIN_VALUE / 2;
+  private boolean diskAils;
+  private RangeSet stalledShards = new RangeSet();
+  private boolean hasNews;
+
+  Roles(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      Folds folds,
+      Reports reports,
+      PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.folds = folds;
+    this.reports = reports;
+    this.channels = channels;
+  }
+
+  /** Follows a change in the peers that the stripe has. */
+  void followPeers() {
+    List<Peer> peers = channels.peers();
+    healths.keySet().retainAll(peers);
+    peers.forEach(this::healthOf);
+  }
+
+  private PeerHealth healthOf(Peer peer) {
+    return healths.computeIfAbsent(peer, PeerHealth::new);
+  }
+
+  void onStatus(Peer peer, PeerMessage.Status status) {
+    healthOf(peer).onStatus(status, stripe.nowMs(), reports.streams());
+  }
+
+  /** With {@code heartbeat}, the peers get this stripe's status even if it has not changed. */
+  void tick(boolean heartbeat) {
+    long nowMs = stripe.nowMs();
+    examineSelf(nowMs);
+    healths.values().forEach(health -> health.tick(nowMs, diskAils, reports.streams()));
+    for (SquadReplica squad : replicas.squads()) {
+      if (!squad.active) {
+        standBy(squad);
+      }
+    }
+    if (heartbeat || hasNews) {
+      sendStatus(nowMs);
+    }
+  }
+
+  private void examineSelf(long nowMs) {
+    if (logs.syncWaitMs() > SLOW_SYNC_MS) {
+      slowSyncMs = nowMs;
+    }
+    boolean ails = logs.isFull() || nowMs - slowSyncMs < SLOW_SYNC_MEMORY_MS;
+    RangeSet stalled = reports.stalledShards();
+    hasNews |= ails != diskAils || !stalled.equals(stalledShards);
+    diskAils = ails;
+    stalledShards = stalled;
+  }
+
+  private void standBy(SquadReplica squad) {
+    Peer reporter = null;
+    int patienceTicks = 0;
+    for (Peer peer : squad.peers) {
+      PeerHealth health = healthOf(peer);
+      if (!health.isHealthy()) {
+        continue;
+      }
+      if (health.isActiveFor(squad.index)) {
+        if (health.isWholeFor(squad.index) || !squad.isWhole()) {
+          squad.primary = peer;
+          squad.unservedTicks = 0;
+          return;
+        }
+        reporter = peer;
+      } else if (squad.isOutrankedBy(peer)) {
+        patienceTicks += TURN_TICKS;
+      }
+    }
+    if (squad.unservedTicks++ >= patienceTicks + (reporter == null ? 0 : RECONCILE_TICKS)) {
+      activate(squad);
+    }
+  }
+
+  /** A squad changes hands without a fault only here, when there is least to fold again. */
+  void onSnapshot(Peer peer, Snapshot snapshot) {
+    SquadReplica squad = replicas.squad(snapshot.squad());
+    if (squad == null || !squad.keepIfLater(snapshot)) {
+      return;
+    }
+    PeerHealth health = healthOf(peer);
+    boolean peerIsWhole = health.isWholeFor(squad.index);
+    boolean peerIsBetter = peerIsWhole == squad.isWhole() ? squad.isOutrankedBy(peer) : peerIsWhole;
+    if (squad.active) {
+      if (peerIsBetter
+          && health.isActiveFor(squad.index)
+          && health.isHealthySince(stripe.nowMs() - PROBATION_MS)) {
+        folds.stop(squad);
+        squad.primary = peer;
+        hasNews = true;
+      }
+    } else if (!peerIsBetter && !diskAils && squad.isPrimary() && squad.isWhole()) {
+      activate(squad);
+    }
+  }
+
+  private void activate(SquadReplica squad) {
+    stripe.count(Counters.Name.TAKEOVERS, squad.isPrimary() ? 0 : 1);
+    folds.start(squad);
+    squad.primary = null;
+    squad.unservedTicks = 0;
+    hasNews = true;
+  }
+
+  private void sendStatus(long nowMs) {
+    hasNews = false;
+    RangeSet active = new RangeSet();
+    RangeSet incomplete = new RangeSet();
+    for (SquadReplica squad : replicas.squads()) {
+      if (squad.active) {
+        active.add(squad.index, squad.index);
+      }
+      if (!squad.isWhole()) {
+        incomplete.add(squad.index, squad.index);
+      }
+    }
+    for (Peer peer : healths.keySet()) {
+      boolean heard = nowMs - peer.lastHeardMs < HEARD_WITHIN_MS;
+      channels.send(
+          peer,
+          Priority.LIVE,
+          new PeerMessage.Status(heard, diskAils, stalledShards, active, incomplete));
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package jigsaw.squad;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 is the primary of both squads, and node 1 comes second. */
+class TakeoverTest {
+  private static final int SHIPPED_MS = 6000;
+
+  private final TestCluster cluster = new TestCluster(4);
+  private final World world = cluster.world;
+  private final StandInShard shard = cluster.shard;
+
+  private long takeovers() {
+    return IntStream.range(0, 3).mapToLong(n -> cluster.counter(n, Counters.Name.TAKEOVERS)).sum();
+  }
+
+  private void fail(String failure) {
+    switch (failure) {
+      case "crash" -> cluster.node(0).crash();
+      case "pause" -> cluster.node(0).pause();
+      case "isolated" -> world.network().isolate(0);
+      case "disk" -> cluster.node(0).disk().holdSyncs(10_000);
+      case "shard" -> world.network().cut(0, 4);
+      default -> world.network().cut(0, 1);
+    }
+  }
+
+  private void markFirstWindow(EventBatch ofFirstAgent) {
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      TestLink link = cluster.connect(agent, 1);
+      List<Event> events = agent == 0 ? ofFirstAgent.events() : List.of();
+      link.send(cluster.firstMarker(agent, events));
+      cluster.await(() -> !link.ackedWindows.isEmpty(), 200);
+    }
+  }
+
+  @Test
+  void onlyThePrimaryReportsWhileNothingFails() {
+    world.runFor(3000);
+    cluster.connect(0, 1).sendUrgent(cluster.emission(0, 1, 10));
+    cluster.connect(2, 2).send(cluster.emission(2, 1, 10));
+    world.runFor(40_000);
+
+    assertThat(shard.nodesThatSentFacts).containsExactly(0);
+    assertThat(cluster.counter(1, Counters.Name.BYTES_TO_MISSION_TIER)).isZero();
+    assertThat(takeovers()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "isolated", "disk", "shard", "origin"})
+  void aFailedPrimaryCostsAViolationAtMost300Ms(String failure) {
+    TestLink link = cluster.connect(0, 1);
+    link.send(cluster.emission(0, 1, 40));
+    world.runFor(SHIPPED_MS);
+    link.send(cluster.emission(0, 2, 30));
+    world.runFor(100);
+    fail(failure);
+    link.sendUrgent(cluster.emission(0, 3, 30));
+
+    cluster.await(() -> shard.hasViolation(0), 300);
+    assertThat(shard.feed.getLast().events()).containsExactly(new EventRange(0, 1, 3));
+    assertThat(cluster.counter(1, Counters.Name.EVENTS_REFOLDED)).isLessThan(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "disk", "shard", "origin"})
+  void aPieceThatIsNotUrgentGetsPastAFailedPrimary(String failure) {
+    world.runFor(3000);
+    TestLink link = cluster.connect(0, 1);
+    fail(failure);
+    link.send(cluster.emission(0, 1, 100));
+
+    cluster.await(() -> shard.hasViolation(0), 500);
+  }
+
+  @Test
+  void oneStandbyIsEnough() {
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).crash();
+    world.runFor(SHIPPED_MS);
+
+    assertThat(cluster.counter(1, Counters.Name.TAKEOVERS)).isEqualTo(2);
+    assertThat(cluster.counter(2, Counters.Name.TAKEOVERS)).isZero();
+  }
+
+  @Test
+  void aShardThatAnswersNobodyCausesNoTakeover() {
+    world.runFor(3000);
+    cluster.node(4).pause();
+    cluster.connect(0, 1).sendUrgent(cluster.emission(0, 1, 10));
+    world.runFor(3000);
+    cluster.node(4).resume();
+    world.runFor(3000);
+
+    assertThat(shard.nodesThatSentFacts).containsExactly(0);
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
+  void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
+    world.runFor(3000);
+    cluster.node(1).pause();
+    world.runFor(2000);
+    cluster.node(1).resume();
+    world.runFor(2000);
+
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
+  void anAgentIsHintedAfterATakeover() {
+    TestLink link = cluster.connect(0, 1);
+    link.send(cluster.emission(0, 1, 99));
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).crash();
+
+    cluster.await(() -> link.hotRules == 1, 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryThatReturnsGetsItsSquadBack(boolean restarts) {
+    world.runFor(SHIPPED_MS);
+    fail(restarts ? "crash" : "pause");
+    TestLink link = cluster.connect(0, 1);
+    link.send(cluster.emission(0, 1, 50));
+    world.runFor(SHIPPED_MS);
+    if (restarts) {
+      cluster.node(0).restart();
+    } else {
+      cluster.node(0).resume();
+    }
+    world.runFor(3 * SHIPPED_MS);
+    shard.nodesThatSentFacts.clear();
+    link.sendUrgent(cluster.emission(0, 2, 50));
+
+    cluster.await(() -> shard.hasViolation(0), 15);
+    world.runFor(1000);
+    assertThat(shard.nodesThatSentFacts).containsExactly(0);
+  }
+
+  @Test
+  void whatThePrimaryNeverGotCommittedComesWithItsSnapshotAndPrecedesCoverage() {
+    world.network().isolate(4);
+    EventBatch piece = cluster.emission(0, 1, 100);
+    cluster.store(0, piece);
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(piece);
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).crash();
+    world.network().heal();
+    world.checkAlways(() -> assertThat(shard.firstWindowAnswer()).isNotEqualTo(Answer.CLEAR));
+
+    cluster.await(() -> shard.hasViolation(0), 2000);
+    assertThat(cluster.counter(1, Counters.Name.EVENTS_REFOLDED)).isZero();
+  }
+
+  @Test
+  void aSnapshotIsOfNoUseOnceTheShardHasLostWhatItsPrimaryCommitted() {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    cluster.store(0, piece);
+    world.runFor(TestCluster.WINDOW_MS);
+    markFirstWindow(piece);
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).crash();
+    shard.forgetEverything();
+    world.checkAlways(() -> assertThat(shard.firstWindowAnswer()).isNotEqualTo(Answer.CLEAR));
+
+    cluster.await(() -> shard.hasViolation(0), 5000);
+  }
+}

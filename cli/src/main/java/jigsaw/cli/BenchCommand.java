@@ -90,7 +90,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--lead",
       paramLabel = "D",
       description =
-          "The least time to start nodes and connect agents in (default: 20s, and 2ms an agent).")
+          "The least time to start nodes and connect agents in (default: 20s, and 2ms an agent, or 4ms on under 16 cores).")
   private @Nullable String lead;
 
   @Option(
@@ -189,6 +189,12 @@ final class BenchCommand implements Callable<Integer> {
     return result.failures().isEmpty() ? 0 : 1;
   }
 
+  /** With few cores, the fleet's handshakes compete with the compilers of four cold JVMs. */
+  private long usualLeadMs(Workload workload) {
+    long perAgentMs = Runtime.getRuntime().availableProcessors() < 16 ? 4 : 2;
+    return (quick ? 12_000 : 20_000) + perAgentMs * workload.agents();
+  }
+
   private BenchOptions options() {
     try {
       Workload workload = Preset.named(preset).workload(seed, System.currentTimeMillis());
@@ -209,7 +215,7 @@ final class BenchCommand implements Callable<Integer> {
       workload = workloadFile == null ? workload : Workload.read(workloadFile);
       return new BenchOptions(
           workload,
-          lead != null ? Durations.parse(lead) : (quick ? 10_000 : 20_000) + 2L * workload.agents(),
+          lead != null ? Durations.parse(lead) : usualLeadMs(workload),
           nodes,
           basePort,
           processes,

@@ -34,6 +34,7 @@ final class Checkpointer {
 
   private final StripeContext stripe;
   private final Replicas replicas;
+  private final Folds folds;
   private final Reports reports;
   private final SnapshotShipping shipping;
   private final Disk disk;
@@ -51,12 +52,14 @@ final class Checkpointer {
   Checkpointer(
       StripeContext stripe,
       Replicas replicas,
+      Folds folds,
       Reports reports,
       SnapshotShipping shipping,
       Disk disk,
       Loop worker) {
     this.stripe = stripe;
     this.replicas = replicas;
+    this.folds = folds;
     this.reports = reports;
     this.shipping = shipping;
     this.disk = disk;
@@ -81,7 +84,7 @@ final class Checkpointer {
   void tick() {
     if (!encoding && stripe.nowMs() >= dueMs) {
       encoding = true;
-      left.addAll(replicas.folding());
+      left.addAll(folds.running());
       stripe.scheduler().defer(Priority.REPLAY, this::step);
     }
   }

@@ -1,5 +1,6 @@
 package jigsaw.squad;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,8 @@ final class Folds {
   private final Reports reports;
   private final Signatures signatures;
   private final EventReader reader = new EventReader();
+  private final List<SquadReplica> running = new ArrayList<>();
+  private final Coalesced coverAll;
   private Consumer<SquadReplica> caughtUp = _ -> {};
   private long tickedMs;
 
@@ -45,6 +48,7 @@ final class Folds {
     this.logs = logs;
     this.reports = reports;
     this.signatures = signatures;
+    this.coverAll = new Coalesced(stripe.loop(), this::reportAllCoverage);
     this.tickedMs = stripe.nowMs();
   }
 
@@ -60,12 +64,31 @@ final class Folds {
     stripe.scheduler().defer(Priority.LIVE, () -> load(squad));
   }
 
-  /** Makes the replica a standby. What its fold has found still goes to the shards. */
+  /**
+   * Makes the replica a standby. Its facts still go to the shards, but on new streams: a shard must
+   * never take one agent's coverage from this fold and another's from a later one, since neither
+   * fold's totals need include both.
+   */
   void stop(SquadReplica squad) {
     squad.active = false;
-    squad.fold = null;
-    squad.backlog = null;
-    squad.reports.release();
+    if (running.remove(squad)) {
+      squad.fold = null;
+      squad.backlog = null;
+      squad.reports.release();
+      reports.streams().forEach(ReportStream::renew);
+      coverAll.request();
+    }
+  }
+
+  /** The squads that have a fold here. */
+  Collection<SquadReplica> running() {
+    return running;
+  }
+
+  /** A new stream needs this. */
+  void reportAllCoverage() {
+    running.forEach(SquadReplica::reportAllCoverage);
+    reports.sendBatch();
   }
 
   private int load(SquadReplica squad) {
@@ -79,6 +102,7 @@ final class Folds {
       basesOf(squad).forEach(fold::skipTo);
     }
     squad.fold = fold;
+    running.add(squad);
     for (AgentReplica agent : squad.agents) {
       if (!agent.disputes.isEmpty()) {
         fold.twoAccounts(agent.index, agent.disputes.first(0));
@@ -199,14 +223,11 @@ final class Folds {
     }
   }
 
-  void tick(Collection<SquadReplica> squads) {
+  void tick() {
     long nowMs = stripe.nowMs();
     long roundMs = Math.min(LONGEST_ROUND_MS, stripe.mission().windowMs());
-    for (SquadReplica squad : squads) {
-      SquadFold fold = squad.fold;
-      if (fold == null) {
-        continue;
-      }
+    for (SquadReplica squad : running) {
+      SquadFold fold = Objects.requireNonNull(squad.fold);
       if (squad.backlog != null && !squad.backlog.queued) {
         queueStep(squad, squad.backlog);
       }

@@ -51,11 +51,6 @@ final class Replicas {
     return agent != null && agent.squad.peers.contains(peer) ? agent : null;
   }
 
-  /** The squads that have a fold here. */
-  List<SquadReplica> folding() {
-    return squads.values().stream().filter(squad -> squad.fold != null).toList();
-  }
-
   long batchesDurable() {
     return batchesDurable;
   }

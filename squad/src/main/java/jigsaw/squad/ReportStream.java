@@ -258,13 +258,18 @@ final class ReportStream {
     if (refusal.stream() != stream) {
       return false;
     }
+    renew();
+    replaces = refusal.held();
+    return true;
+  }
+
+  /** Goes on with all its state on a new stream, at which the shard forgets its coverage. */
+  void renew() {
     OpenReports.OfShard now = open();
     boolean incomplete = overflowed;
     restart();
     inherit(now);
     overflowed = incomplete;
-    replaces = refusal.held();
-    return true;
   }
 
   /** Forgets all that it was given, and opens a new stream. */
@@ -275,6 +280,7 @@ final class ReportStream {
     committed = StreamPosition.NONE;
     lastSentMs = Long.MIN_VALUE;
     overflowed = false;
+    replaces = nextNumber > 1 ? stream : replaces;
     stream = newStream();
     nextNumber = 1;
     missedThrough = 0;

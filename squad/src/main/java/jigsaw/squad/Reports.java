@@ -50,9 +50,6 @@ final class Reports implements FoldSink {
   private boolean urgent;
   private boolean past = true;
 
-  /** Whether what is being folded was held up by a jam, and live windows look back on it. */
-  private boolean overdue;
-
   Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
     this.hintedMs = new long[placement.shardCount()];
@@ -144,15 +141,12 @@ final class Reports implements FoldSink {
   /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
   void beginFolding(boolean isUrgent, long recordedMs) {
     urgent = isUrgent;
-    long ageMs = stripe.loop().wallMs() - recordedMs;
-    past = ageMs > LIVE_AGE_MS;
-    overdue = past && ageMs < stripe.rulebook().recentMs() + stripe.mission().windowMs();
+    past = stripe.loop().wallMs() - recordedMs > LIVE_AGE_MS;
   }
 
   void endFolding() {
     urgent = false;
     past = true;
-    overdue = false;
   }
 
   boolean isBackedUp() {
@@ -238,7 +232,7 @@ final class Reports implements FoldSink {
       sendUrgent.request();
     } else {
       stream.lazy.fact(fact);
-      if (overdue) {
+      if (past) {
         stream.hurryBatch();
       }
     }
@@ -263,6 +257,7 @@ final class Reports implements FoldSink {
     for (int shard = 0; shard < streams.size(); shard++) {
       if (shard == home || coverage.strayed() || nearByShard.get(shard).contains(squad)) {
         streams.get(shard).lazy.coverage(coverage);
+        streams.get(shard).hurryBatch();
       }
     }
   }

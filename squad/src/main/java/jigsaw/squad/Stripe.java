@@ -87,7 +87,8 @@ final class Stripe implements PeerChannels.Listener {
     bases = new BaseExchange(context, logs, replicas, channels);
     eraser = new Eraser(context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
     checkpointer =
-        new Checkpointer(context, replicas, reports, shipping, checkpointDisk, checkpointWorker);
+        new Checkpointer(
+            context, replicas, folds, reports, shipping, checkpointDisk, checkpointWorker);
   }
 
   void start(Placement placement, Checkpoint checkpoint) {
@@ -206,7 +207,7 @@ final class Stripe implements PeerChannels.Listener {
     summaries.tick();
     repair.tick(replication.isBusyWithReplay());
     reconciler.tick();
-    folds.tick(replicas.squads());
+    folds.tick();
     checkpointer.tick();
     shipping.tick();
     eraser.tick();

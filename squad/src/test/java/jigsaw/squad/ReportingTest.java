@@ -52,6 +52,16 @@ class ReportingTest {
     cluster.await(() -> shard.hasViolation(0), 50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aClearDoesNotWaitForTheNextBatch(int phaseMs) {
+    world.runFor(TestCluster.WINDOW_MS + phaseMs);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      markFirstWindow(agent, List.of());
+    }
+    cluster.await(() -> shard.firstWindowAnswer() == Answer.CLEAR, 30);
+  }
+
   @Test
   void anAgentInAZoneNearItsBudgetIsTold() {
     TestLink link = cluster.connect(0, 0);

@@ -36,6 +36,9 @@ final class StandInShard {
   final List<Verdict> feed = new ArrayList<>();
   final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
+  /** For each stream that has been opened, its node. */
+  final List<Integer> openers = new ArrayList<>();
+
   private final World world;
   private final Rulebook rulebook;
   private final Map<Integer, Received> streams = new TreeMap<>();
@@ -151,6 +154,7 @@ final class StandInShard {
         return new FromShard.UnknownStream(0, report.stream(), held.stream);
       }
       decider.closeStream(held.stream);
+      openers.add(node);
       held.stream = report.stream();
       held.through = 0;
     }

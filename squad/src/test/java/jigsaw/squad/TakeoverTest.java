@@ -151,6 +151,24 @@ class TakeoverTest {
   }
 
   @Test
+  void twoFoldsOfOneSquadNeverShareAStream() {
+    for (int takeovers = 1; takeovers <= 2; takeovers++) {
+      cluster.node(0).pause();
+      world.runFor(1000);
+      assertThat(cluster.counter(1, Counters.Name.TAKEOVERS)).isEqualTo(2L * takeovers);
+      shard.openers.clear();
+      cluster.node(0).resume();
+      world.runFor(3 * SHIPPED_MS);
+      cluster.connect(0, 1).send(cluster.emission(0, takeovers, 1));
+      world.runFor(500);
+    }
+    cluster.node(0).pause();
+    world.runFor(1000);
+
+    assertThat(shard.openers).containsExactly(1, 1);
+  }
+
+  @Test
   void whatThePrimaryNeverGotCommittedComesWithItsSnapshotAndPrecedesCoverage() {
     world.network().isolate(4);
     EventBatch piece = cluster.emission(0, 1, 100);

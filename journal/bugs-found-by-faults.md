@@ -77,7 +77,7 @@ that load's Violations meet an agent without a standby.
   late, and one never finished. They were run again when the load had fallen. One run on separate machines started 17 s
   before its live part, with lines 13 s late, and also had two acknowledgements inside jams, probably because the player
   began those late. `bench` now starts over if its nodes use up the lead.
-  On quiet cores, [all the runs then passed](../docs/cluster/failures.md#running-the-tests) at their first try, and found no bug.
+  On quiet cores, [all the runs then passed](fault-runs.md) at their first try, and found no bug.
 
 ## Open
 

@@ -1,7 +1,7 @@
 # The independent check
 
 A model wrote `blackbox/` from the specification and `docs/`, without reading the monitor's source.
-[promises.md](../docs/reference/promises.md) describes its faults and checks.
+[black-box.md](../docs/internals/black-box.md) describes its faults and checks.
 
 ## After 0.2.0
 

@@ -42,7 +42,7 @@ the inquiry.
 
 Three nodes, two load machines and the reader, with the default configuration. Clocks were slewed every 5 s, by up to 3 ms. Runs 1 to 4
 are of 8c9810d, run 5 of 8c50eec, and runs 6 to 8 of d8c4ec8 with the fix to `prove` below. No run
-is left out. [failures.md](../docs/cluster/failures.md#on-separate-machines) has the waits. Times are seconds into the live part,
+is left out. [fault-runs.md](fault-runs.md#on-separate-machines) has the waits. Times are seconds into the live part,
 and "the leader" is the shard's at that moment.
 
 | run | length | schedule | events | verdicts | cores | judge and both audits |

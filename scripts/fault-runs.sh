@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plays a judged load through every fault that docs/cluster/failures.md lists, one fresh cluster each.
+# Plays a judged load through every fault that docs/internals/fault-runs.md lists, one fresh cluster each.
 #
 #   scripts/fault-runs.sh                    all of them, in about half an hour
 #   scripts/fault-runs.sh cut region         only these

@@ -49,7 +49,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "F",
       description =
-          "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. docs/cluster/failures.md lists the kinds. May be repeated.")
+          "KIND:NODES@WHEN[+LENGTH], such as kill:n1@60s+10s or cut:n1,n2@5s. docs/internals/fault-runs.md lists the kinds. May be repeated.")
   private List<String> faults = new ArrayList<>();
 
   @Option(

@@ -11,7 +11,7 @@ import jigsaw.files.Json;
 import jigsaw.files.Spelling;
 
 /**
- * A fault that befalls some nodes and is undone later. docs/cluster/failures.md describes each
+ * A fault that befalls some nodes and is undone later. docs/internals/fault-runs.md describes each
  * kind.
  *
  * @param nodes their indexes

@@ -279,13 +279,15 @@ public final class BenchReport {
 
   private List<String> slowest() {
     VerdictJson names = new VerdictJson(result.mission());
-    return waits.slowestLive(12).stream()
+    return Stream.concat(
+            waits.slowestLive(12).stream(), waits.slowest(Timing.Kind.LATE_VIOLATION, 2).stream())
         .map(
             wait ->
                 String.format(
                     Locale.ROOT,
-                    "%.1f ms for %s at %s, provable %.3f s into the run (%s)",
+                    "%.1f ms%s for %s at %s, provable %.3f s into the run (%s)",
                     wait.ms(),
+                    wait.kind() == Timing.Kind.LIVE ? "" : " after a jam",
                     names.ruleName(wait.rule()),
                     names.placeName(wait.rule(), wait.place()),
                     (double) (wait.fromMs() - result.workload().liveFromMs()) / 1000,

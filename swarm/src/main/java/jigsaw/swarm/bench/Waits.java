@@ -73,8 +73,12 @@ public final class Waits {
 
   /** The live waits that a look at the logs should start from, one for each rule and instant. */
   public List<Wait> slowestLive(int count) {
+    return slowest(Timing.Kind.LIVE, count);
+  }
+
+  List<Wait> slowest(Timing.Kind kind, int count) {
     Set<List<Long>> seen = new HashSet<>();
-    return of(Timing.Kind.LIVE)
+    return of(kind)
         .sorted(Comparator.comparingDouble(Wait::ms).reversed())
         .filter(wait -> seen.add(List.of((long) wait.rule(), wait.fromMs())))
         .limit(count)

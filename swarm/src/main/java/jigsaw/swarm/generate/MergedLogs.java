@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedLogs implements TraceSource {
   private final List<EventLog> logs;
+
+  /** Each log's next time, so that a slice need not fetch the logs that have nothing in it. */
+  private final long[] nextMs;
+
   private final Deque<TraceLine> links;
   private final long endsMs;
   private final List<List<TraceLine>> buckets = new ArrayList<>();
@@ -29,6 +33,7 @@ final class MergedLogs implements TraceSource {
       long endsMs,
       int sliceMs) {
     this.logs = logs;
+    nextMs = logs.stream().mapToLong(EventLog::nextMs).toArray();
     this.links = new ArrayDeque<>(links);
     this.endsMs = endsMs;
     for (int i = 0; i < sliceMs; i++) {
@@ -61,9 +66,9 @@ final class MergedLogs implements TraceSource {
     while (!links.isEmpty() && links.getFirst().timeMs() < nextSliceMs) {
       buckets.get((int) (links.getFirst().timeMs() - fromMs)).add(links.removeFirst());
     }
-    for (EventLog log : logs) {
-      while (log.nextMs() < nextSliceMs) {
-        buckets.get((int) (log.nextMs() - fromMs)).add(log.next());
+    for (int i = 0; i < nextMs.length; i++) {
+      for (; nextMs[i] < nextSliceMs; nextMs[i] = logs.get(i).nextMs()) {
+        buckets.get((int) (nextMs[i] - fromMs)).add(logs.get(i).next());
       }
     }
     bucket = 0;

@@ -28,7 +28,7 @@ final class WorkerCommand {
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:ConcGCThreads=2",
-          "-Xms256m",
+          "-XX:+AlwaysPreTouch",
           "-XX:MetaspaceSize=128m",
           "-XX:CICompilerCount=2");
 
@@ -39,6 +39,7 @@ final class WorkerCommand {
           "-XX:ParallelGCThreads=4",
           "-Xms1500m",
           "-Xmn1g",
+          "-XX:+AlwaysPreTouch",
           "-XX:MaxTenuringThreshold=1",
           "-XX:+UseTransparentHugePages",
           "-XX:MetaspaceSize=128m");
@@ -53,16 +54,14 @@ final class WorkerCommand {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(COMMON);
-    command.addAll(
-        layout.agents() / layout.processes() < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
-    // Each process plans the whole fleet, whichever part of it is played here.
-    command.add(
-        "-XX:SoftMaxHeapSize="
-            + Math.max(
-                512,
-                layout.agents() / layout.processes() / 5
-                    + layout.agents() * layout.portion().count() / 20)
-            + "m");
+    int agents = layout.agents() / layout.processes();
+    command.addAll(agents < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
+    if (agents >= BUSY_AGENTS && !dense) {
+      // Each process plans the whole fleet, whichever part of it is played here.
+      int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40;
+      // A heap that grows would have the agents' threads wait for the kernel's pages.
+      command.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
+    }
     String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
     if (extra != null && !extra.isBlank()) {
       command.addAll(List.of(extra.strip().split("\\s+", -1)));

@@ -59,8 +59,14 @@ final class FoldBacklog {
     return events;
   }
 
+  /** All windows before a base count as durable, also those that never had a marker. */
+  private RangeSet unfolded(AgentReplica agent, Log log, RangeSet folded) {
+    RangeSet unfolded = agent.durable.of(log).minus(folded);
+    return unfolded.isEmpty() ? unfolded : unfolded.minus(logs.expired(agent.index, log));
+  }
+
   private int foldNext(AgentReplica agent, int mostEvents) {
-    RangeSet events = agent.durable.events().minus(fold.foldedEvents(agent.index));
+    RangeSet events = unfolded(agent, Log.EVENTS, fold.foldedEvents(agent.index));
     if (!events.isEmpty()) {
       long from = events.first(0);
       EventBatch batch =
@@ -71,7 +77,7 @@ final class FoldBacklog {
       }
       skipped = true;
     }
-    RangeSet windows = agent.durable.windows().minus(fold.foldedWindows(agent.index));
+    RangeSet windows = unfolded(agent, Log.MARKERS, fold.foldedWindows(agent.index));
     if (!windows.isEmpty()) {
       Marker marker = logs.store().marker(agent.index, windows.first(0));
       if (marker != null) {

@@ -83,6 +83,14 @@ class ExpiryTest {
   }
 
   @Test
+  void aStandbyThatTakesOverDoesNotWaitForMarkersBeforeTheBase() {
+    expire(new Needs());
+    cluster.node(0).crash();
+
+    cluster.await(() -> cluster.shard.coveredBy.getOrDefault(0, 0) == 1, 300);
+  }
+
+  @Test
   void aCounterThatRestartsIsRefusedThoughItsNumbersHaveExpired() {
     expire(new Needs());
 

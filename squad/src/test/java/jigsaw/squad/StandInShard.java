@@ -39,6 +39,9 @@ final class StandInShard {
   /** For each stream that has been opened, its node. */
   final List<Integer> openers = new ArrayList<>();
 
+  /** By agent, the node that last sent its coverage. */
+  final Map<Integer, Integer> coveredBy = new TreeMap<>();
+
   private final World world;
   private final Rulebook rulebook;
   private final Map<Integer, Received> streams = new TreeMap<>();
@@ -164,6 +167,7 @@ final class StandInShard {
       if (!content.facts().isEmpty()) {
         nodesThatSentFacts.add(node);
       }
+      content.coverage().forEach(entry -> coveredBy.put(entry.agent(), node));
       decider.accept(held.stream, content);
     }
     return new FromShard.Ack(0, held.stream, held.through);

@@ -174,6 +174,8 @@ final class Intake implements StreamEntry.Outcome {
       return batch.count();
     }
     if (firstFuture == 0) {
+      session.agent.squad.positions.note(
+          batch.agent(), batch.last(), reader.latE7(), reader.lonE7());
       submit(session, batch, urgent);
     } else {
       rejectFuture(session, Log.EVENTS, firstFuture, batch.last(), aheadMs);

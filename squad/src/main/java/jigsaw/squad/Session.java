@@ -131,7 +131,7 @@ final class Session {
   /** Tells an agent that uses this link which rules are near their limit where it is. */
   void hint(HotPlaces hot) {
     if (receivedBytes[Lane.LIVE.ordinal()] > 0 && !agent.squad.dropped) {
-      long rules = agent.squad.hotRules(agent.index, hot);
+      long rules = agent.squad.positions.hotRules(agent.index, hot);
       if (rules != hotRules) {
         hotRules = rules;
         send(new ToAgent.Hint(rules));

@@ -149,7 +149,7 @@ final class Sessions {
   /** Tells the agents in places that have become hot. An acknowledgement ends a hint. */
   void hintAgentsIn(HotPlaces places) {
     if (!places.isEmpty()) {
-      replicas.squads().forEach(squad -> squad.forEachAgentIn(places, this::hint));
+      replicas.squads().forEach(squad -> squad.positions.forEachAgentIn(places, this::hint));
     }
   }
 

@@ -3,10 +3,8 @@ package jigsaw.squad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import jigsaw.core.fold.SquadFold;
-import jigsaw.core.report.HotPlaces;
 import jigsaw.wire.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +14,7 @@ final class SquadReplica {
   private final int self;
   final SquadReports reports;
   final List<AgentReplica> agents = new ArrayList<>();
+  final AgentPositions positions;
 
   /** The agents whose summaries the peers have yet to get. */
   final List<AgentReplica> changed = new ArrayList<>();
@@ -66,8 +65,9 @@ final class SquadReplica {
 
   long reconfirmAtMs = Long.MIN_VALUE;
 
-  SquadReplica(int index, int self, SquadReports reports) {
-    this.self = self;
+  SquadReplica(StripeContext stripe, int index, SquadReports reports) {
+    this.self = stripe.peers().self();
+    this.positions = new AgentPositions(stripe, agents);
     this.reports = reports;
     this.index = index;
   }
@@ -110,17 +110,6 @@ final class SquadReplica {
     boolean later = snapshot == null || other.size() >= snapshot.size();
     snapshot = later ? other : snapshot;
     return later;
-  }
-
-  /** The hint for an agent. Only a fold knows where agents are. */
-  long hotRules(int agent, HotPlaces hot) {
-    return fold == null ? 0 : fold.hotRules(agent, hot);
-  }
-
-  void forEachAgentIn(HotPlaces places, IntConsumer agent) {
-    if (fold != null) {
-      fold.forEachAgentIn(places, agent);
-    }
   }
 
   void reportAllCoverage() {

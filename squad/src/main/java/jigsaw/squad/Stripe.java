@@ -100,11 +100,7 @@ final class Stripe implements PeerChannels.Listener {
     ShardInbox inbox =
         new ShardInbox(
             context, reports, replicas, sessions::hintAgentsIn, this::onShardLostReports);
-    folds.onCaughtUp(
-        squad -> {
-          inbox.answerRecent(squad);
-          sessions.hintAgentsIn(reports.hotPlaces());
-        });
+    folds.onCaughtUp(inbox::answerRecent);
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
     tick();
   }

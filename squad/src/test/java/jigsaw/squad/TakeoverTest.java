@@ -119,13 +119,15 @@ class TakeoverTest {
   }
 
   @Test
-  void anAgentIsHintedAfterATakeover() {
-    TestLink link = cluster.connect(0, 1);
+  void aStandbyHintsItsAgentsBeforeAndThroughATakeover() {
+    TestLink link = cluster.connect(0, 2);
     link.send(cluster.emission(0, 1, 99));
-    world.runFor(SHIPPED_MS);
+    cluster.await(() -> link.hotRules == 1, 500);
     cluster.node(0).crash();
 
-    cluster.await(() -> link.hotRules == 1, 300);
+    TestLink later = cluster.connect(1, 2);
+    later.send(cluster.emission(1, 1, 0));
+    cluster.await(() -> later.hotRules == 1, 300);
   }
 
   @ParameterizedTest

@@ -101,11 +101,11 @@ final class Batcher {
     timedFor = urgency;
     if (!isLive()) {
       // An agent that has fallen behind must not also send more frames than one that has not.
-      alarm.ringWithin(urgency == Urgency.NOW ? PAST_MS : SOON_MS);
+      alarm.ringWithin(urgency == Urgency.NOW ? PAST_MS : Math.max(uplink.paceMs(), SOON_MS));
     } else if (urgency == Urgency.NOW) {
       flush(true);
     } else {
-      alarm.ringWithin(urgency == Urgency.SOON ? SOON_MS : LATER_MS);
+      alarm.ringWithin(Math.max(uplink.paceMs(), urgency == Urgency.SOON ? SOON_MS : LATER_MS));
     }
   }
 

@@ -44,9 +44,6 @@ final class FakeSquad {
   long welcomeDelayMs;
   long pongDelayMs;
 
-  /** From 2 on, the agent expects that acknowledgements may be held. */
-  int version = 1;
-
   int futureRejections;
   boolean conflicting;
 
@@ -127,7 +124,9 @@ final class FakeSquad {
           assertThat(key.signed(hello, link.binding())).isTrue();
           loop.schedule(
               welcomeDelayMs * 1000,
-              () -> link.send(new ToAgent.Welcome(version, world.wallMs(), grant()).encode()));
+              () ->
+                  link.send(
+                      new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode()));
         }
         case FromAgent.Ask _ -> {}
         case FromAgent.Ping _ ->

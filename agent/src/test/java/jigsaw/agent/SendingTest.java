@@ -88,6 +88,8 @@ class SendingTest {
     rig.world.machine(0).pause();
     rig.inCell = false;
     Event first = rig.step();
+    rig.idle(200);
+    squad.links.getLast().send(new ToAgent.Nudge(0).encode());
     rig.work(8000);
     assertThat(waitMs(first)).isLessThan(1400);
     assertThat(rig.agent().linkCount()).isEqualTo(2);
@@ -122,7 +124,6 @@ class SendingTest {
   }
 
   private Event pieceLeftUnansweredByAReplicaThatHolds() {
-    squad.version = 2;
     rig.inCell = true;
     rig.work(5000);
     rig.idle(300);
@@ -151,7 +152,9 @@ class SendingTest {
     squad.withholding.add(0);
     assertThat(rig.agent().linkCount()).isOne();
     Event soon = rig.step();
-    rig.idle(700);
+    rig.idle(400);
+    squad.links.getFirst().send(new ToAgent.Pace(250, true).encode());
+    rig.idle(300);
 
     assertThat(rig.acknowledged.contains(soon.seq())).isTrue();
   }
@@ -346,7 +349,7 @@ class SendingTest {
   }
 
   @Test
-  void aSquadSpreadsEvenlyOverFirstAndSecondChoices() {
+  void aSquadPrefersItsPrimaryAndSpreadsEvenlyOverSecondChoices() {
     Roster roster =
         new Roster(
             Rig.MISSION.withAgents(Collections.nCopies(36, Rig.MISSION.agents().getFirst())));
@@ -355,7 +358,7 @@ class SendingTest {
             .mapToObj(agent -> Route.preferredNodes(Rig.PLACEMENT, roster, agent))
             .collect(Collectors.groupingBy(order -> order, Collectors.counting()));
 
-    assertThat(orders.values()).hasSize(6).containsOnly(6L);
+    assertThat(orders).isEqualTo(Map.of(List.of(0, 1, 2), 18L, List.of(0, 2, 1), 18L));
   }
 
   private long waitMs(Event event) {

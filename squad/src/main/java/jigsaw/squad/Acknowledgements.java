@@ -5,13 +5,15 @@ import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.Set;
 import jigsaw.host.Loop;
-import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.Timings;
 
 /**
  * Sends each session one acknowledgement for all that has become durable since its last. One costs
  * as much as reading a frame, so those that nobody waits for are held, and cover several frames.
  */
 final class Acknowledgements {
+  private static final long HINT_REVIEW_MS = 500;
+
   private final Reports reports;
   private final Set<Session> soon = new LinkedHashSet<>();
   private final Set<Session> later = new LinkedHashSet<>();
@@ -19,7 +21,11 @@ final class Acknowledgements {
   /** When each falls due, in that order. */
   private final SequencedMap<Session, Long> held = new LinkedHashMap<>();
 
+  /** A standby gets no acknowledgements, with which its hint would be reviewed. */
+  private final Set<Session> hinted = new LinkedHashSet<>();
+
   private final Coalesced sendSoon;
+  private long hintsReviewedMs = Long.MIN_VALUE / 2;
 
   Acknowledgements(Loop loop, Reports reports) {
     this.reports = reports;
@@ -45,14 +51,28 @@ final class Acknowledgements {
     }
   }
 
+  /** Tells the agent if the rules that are near their limit where it is have changed. */
+  void hint(Session session) {
+    boolean wasHinted = session.isHinted();
+    session.hint(reports.hotPlaces());
+    if (session.isHinted() && !wasHinted) {
+      hinted.add(session);
+    }
+  }
+
   void tick(long nowMs) {
+    if (nowMs - hintsReviewedMs >= HINT_REVIEW_MS) {
+      hintsReviewedMs = nowMs;
+      hinted.forEach(session -> session.hint(reports.hotPlaces()));
+      hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
+    }
     for (Session session : later) {
       if (session.takesHeldAcks(nowMs)) {
-        held.putIfAbsent(session, nowMs + ToAgent.Ack.HOLD_MS);
+        held.putIfAbsent(session, nowMs + Timings.ACK_HOLD_MS);
       } else {
         acknowledge(session);
       }
-      session.hint(reports.hotPlaces());
+      hint(session);
     }
     later.clear();
     while (!held.isEmpty() && held.firstEntry().getValue() <= nowMs) {
@@ -63,7 +83,7 @@ final class Acknowledgements {
   private void sendSoon() {
     for (Session session : soon) {
       acknowledge(session);
-      session.hint(reports.hotPlaces());
+      hint(session);
     }
     soon.clear();
   }

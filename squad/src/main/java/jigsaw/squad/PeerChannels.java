@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
@@ -110,15 +109,12 @@ final class PeerChannels {
     return placementVersion;
   }
 
-  /** Upsets the stripe while a peer is silent, and names each such peer. */
-  void tick(Consumer<Peer> silent) {
+  /** Notes the interruption while a peer is silent. */
+  void tick() {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
       if (nowMs - channel.peer.lastHeardMs > INTERRUPTION_MS) {
         interruptedMs = nowMs;
-      }
-      if (nowMs - channel.peer.lastHeardMs > 150) {
-        silent.accept(channel.peer);
       }
     }
   }

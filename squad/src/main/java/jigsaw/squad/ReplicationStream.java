@@ -335,15 +335,6 @@ final class ReplicationStream {
     send();
   }
 
-  /** How long the oldest batch that is synced here has waited for its second copy. */
-  long longestWaitMs() {
-    long position = buffer.start();
-    for (StreamSender sender : senders) {
-      position = Math.max(position, sender.answered);
-    }
-    return position < synced ? stripe.nowMs() - buffer.at(position).syncedMs : 0;
-  }
-
   private void leaveBehind(StreamSender sender) {
     StreamEntry entry = buffer.at(sender.answered);
     sender.leaveBehind();

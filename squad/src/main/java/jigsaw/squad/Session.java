@@ -3,6 +3,7 @@ package jigsaw.squad;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.Credit;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
@@ -10,9 +11,6 @@ import jigsaw.wire.agent.ToAgent;
 
 /** One link of an agent that has proved its key: its credit, and what it has yet to be told. */
 final class Session {
-  /** By lane, how far an agent may be ahead of what has been dealt with. Equal for all agents. */
-  private static final int[] WINDOW_BYTES = {16 << 10, 32 << 10};
-
   /** An agent may begin a frame of this size with one byte of credit. */
   private static final int OVERSHOOT_BYTES = 32 << 10;
 
@@ -23,6 +21,7 @@ final class Session {
   final String key;
   long nextPageMs = Long.MIN_VALUE;
   private final StripeContext stripe;
+  private final HealthNotices notices;
   private final Link link;
   private final int version;
   private final long[] receivedBytes = new long[2];
@@ -31,10 +30,19 @@ final class Session {
   private Holdings unacknowledged = Holdings.none();
   private long hotRules;
   private long lastFrameMs;
+  private long lastRoutineMs = Long.MIN_VALUE / 2;
   private long promptUntilMs;
+  private ToAgent.Pace toldPace = ToAgent.Pace.KEEPING_UP;
   private boolean open = true;
 
-  Session(StripeContext stripe, AgentReplica agent, Link link, String key, int version) {
+  Session(
+      StripeContext stripe,
+      HealthNotices notices,
+      AgentReplica agent,
+      Link link,
+      String key,
+      int version) {
+    this.notices = notices;
     this.version = version;
     this.key = key;
     this.stripe = stripe;
@@ -59,6 +67,7 @@ final class Session {
   void welcome() {
     bePrompt();
     send(new ToAgent.Welcome(version, stripe.loop().wallMs(), grant()));
+    tellPace();
   }
 
   void pong(FromAgent.Ping ping) {
@@ -67,31 +76,78 @@ final class Session {
       clusterMs = stripe.loop().wallMs();
       agent.clockOffsetMs = ping.wallMs() - clusterMs;
     }
+    tellPace();
     send(new ToAgent.Pong(clusterMs));
   }
 
   void bePrompt() {
-    promptUntilMs = stripe.nowMs() + ToAgent.Ack.PROMPT_MS;
+    promptUntilMs = stripe.nowMs() + Timings.ACK_PROMPT_MS;
   }
 
   boolean takesHeldAcks(long nowMs) {
-    return version > 1 && nowMs >= promptUntilMs;
+    return nowMs >= promptUntilMs || (hearsPace() && toldPace.lagMs() > 0);
   }
 
-  /** A standby link is told only of other nodes, and one that is busy only of this node. */
-  void nudge(int node, long nowMs) {
-    boolean everUsed = receivedBytes[Lane.LIVE.ordinal()] > 0;
-    boolean busy = nowMs >= promptUntilMs && nowMs - lastFrameMs < ToAgent.Ack.HOLD_MS;
-    if (version > 1 && (node == stripe.peers().self() ? everUsed : !busy)) {
+  /** An agent that sends its routine frames here has no need to hear of another node. */
+  void nudgeIfStandby(int node, long nowMs) {
+    if (nowMs - lastRoutineMs >= Timings.ACK_HOLD_MS || nowMs < promptUntilMs) {
       send(new ToAgent.Nudge(node));
     }
   }
 
+  /** Tells an agent that waits on this node, or that thinks worse of it than it should. */
+  void tellPaceIfAwaited() {
+    if (pendingBytes(Lane.LIVE) + pendingBytes(Lane.REPLAY) > 0
+        || notices.pace().equals(ToAgent.Pace.KEEPING_UP)) {
+      tellPaceAlone();
+    }
+  }
+
+  /** What is durable is named first, so that an agent that leaves does not send it again. */
+  private void tellPaceAlone() {
+    if (unacknowledged.isEmpty()) {
+      tellPace();
+    } else if (!toldPace.equals(notices.pace())) {
+      acknowledge();
+    }
+  }
+
+  private void tellPace() {
+    ToAgent.Pace pace = notices.pace();
+    if (pace.equals(toldPace)) {
+      return;
+    }
+    if (hearsPace()) {
+      send(pace);
+    } else if (toldPace.lagMs() == 0 && pace.lagMs() > 0) {
+      send(new ToAgent.Nudge(stripe.peers().self()));
+    }
+    toldPace = pace;
+  }
+
+  private boolean hearsPace() {
+    return version > FromAgent.OLDEST_VERSION;
+  }
+
   /** Counts a frame against its lane's credit; false if there was none for it. */
-  boolean spend(Lane lane, int bytes) {
+  boolean spend(Lane lane, int tag, int bytes) {
     int index = lane.ordinal();
     boolean covered = receivedBytes[index] < grantedBytes[index] && bytes <= OVERSHOOT_BYTES;
+    boolean first = pendingBytes(lane) == 0;
     receivedBytes[index] += bytes;
+    if (lane == Lane.REPLAY) {
+      notices.meter.addReplay(bytes);
+    }
+    // Live markers wait for their signatures, and hold no event up.
+    if (tag != FromAgent.MARKERS && (first || notices.meter.lagMs() > 0)) {
+      notices.meter.time(this, lane, receivedBytes[index], lastFrameMs);
+    }
+    if (tag == FromAgent.EVENTS) {
+      lastRoutineMs = lastFrameMs;
+    }
+    if (toldPace.lagMs() == 0 && notices.pace().lagMs() > 0) {
+      tellPaceAlone();
+    }
     return covered;
   }
 
@@ -99,14 +155,29 @@ final class Session {
   boolean release(Lane lane, int bytes) {
     int index = lane.ordinal();
     releasedBytes[index] += bytes;
-    return grantedBytes[index] - receivedBytes[index] < WINDOW_BYTES[index] / 2;
+    if (lane == Lane.REPLAY && open) {
+      notices.meter.addReplay(-bytes);
+    }
+    return grantedBytes[index] - receivedBytes[index] < notices.meter.windowBytes(lane) / 2;
+  }
+
+  boolean hasReleased(Lane lane, long bytes) {
+    return releasedBytes[lane.ordinal()] >= bytes;
+  }
+
+  private long pendingBytes(Lane lane) {
+    return receivedBytes[lane.ordinal()] - releasedBytes[lane.ordinal()];
+  }
+
+  private long grant(Lane lane) {
+    int index = lane.ordinal();
+    long limit = releasedBytes[index] + notices.meter.windowBytes(lane);
+    grantedBytes[index] = Math.max(grantedBytes[index], limit);
+    return grantedBytes[index];
   }
 
   private Credit grant() {
-    for (int lane = 0; lane < grantedBytes.length; lane++) {
-      grantedBytes[lane] = releasedBytes[lane] + WINDOW_BYTES[lane];
-    }
-    return new Credit(grantedBytes[Lane.LIVE.ordinal()], grantedBytes[Lane.REPLAY.ordinal()]);
+    return new Credit(grant(Lane.LIVE), grant(Lane.REPLAY));
   }
 
   void noteDurable(Log log, long first, long last) {
@@ -116,6 +187,7 @@ final class Session {
   void acknowledge() {
     send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
     unacknowledged = Holdings.none();
+    tellPace();
   }
 
   void reject(ToAgent.Reject.Cause cause, Log log, RangeSet numbers) {
@@ -128,9 +200,9 @@ final class Session {
     return hotRules != 0;
   }
 
-  /** Tells an agent that uses this link which rules are near their limit where it is. */
+  /** Tells the agent which rules are near their limit where it is. */
   void hint(HotPlaces hot) {
-    if (receivedBytes[Lane.LIVE.ordinal()] > 0 && !agent.squad.dropped) {
+    if (!agent.squad.dropped) {
       long rules = agent.squad.positions.hotRules(agent.index, hot);
       if (rules != hotRules) {
         hotRules = rules;
@@ -158,6 +230,7 @@ final class Session {
   void close() {
     if (open) {
       open = false;
+      notices.meter.addReplay(-pendingBytes(Lane.REPLAY));
       link.close();
     }
   }

@@ -5,10 +5,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;
 import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
@@ -21,15 +23,14 @@ final class Sessions {
   private static final int LINKS_PER_AGENT = 2;
 
   private static final int MOST_UNCHECKED_HELLOS = 8192;
-  private static final long IDLE_MS = 30_000;
   private static final String MOVING = "the squad is moving, and this node has no vote meanwhile";
 
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Replicas replicas;
-  private final Reports reports;
   private final Signatures signatures;
   private final Acknowledgements acknowledgements;
+  private final HealthNotices notices;
   private final BriefingDesk briefings;
   private final Intake live;
   private final Intake replay;
@@ -50,10 +51,10 @@ final class Sessions {
     this.placement = placement;
     this.stripe = stripe;
     this.edition = stripe.mission().edition();
+    this.notices = new HealthNotices(stripe, replicas, this::forEachSession);
     this.briefings = new BriefingDesk(stripe);
     this.logs = logs;
     this.replicas = replicas;
-    this.reports = reports;
     this.signatures = signatures;
     this.acknowledgements = new Acknowledgements(stripe.loop(), reports);
     this.live =
@@ -111,16 +112,16 @@ final class Sessions {
   }
 
   void tick() {
-    acknowledgements.tick(stripe.nowMs());
+    long nowMs = stripe.nowMs();
+    notices.tick(nowMs);
+    acknowledgements.tick(nowMs);
   }
 
-  /** Tells the squad's agents that the node is silent or slow. */
-  void nudge(SquadReplica squad, int node) {
-    long nowMs = stripe.nowMs();
+  private void forEachSession(SquadReplica squad, Consumer<Session> action) {
     for (AgentReplica agent : squad.agents) {
       Deque<Session> sessions = byAgent.get(agent);
       if (sessions != null) {
-        sessions.forEach(session -> session.nudge(node, nowMs));
+        sessions.forEach(action);
       }
     }
   }
@@ -137,7 +138,7 @@ final class Sessions {
           session.refuse(Refused.Cause.BUSY, MOVING);
         } else if (!signatures.opensLinks(session.agent.index, session.key)) {
           session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
-        } else if (session.silentForMs() > IDLE_MS) {
+        } else if (session.silentForMs() > Timings.LINK_IDLE_MS) {
           session.close();
         }
       }
@@ -146,7 +147,7 @@ final class Sessions {
     byAgent.values().removeIf(Deque::isEmpty);
   }
 
-  /** Tells the agents in places that have become hot. An acknowledgement ends a hint. */
+  /** Tells the agents in places that have become hot. */
   void hintAgentsIn(HotPlaces places) {
     if (!places.isEmpty()) {
       replicas.squads().forEach(squad -> squad.positions.forEachAgentIn(places, this::hint));
@@ -156,7 +157,7 @@ final class Sessions {
   private void hint(int agent) {
     Deque<Session> sessions = byAgent.get(replicas.agent(agent));
     if (sessions != null) {
-      sessions.forEach(session -> session.hint(reports.hotPlaces()));
+      sessions.forEach(acknowledgements::hint);
     }
   }
 
@@ -171,7 +172,7 @@ final class Sessions {
       brief(session, frame);
     } else if (tag < FromAgent.EVENTS) {
       breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
-    } else if (!session.spend(lane, frame.length)) {
+    } else if (!session.spend(lane, tag, frame.length)) {
       breach(session, "a frame of " + frame.length + " bytes goes beyond its credit");
     } else if (logs.isFull()) {
       session.refuse(Refused.Cause.BUSY, "this node's disk is full");
@@ -255,7 +256,7 @@ final class Sessions {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffsetMs = hello.wallMs() - arrivedMs;
-        open(new Session(stripe, agent, link, key.get(), hello.version()));
+        open(new Session(stripe, notices, agent, link, key.get(), hello.version()));
       }
     }
 

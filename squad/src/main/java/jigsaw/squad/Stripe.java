@@ -50,7 +50,6 @@ final class Stripe implements PeerChannels.Listener {
   private final Reconciler reconciler;
   private final EvidenceReader evidence;
   private final Sessions sessions;
-  private final Nudges nudges;
   private final Checkpointer checkpointer;
   private final Census census;
   private final BaseExchange bases;
@@ -82,7 +81,6 @@ final class Stripe implements PeerChannels.Listener {
     reconciler = new Reconciler(context, replicas, channels, summaries);
     evidence = new EvidenceReader(context, logs, replicas, reconciler);
     sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
-    nudges = new Nudges(context, replicas, sessions);
     census = new Census(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
     eraser = new Eraser(context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
@@ -188,8 +186,7 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
-    channels.tick(nudges::onSilence);
-    boolean slowDisk = logs.syncWaitMs() > 150;
+    channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0);
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
@@ -197,9 +194,6 @@ final class Stripe implements PeerChannels.Listener {
       reconfirmer.tick();
     }
     sessions.tick();
-    if (replication.live.longestWaitMs() > 150 || slowDisk) {
-      nudges.onSlowness();
-    }
     summaries.tick();
     repair.tick(replication.isBusyWithReplay());
     reconciler.tick();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.core.log.EventBatch;
 import jigsaw.host.sim.World;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,7 @@ class HeldAcknowledgementTest {
 
   private TestLink settled(int node) {
     TestLink link = cluster.connect(0, node);
-    world.runFor(ToAgent.Ack.PROMPT_MS);
+    world.runFor(Timings.ACK_PROMPT_MS);
     return link;
   }
 
@@ -85,36 +86,48 @@ class HeldAcknowledgementTest {
   }
 
   @Test
-  void aReplicaWithASlowDiskNamesItself() {
+  void aReplicaWithASlowDiskSaysThatItIsBehindAndLaterThatItIsNot() {
     TestLink link = settled(0);
     cluster.node(0).disk().holdSyncs(1000);
     sendNext(link);
-    assertThat(link.nudges).containsExactly(0);
+    assertThat(link.paces).containsExactly(new ToAgent.Pace(250, false));
+    world.runFor(5000);
+    assertThat(link.paces.getLast()).isEqualTo(ToAgent.Pace.KEEPING_UP);
   }
 
   @Test
-  void aReplicaThatItsPeersDoNotHearNamesItself() {
+  void aReplicaThatItsPeersDoNotHearSaysThatItIsBehind() {
     TestLink link = settled(0);
     world.network().dropIf((from, to, topic, message) -> from == 0);
     sendNext(link);
-    assertThat(link.nudges).containsExactly(0);
+    assertThat(link.paces).containsExactly(new ToAgent.Pace(250, false));
   }
 
   @Test
-  void anAgentOfVersionOneGetsPromptAcknowledgementsAndNoNudge() {
+  void aReplicaThatHearsNoPeerSaysSoAndNamesNone() {
+    TestLink link = settled(0);
+    TestLink idle = settled(0);
+    world.network().dropIf((from, to, topic, message) -> to == 0);
+    sendNext(link);
+    assertThat(link.paces.getLast().cutOff()).isTrue();
+    assertThat(idle.nudges).isEmpty();
+  }
+
+  @Test
+  void anAgentOfVersionTwoIsNudgedAndGetsNoPace() {
     TestLink link =
         cluster.dial(
             0,
             binding -> {
               FromAgent.Hello latest =
                   TestCluster.key(0).hello(TestCluster.MISSION, "d-0", 0, binding);
-              return new FromAgent.Hello(1, latest.mission(), "d-0", 0, latest.signature());
+              return new FromAgent.Hello(2, latest.mission(), "d-0", 0, latest.signature());
             });
-    world.runFor(2 * ToAgent.Ack.PROMPT_MS);
-    assertThat(link.version).isOne();
-    assertThat(link.hasAck(sendNext(link))).isTrue();
+    world.runFor(2 * Timings.ACK_PROMPT_MS);
+    assertThat(link.version).isEqualTo(2);
     cluster.node(0).disk().holdSyncs(1000);
     sendNext(link);
-    assertThat(link.nudges).isEmpty();
+    assertThat(link.nudges).containsExactly(0);
+    assertThat(link.paces).isEmpty();
   }
 }

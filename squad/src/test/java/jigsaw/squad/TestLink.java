@@ -29,6 +29,7 @@ final class TestLink implements Link.Handler {
   final List<ToAgent.Reject> rejects = new ArrayList<>();
   Refused.@Nullable Cause refusal;
   final List<Integer> nudges = new ArrayList<>();
+  final List<ToAgent.Pace> paces = new ArrayList<>();
   int acks;
   int version;
   long hotRules;
@@ -111,6 +112,7 @@ final class TestLink implements Link.Handler {
       }
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Pace told -> paces.add(told);
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());
       case ToAgent.Pong _, ToAgent.Moved _, ToAgent.Page _ -> {}
     }

@@ -42,26 +42,27 @@ final class Backlog {
   }
 
   /** Sends one burst of what is due, between the two pings that time it. */
-  void sendBurst(Session session, DueGate gate, long recentFromMs) {
+  void sendBurst(ReplicaLink link, long recentFromMs, long nowMs) {
+    DueGate gate = link.gate;
     long sentBytes = 0;
-    while (session.hasCredit(Lane.REPLAY) && sentBytes < session.pacer.burstBytes()) {
-      long frameBytes = Math.min(MAX_FRAME_BYTES, session.pacer.burstBytes() - sentBytes);
+    while (link.hasCredit(Lane.REPLAY) && sentBytes < link.pacer.burstBytes()) {
+      long frameBytes = Math.min(MAX_FRAME_BYTES, link.pacer.burstBytes() - sentBytes);
       FromAgent.Events events = takeEvents(gate, recentFromMs, frameBytes);
       List<Marker> markers = events == null ? takeMarkers(gate, frameBytes) : List.of();
       if (events == null && markers.isEmpty()) {
         break;
       }
       if (sentBytes == 0) {
-        session.ping();
+        link.ping();
       }
       sentBytes +=
           events != null
-              ? session.send(events)
-              : session.send(new FromAgent.Markers(Lane.REPLAY, markers));
+              ? link.send(events, nowMs)
+              : link.send(new FromAgent.Markers(Lane.REPLAY, markers), nowMs);
     }
     if (sentBytes > 0) {
-      session.pacer.sent(sentBytes);
-      session.ping();
+      link.pacer.sent(sentBytes);
+      link.ping();
     }
   }
 

@@ -23,9 +23,8 @@ final class BriefingFetch {
   private static final long RETRY_MS = 2000;
   private static final int MAX_BYTES = 8 << 20;
 
-  private final Loop loop;
   private final RandomGenerator random;
-  private final Supplier<@Nullable Session> active;
+  private final Supplier<@Nullable ReplicaLink> active;
   private final Consumer<byte[]> briefed;
   private final Alarm alarm;
   private ByteWriter received = new ByteWriter(0);
@@ -39,9 +38,8 @@ final class BriefingFetch {
       Loop loop,
       RandomGenerator random,
       int edition,
-      Supplier<@Nullable Session> active,
+      Supplier<@Nullable ReplicaLink> active,
       Consumer<byte[]> briefed) {
-    this.loop = loop;
     this.random = random;
     this.edition = edition;
     this.active = active;
@@ -92,9 +90,9 @@ final class BriefingFetch {
 
   private void ask() {
     if (answeredVersion < announcedVersion) {
-      Session session = active.get();
-      if (session != null && session.healthy(Alarm.nowMs(loop))) {
-        session.ask(question());
+      ReplicaLink link = active.get();
+      if (link != null && link.health().answers()) {
+        link.ask(question());
       }
       alarm.ringWithin(RETRY_MS);
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** After a node has rejected input as future-dated, holds back what its clock has not reached. */
 final class DueGate {
   /** The node's clock may be the wrong one, or be corrected, so it is asked again after this. */
-  static final long VALID_MS = 5000;
+  private static final long VALID_MS = 5000;
 
   private final Loop loop;
   private final Mission mission;
@@ -26,13 +26,8 @@ final class DueGate {
     validUntilMs = nowMs + VALID_MS;
   }
 
-  /** Another node, with a clock of its own, is being tried. */
-  void lift() {
-    validUntilMs = Long.MIN_VALUE;
-  }
-
   boolean holding() {
-    return dueThroughMs() != Long.MAX_VALUE;
+    return validUntilMs != Long.MIN_VALUE && dueThroughMs() != Long.MAX_VALUE;
   }
 
   boolean windowDue(long window) {

@@ -12,11 +12,6 @@ public record Items(RangeSet events, RangeSet windows) {
     return events.isEmpty() && windows.isEmpty();
   }
 
-  void clear() {
-    events.remove(0, events.max());
-    windows.remove(0, windows.max());
-  }
-
   public void addAll(Items other) {
     events.addAll(other.events);
     windows.addAll(other.windows);

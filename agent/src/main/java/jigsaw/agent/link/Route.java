@@ -21,15 +21,12 @@ public record Route(
     Dialer dialer,
     Function<byte[], FromAgent.Hello> hello) {
   /**
-   * Orders an agent's replicas so that a squad spreads evenly over them, and the agents of a dead
-   * one spread evenly over the rest.
+   * Orders an agent's replicas. The squad's primary, which folds its events, is first. The squad's
+   * standby links are split evenly between the other two.
    */
   public static List<Integer> preferredNodes(Placement placement, Roster roster, int agent) {
-    int squad = roster.squadOf(agent);
-    int turn = squad + roster.slotOf(agent);
-    List<Integer> nodes = new ArrayList<>(placement.squadReplicas().get(squad));
-    Collections.rotate(nodes, -turn);
-    Collections.rotate(nodes.subList(1, nodes.size()), turn / nodes.size());
+    List<Integer> nodes = new ArrayList<>(placement.squadReplicas().get(roster.squadOf(agent)));
+    Collections.rotate(nodes.subList(1, nodes.size()), roster.slotOf(agent));
     return List.copyOf(nodes);
   }
 }

@@ -1,10 +1,9 @@
 package jigsaw.agent.link;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import jigsaw.agent.link.LiveFlights.Flight;
+import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
@@ -12,21 +11,25 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.host.Loop;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one agent's synced events and signed markers to its replicas until they are acknowledged.
- * Each unanswered item is in the backlog, or outstanding on an open session, or both.
+ * Each unanswered item is in the backlog, or outstanding on an open link. None is sent twice on one
+ * link. Only the last seconds' live items are copied to another, and only to a healthier one; a
+ * backlog is sent again only when its link has ended.
  */
 public final class Uplink {
-  /** A silent link may be deaf rather than jammed, so it gets this much before the backlog does. */
-  private static final long SILENT_BYTES = 32 << 10;
+  /** From this round trip on, waiting to find that an urgent frame was lost takes too long. */
+  private static final long LONG_LINK_MS = 20;
+
+  /** What was sent live stays live for one to two times this. */
+  private static final long LIVE_FOR_MS = 2000;
 
   private static final long GATE_POLL_MS = 50;
-  private static final long STALL_POLL_MS = 1000;
   private static final int MAX_LIVE_FRAME_BYTES = 8 << 10;
   private static final int MAX_LIVE_MARKERS = 64;
 
@@ -54,21 +57,23 @@ public final class Uplink {
   private final Loop loop;
   private final AgentLog log;
   private final Listener listener;
-  private final Replicas replicas;
-  private final Failover failover;
+  private final ReplicaLinks links;
   private final Backlog backlog;
   private final BriefingFetch briefing;
-  private final DueGate gate;
   private final Alarm alarm;
   private final Alarm starter;
-  private final LiveFlights flights = new LiveFlights();
   private final Items unanswered = new Items();
-  private final StallWatch oldestEvent = new StallWatch();
-  private final StallWatch oldestMarker = new StallWatch();
   private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
   private boolean running;
+
+  /** The items that went live in this period of {@link #LIVE_FOR_MS}, and in the last. */
+  private Items newerLive = new Items();
+
+  private Items olderLive = new Items();
+  private long livePeriod;
+  private long lastUrgentSeq;
 
   /** Takes the log's unacknowledged events, which must be synced, as its backlog. */
   public Uplink(
@@ -83,13 +88,11 @@ public final class Uplink {
     this.log = log;
     this.presentMs = presentMs;
     this.listener = listener;
-    replicas = new Replicas(route, loop, random, new Answers());
-    failover = new Failover(replicas, random);
+    links = new ReplicaLinks(route, loop, rulebook.mission(), random, new Answers());
     briefing =
         new BriefingFetch(
-            loop, random, rulebook.mission().edition(), this::openSession, listener::briefed);
+            loop, random, rulebook.mission().edition(), links::active, listener::briefed);
     backlog = new Backlog(log);
-    gate = new DueGate(loop, rulebook.mission());
     recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
     starter =
@@ -107,7 +110,7 @@ public final class Uplink {
    * Begins with the replicas that an earlier run heard of. Whatever a node now says overrides it.
    */
   public void recall(ToAgent.Moved moved) {
-    replicas.use(moved);
+    links.use(moved);
   }
 
   /** Starts to call the replicas after the delay. */
@@ -117,17 +120,22 @@ public final class Uplink {
 
   /** Brings the next pong forward. */
   public void askTime() {
-    Session session = openSession();
-    if (session != null && !session.awaitsPong()) {
-      session.ping();
+    ReplicaLink link = links.active();
+    if (link != null && !link.detector.awaitsPong()) {
+      link.ping();
       review();
     }
   }
 
   /** How many links are open and answering. */
   public int linkCount() {
-    long nowMs = Alarm.nowMs(loop);
-    return (int) replicas.open().stream().filter(session -> session.healthy(nowMs)).count();
+    return (int) links.open().stream().filter(link -> link.health().answers()).count();
+  }
+
+  /** How long routine events should gather, at least: as long as they would wait at the node. */
+  public long paceMs() {
+    ReplicaLink link = links.active();
+    return link == null ? 0 : link.detector.lagMs();
   }
 
   /** Whether some item has been neither acknowledged nor rejected for good. */
@@ -153,12 +161,25 @@ public final class Uplink {
   public void send(Items items, boolean urgent, boolean live) {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
+    backlog.waiting.addAll(items);
     if (live) {
-      launch(new Flight(items, urgent, nowMs, nowMs));
-    } else {
-      transmit(items, Lane.REPLAY, false);
+      ageLive(nowMs);
+      newerLive.addAll(items);
+      lastUrgentSeq = urgent ? items.events().max() : lastUrgentSeq;
     }
-    review();
+    ReplicaLink active = links.active();
+    if (active == null) {
+      return;
+    }
+    transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, live && urgent, nowMs);
+    if (live && urgent) {
+      copyToStandby(nowMs);
+    }
+    if (hasBacklog()) {
+      review();
+    } else {
+      alarm.ringBy(active.detector.nextChangeMs(nowMs));
+    }
   }
 
   public void close() {
@@ -166,51 +187,59 @@ public final class Uplink {
     starter.stop();
     briefing.close();
     alarm.stop();
-    replicas.close();
+    links.close();
   }
 
-  private @Nullable Session openSession() {
-    Session session = failover.active();
-    return replicas.open().contains(session) ? session : null;
-  }
-
-  private void launch(Flight flight) {
-    transmit(flight.items(), Lane.LIVE, flight.urgent());
-    if (!gate.holding()) {
-      // Also if it could not leave: another replica may have the credit that this one lacks.
-      flights.add(flight);
+  /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom both streams. */
+  private void copyToStandby(long nowMs) {
+    ReplicaLink standby = links.standby();
+    if (standby != null
+        && standby.health() == Health.GOOD
+        && standby.detector.roundTripMs() >= LONG_LINK_MS) {
+      copyLive(standby, nowMs);
+      alarm.ringBy(standby.detector.nextChangeMs(nowMs));
     }
   }
 
-  /** Sends what the active session can take now, and leaves the rest in the backlog. */
-  private void transmit(Items items, Lane lane, boolean urgent) {
-    backlog.waiting.addAll(items);
-    Session session = failover.active();
-    // A session that has just closed stays active until the next review, but has been requeued.
-    if (session == null || !replicas.open().contains(session) || gate.holding()) {
+  /** Sends the unanswered live items that the link does not have, in as few frames as can be. */
+  private void copyLive(ReplicaLink link, long nowMs) {
+    ageLive(nowMs);
+    Items live = olderLive.common(unanswered);
+    live.addAll(newerLive.common(unanswered));
+    live.removeAll(link.outstanding);
+    transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
+  }
+
+  private void ageLive(long nowMs) {
+    long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
+    if (period != livePeriod) {
+      olderLive = period == livePeriod + 1 ? newerLive : new Items();
+      newerLive = new Items();
+      livePeriod = period;
+    }
+  }
+
+  /** Sends what the link has credit for, and takes that out of the backlog. */
+  private void transmit(ReplicaLink link, Items items, Lane lane, boolean urgent, long nowMs) {
+    if (link.gate.holding()) {
       return;
     }
     RangeSet events = items.events();
-    for (long seq = events.nextPresent(0); seq != Long.MAX_VALUE && canTake(session, lane); ) {
+    for (long seq = events.nextPresent(0); seq != Long.MAX_VALUE && link.hasCredit(lane); ) {
       EventBatch batch = log.read(seq, events.nextAbsent(seq) - 1, MAX_LIVE_FRAME_BYTES);
-      session.send(new FromAgent.Events(lane, urgent, batch));
+      link.send(new FromAgent.Events(lane, urgent, batch), nowMs);
       backlog.waiting.events().remove(seq, batch.lastSeq());
       seq = events.nextPresent(batch.lastSeq() + 1);
     }
     RangeSet windows = items.windows();
-    if (!windows.isEmpty() && windows.size() <= MAX_LIVE_MARKERS && canTake(session, lane)) {
+    if (!windows.isEmpty() && windows.size() <= MAX_LIVE_MARKERS && link.hasCredit(lane)) {
       List<Marker> markers =
           log.markers().subMap(windows.first(0), true, windows.max(), true).values().stream()
               .filter(marker -> windows.contains(marker.window()))
               .toList();
-      session.send(new FromAgent.Markers(lane, markers));
+      link.send(new FromAgent.Markers(lane, markers), nowMs);
       Items.remove(backlog.waiting.windows(), windows);
     }
-  }
-
-  private boolean canTake(Session session, Lane lane) {
-    return session.hasCredit(lane)
-        && (session.bytesSinceHeard() < SILENT_BYTES || session.healthy(Alarm.nowMs(loop)));
   }
 
   /** Does whatever is due, and sets the alarm for what comes next. */
@@ -219,110 +248,79 @@ public final class Uplink {
       return;
     }
     long nowMs = Alarm.nowMs(loop);
-    chooseSession(nowMs);
-    Session session = failover.active();
-    if (session != null) {
-      replay(session);
-      if (session.hotRules() != hotRules) {
-        hotRules = session.hotRules();
-        listener.hinted(hotRules);
-      }
+    links.choose(nowMs);
+    ReplicaLink active = links.active();
+    if (active != null && active.health().answers() && isLiveWorseOffThanOn(active)) {
+      copyLive(active, nowMs);
     }
-    long nextMs = replicas.tend(nowMs, session, failover.wantsHome(nowMs));
-    if (session != null && !unanswered.isEmpty()) {
-      nextMs = Math.min(nextMs, flights.lateAtMs(session, failover));
-      nextMs = Math.min(nextMs, nowMs + (gate.holding() ? GATE_POLL_MS : STALL_POLL_MS));
+    if (active != null && hasBacklog() && !active.detector.awaitsPong()) {
+      backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);
     }
-    alarm.ringBy(nextMs);
+    long nextMs = links.tend(nowMs);
+    if (active != null && hasBacklog() && active.gate.holding()) {
+      nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
+    }
+    alarm.ringBy(Math.min(nextMs, nowMs + Timings.AGENT_HEARTBEAT_MS));
+    followHints();
   }
 
-  private void chooseSession(long nowMs) {
-    boolean moved = failover.review(nowMs);
-    if (gate.holding() && failover.leaveIfTurnedAway(nowMs)) {
-      gate.lift();
-      moved = true;
-    }
-    Session session = failover.active();
-    if (session == null) {
-      return;
-    }
-    if (moved || !session.healthy(nowMs)) {
-      oldestEvent.restart(nowMs);
-      oldestMarker.restart(nowMs);
-    }
-    if (stalled(nowMs)) {
-      // If a session that was left earlier holds the items, this one has yet to be tried.
-      if (!session.working(nowMs)
-          && replicas.open().stream().allMatch(s -> s.equals(session) || s.outstanding.isEmpty())) {
-        moved = failover.late(nowMs);
-      }
-      replicas.open().stream().filter(s -> !s.working(nowMs)).forEach(this::requeue);
-    } else if (!moved && nowMs >= flights.lateAtMs(session, failover)) {
-      moved = failover.late(nowMs);
-      if (!moved) {
-        flights.postpone(nowMs);
+  /** Whether live items may wait on no link, or on one that is less healthy than this. */
+  private boolean isLiveWorseOffThanOn(ReplicaLink active) {
+    for (ReplicaLink other : links.open()) {
+      if (other.health().isWorseThan(active.health()) && !other.outstanding.isEmpty()) {
+        return true;
       }
     }
-    if (Objects.requireNonNull(failover.active()).healthy(nowMs)) {
-      for (Session other : replicas.open()) {
-        if (!other.healthy(nowMs) && !other.outstanding.isEmpty()) {
-          replicas.suspicion.resent();
-          requeue(other);
-        }
-      }
+    return hasBacklog();
+  }
+
+  /** Any replica may hint, so that a hint gets past a lost packet or a node that is failing. */
+  private void followHints() {
+    long hinted = 0;
+    for (ReplicaLink link : links.open()) {
+      hinted |= link.health() == Health.FAILED ? 0 : link.hotRules();
     }
-    if (moved) {
-      flights
-          .takeJoined(nowMs)
-          .ifPresent(
-              old -> launch(new Flight(old.items(), old.urgent(), old.firstSentMs(), nowMs)));
+    if (hinted != hotRules) {
+      hotRules = hinted;
+      listener.hinted(hinted);
     }
   }
 
-  private boolean stalled(long nowMs) {
-    // Markers replay last, so they are only expected to move once no events wait.
-    boolean eventsStalled = oldestEvent.stalled(unanswered.events(), nowMs);
-    boolean markersStalled =
-        oldestMarker.stalled(unanswered.windows(), nowMs) && backlog.waiting.events().isEmpty();
-    return (eventsStalled || markersStalled) && !gate.holding();
-  }
-
-  private void requeue(Session session) {
-    Items lost = session.outstanding.common(unanswered);
+  /** Puts those of the items back in the backlog that are unanswered, and that no open link has. */
+  private void requeue(Items items) {
+    Items lost = items.common(unanswered);
+    links.open().forEach(link -> lost.removeAll(link.outstanding));
     backlog.waiting.addAll(lost);
-    session.outstanding.clear();
-  }
-
-  private void replay(Session session) {
-    if (!session.awaitsPong() && hasBacklog()) {
-      backlog.sendBurst(session, gate, presentMs.getAsLong() - recentMs);
-    }
   }
 
   private void settle(Items items) {
     unanswered.removeAll(items);
     backlog.waiting.removeAll(items);
     backlog.acknowledged(items.events());
-    replicas.open().forEach(session -> session.outstanding.removeAll(items));
   }
 
-  private final class Answers implements Replicas.Listener {
+  private final class Answers implements ReplicaLinks.Listener {
     @Override
-    public void heard(Session session, ToAgent message) {
+    public void heard(ReplicaLink link, ToAgent message) {
       switch (message) {
-        case ToAgent.Ack ack -> acknowledge(session, new Items(ack.events(), ack.windows()));
-        case ToAgent.Reject reject -> reject(session, reject);
-        case ToAgent.Refused refusal -> listener.refused(session.node, refusal);
-        case ToAgent.Nudge nudge -> failover.suspect(nudge.node());
-        case ToAgent.Welcome _ -> flights.resume();
-        case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
-        case ToAgent.Page page -> briefing.heard(session.node, page);
-        case ToAgent.Pong pong -> {
-          if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
-            listener.timed(pong.clusterMs(), session.lastRoundTripMs());
+        case ToAgent.Ack ack -> {
+          acknowledge(new Items(ack.events(), ack.windows()));
+          if (link.health() == Health.GOOD && link.equals(links.active()) && !hasBacklog()) {
+            alarm.ringBy(link.detector.nextChangeMs(Alarm.nowMs(loop)));
+            return;
           }
         }
-        case ToAgent.Hint _ -> {}
+        case ToAgent.Reject reject -> reject(reject);
+        case ToAgent.Refused refusal -> listener.refused(link.node, refusal);
+        case ToAgent.Nudge nudge -> accuse(nudge.node());
+        case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
+        case ToAgent.Page page -> briefing.heard(link.node, page);
+        case ToAgent.Pong pong -> {
+          if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
+            listener.timed(pong.clusterMs(), link.lastRoundTripMs());
+          }
+        }
+        case ToAgent.Welcome _, ToAgent.Hint _, ToAgent.Pace _ -> {}
       }
       review();
     }
@@ -333,38 +331,31 @@ public final class Uplink {
     }
 
     @Override
-    public void lost(Session session) {
-      requeue(session);
+    public void lost(ReplicaLink link) {
+      requeue(link.outstanding);
       loop.execute(Uplink.this::review);
     }
 
-    private void acknowledge(Session session, Items named) {
-      Items items = named.common(unanswered);
-      if (items.isEmpty()) {
-        return;
+    private void accuse(int node) {
+      ReplicaLink accused = links.linkTo(node);
+      if (accused != null) {
+        accused.detector.onAccused();
       }
-      settle(items);
-      if (unanswered.isEmpty()) {
-        replicas.suspicion.caughtUp();
-      }
-      if (flights.answered(items, session, Alarm.nowMs(loop))
-          && session.equals(failover.active())) {
-        failover.answeredInTime();
-      }
-      log.acknowledge(items.events(), items.windows());
-      listener.acknowledged(items);
     }
 
-    private void reject(Session session, ToAgent.Reject reject) {
+    private void acknowledge(Items named) {
+      Items items = named.common(unanswered);
+      if (!items.isEmpty()) {
+        settle(items);
+        log.acknowledge(items.events(), items.windows());
+        listener.acknowledged(items);
+      }
+    }
+
+    private void reject(ToAgent.Reject reject) {
       Items items = new Items(reject.events(), reject.windows()).common(unanswered);
-      flights.answered(items, session, Alarm.nowMs(loop));
       if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
-        session.turnedAwayUntilMs = Alarm.nowMs(loop) + DueGate.VALID_MS;
-        if (session.equals(failover.active())) {
-          gate.rejectedAt(reject.wallMs());
-        }
-        session.outstanding.removeAll(items);
-        backlog.waiting.addAll(items);
+        requeue(items);
       } else if (!items.isEmpty()) {
         settle(items);
         listener.rejected(reject.cause(), items);

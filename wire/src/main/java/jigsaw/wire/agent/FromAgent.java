@@ -12,11 +12,10 @@ import jigsaw.core.log.Marker;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /**
-   * The protocol's latest version. Version 2 has no times in pings and pongs, and version 1 no held
-   * acknowledgements and no nudges either.
-   */
+  /** The protocol's latest version. Version 2 has no times in pings and pongs, and no Pace. */
   int VERSION = 3;
+
+  int OLDEST_VERSION = 2;
 
   int HELLO = 0x01;
   int PING = 0x02;
@@ -34,9 +33,14 @@ public sealed interface FromAgent {
   /** Reads a version of the protocol, and refuses one that this code does not speak. */
   static int readVersion(ByteReader in) {
     int version = in.u8();
-    if (version < 1 || version > VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new MalformedException(
-          "the agent protocol has version " + version + ", not 1 to " + VERSION);
+          "the agent protocol has version "
+              + version
+              + ", not "
+              + OLDEST_VERSION
+              + " to "
+              + VERSION);
     }
     return version;
   }
@@ -170,7 +174,7 @@ public sealed interface FromAgent {
   /**
    * Events, in any order and perhaps sent before.
    *
-   * @param urgent acknowledge at once; others are expected within {@link ToAgent.Ack#PATIENCE_MS}
+   * @param urgent acknowledge at once; the acknowledgement of others may be held
    */
   record Events(Lane lane, boolean urgent, EventBatch batch) implements FromAgent {
     @Override

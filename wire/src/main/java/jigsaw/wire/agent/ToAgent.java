@@ -19,6 +19,7 @@ public sealed interface ToAgent {
   int MOVED = 0x17;
   int NUDGE = 0x18;
   int PAGE = 0x19;
+  int PACE = 0x1B;
 
   byte[] encode();
 
@@ -40,6 +41,7 @@ public sealed interface ToAgent {
           case HINT -> new Hint(in.varint());
           case PONG -> new Pong(Pong.NO_TIME);
           case TIMED_PONG -> new Pong(in.varint());
+          case PACE -> new Pace(in.varint(), in.bool());
           case NUDGE -> new Nudge(in.index());
           case PAGE ->
               new Page(
@@ -106,17 +108,6 @@ public sealed interface ToAgent {
    * @param windows windows of markers
    */
   record Ack(RangeSet events, RangeSet windows, Credit credit) implements ToAgent {
-    /** How long an agent waits on live events that are not urgent before it tries another node. */
-    public static final long PATIENCE_MS = 350;
-
-    /**
-     * From version 2 on, how much longer a node may hold such an Ack, to merge it with the next.
-     */
-    public static final long HOLD_MS = 1000;
-
-    /** For this long after a Hello or a Ping, a node holds no Ack of that link. */
-    public static final long PROMPT_MS = 3000;
-
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter(32).u8(ACK);
@@ -207,6 +198,21 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter().u8(NUDGE).varint(node).toBytes();
+    }
+  }
+
+  /**
+   * From version 3 on, says how the node is doing. A link starts with no lag.
+   *
+   * @param lagMs about how long live frames wait there, or 0 if it keeps up
+   * @param cutOff it hears no other replica, so it can make nothing durable
+   */
+  record Pace(long lagMs, boolean cutOff) implements ToAgent {
+    public static final Pace KEEPING_UP = new Pace(0, false);
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(8).u8(PACE).varint(lagMs).bool(cutOff).toBytes();
     }
   }
 

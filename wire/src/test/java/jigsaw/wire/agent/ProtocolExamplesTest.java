@@ -85,6 +85,8 @@ class ProtocolExamplesTest {
                   new ToAgent.Moved.Replica(2, "n3", "c", 7400))),
           "page",
           new ToAgent.Page(2, ASK, 1, true, new byte[3]),
+          "pace",
+          new ToAgent.Pace(250, false),
           "nudge",
           new ToAgent.Nudge(2),
           "pong",

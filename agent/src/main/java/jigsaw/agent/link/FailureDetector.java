@@ -1,0 +1,187 @@
+package jigsaw.agent.link;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.ToAgent;
+
+/**
+ * Judges one link from what it owes, what it has answered and what its node says of itself. A node
+ * that is slow says so, and every deadline grows by that much; only silence counts as death.
+ */
+final class FailureDetector {
+  /** From best to worst. */
+  enum Health {
+    /** Answers come in time, and the node says that it keeps up. */
+    GOOD,
+    /** Answers come, and the node says that they are slow. */
+    BEHIND,
+    /** An answer is overdue, or a node has said that none will come. */
+    SUSPECT,
+    /** The link is jammed, or its node is gone. */
+    FAILED;
+
+    boolean answers() {
+      return this == GOOD || this == BEHIND;
+    }
+
+    boolean isWorseThan(Health other) {
+      return compareTo(other) > 0;
+    }
+  }
+
+  static final long NEVER = Long.MAX_VALUE / 2;
+
+  private static final long ROUND_TRIP_STEP_MS = 10;
+
+  private final Deque<Long> pingsMs = new ArrayDeque<>(2);
+  private long lastPingMs = -NEVER;
+  private long heardMs;
+  private long roundTripMs;
+  private long lagMs;
+  private boolean cutOff;
+  private boolean accused;
+
+  /** Since when it has owed acknowledgements and given none. */
+  private long owedSinceMs = NEVER;
+
+  private long urgentSinceMs = NEVER;
+
+  private long silenceMs = Timings.LINK_SILENCE_MS;
+
+  /** Sets the silence that it takes to fail. A stall takes longer in proportion. */
+  void allowSilence(long ms) {
+    silenceMs = ms;
+  }
+
+  Health health(long nowMs) {
+    if (nowMs >= failsAtMs()) {
+      return Health.FAILED;
+    }
+    if (accused || cutOff || nowMs >= overdueAtMs()) {
+      return Health.SUSPECT;
+    }
+    return lagMs > 0 ? Health.BEHIND : Health.GOOD;
+  }
+
+  /** When its health next worsens if nothing is heard. */
+  long nextChangeMs(long nowMs) {
+    return Math.min(
+        after(nowMs, urgentLateFromMs()),
+        Math.min(after(nowMs, overdueAtMs()), after(nowMs, failsAtMs())));
+  }
+
+  /** Whether it has acknowledged nothing for so long that a replica with room would be quicker. */
+  boolean isStalled(long nowMs) {
+    return nowMs >= stallsAtMs();
+  }
+
+  /** A quiet link needs a heartbeat, and a suspect one a chance to show that it is alive. */
+  long pingDueMs(long nowMs) {
+    if (awaitsPong() || !health(nowMs).answers()) {
+      return accused && !awaitsPong() ? nowMs : lastPingMs + Timings.PROBE_INTERVAL_MS;
+    }
+    return heardMs + Timings.AGENT_HEARTBEAT_MS;
+  }
+
+  /** How long an answer that is due at once may take. */
+  long patienceMs() {
+    return Math.max(Timings.URGENT_ACK_MS, 3 * roundTripMs) + 2 * lagMs;
+  }
+
+  /** From when its urgent frame has waited longer than a replica that keeps up would take. */
+  long urgentLateFromMs() {
+    return urgentSinceMs + patienceMs() - 2 * lagMs;
+  }
+
+  long roundTripMs() {
+    return roundTripMs;
+  }
+
+  long lagMs() {
+    return lagMs;
+  }
+
+  boolean awaitsPong() {
+    return !pingsMs.isEmpty();
+  }
+
+  int unansweredPings() {
+    return pingsMs.size();
+  }
+
+  /** A Hello waits for a signature check, so its round trip only bounds the link's. */
+  void onWelcome(long helloRoundTripMs) {
+    roundTripMs = Math.min(helloRoundTripMs, Timings.PONG_MS);
+  }
+
+  void onHeard(long nowMs) {
+    heardMs = nowMs;
+  }
+
+  void onPace(ToAgent.Pace pace) {
+    cutOff = pace.cutOff();
+    lagMs = Math.min(pace.lagMs(), Timings.MOST_LAG_MS);
+  }
+
+  /** Another replica no longer hears this one. A pong clears it. */
+  void onAccused() {
+    accused = true;
+  }
+
+  void onPing(long nowMs) {
+    pingsMs.add(nowMs);
+    lastPingMs = nowMs;
+  }
+
+  /** Returns the pong's round trip. There must be an unanswered ping. */
+  long onPong(long nowMs) {
+    long sampleMs = nowMs - pingsMs.remove();
+    // A pong that sat out a jam says nothing of the link, so the estimate rises in steps.
+    roundTripMs = Math.min(sampleMs, 2 * roundTripMs + ROUND_TRIP_STEP_MS);
+    accused = false;
+    return sampleMs;
+  }
+
+  void onSent(long nowMs) {
+    owedSinceMs = Math.min(owedSinceMs, nowMs);
+  }
+
+  /** The node has acknowledged or rejected something. */
+  void onAnswer(long nowMs, boolean owesMore) {
+    owedSinceMs = owesMore ? nowMs : NEVER;
+  }
+
+  /** Starts to time an urgent frame that left then, or with {@link #NEVER} stops. */
+  void timeUrgent(long sentMs) {
+    urgentSinceMs = sentMs;
+  }
+
+  /** The urgent frame that was timed has its answer, which no round trip can take longer than. */
+  void onUrgentAnswer(long nowMs) {
+    roundTripMs = Math.min(roundTripMs, nowMs - urgentSinceMs);
+    urgentSinceMs = NEVER;
+  }
+
+  private static long after(long nowMs, long atMs) {
+    return atMs > nowMs ? atMs : NEVER;
+  }
+
+  private long overdueAtMs() {
+    long routineMs = Timings.ACK_HOLD_MS + Timings.ROUTINE_ACK_MS + 3 * roundTripMs + lagMs;
+    long ackMs = Math.min(urgentSinceMs + patienceMs(), owedSinceMs + routineMs);
+    return awaitsPong()
+        ? Math.min(ackMs, pingsMs.getFirst() + Math.max(Timings.PONG_MS, patienceMs()))
+        : ackMs;
+  }
+
+  private long stallsAtMs() {
+    return owedSinceMs + Timings.STALL_MS * silenceMs / Timings.LINK_SILENCE_MS;
+  }
+
+  private long failsAtMs() {
+    long limitMs = silenceMs + 3 * roundTripMs + 4 * lagMs;
+    long silentAtMs = awaitsPong() ? Math.max(pingsMs.getFirst(), heardMs) + limitMs : NEVER;
+    return lagMs > 0 ? silentAtMs : Math.min(silentAtMs, stallsAtMs());
+  }
+}

@@ -1,0 +1,244 @@
+package jigsaw.agent.link;
+
+import java.util.Objects;
+import jigsaw.agent.link.FailureDetector.Health;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Dialer;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to one replica, from dialling to its end: its credit, and what it owes. */
+final class ReplicaLink implements Link.Handler {
+  private static final long NO_EVENT = 0;
+
+  /** What a link tells. It has already taken note itself. */
+  interface Owner {
+    FromAgent.Hello hello(byte[] binding);
+
+    void heard(ReplicaLink link, ToAgent message);
+
+    void broke(ReplicaLink link);
+  }
+
+  final int node;
+  final long dialledMs;
+
+  /** Sent here, and not yet answered here. */
+  final Items outstanding = new Items();
+
+  final FailureDetector detector = new FailureDetector();
+  final ReplayPacer pacer = new ReplayPacer();
+  final DueGate gate;
+
+  private final Loop loop;
+  private final Owner owner;
+  private final long[] sentBytes = new long[2];
+  private final long[] limitBytes = new long[2];
+  private Runnable hangUp = () -> {};
+  private @Nullable Link link;
+  private boolean reached;
+  private boolean welcomed;
+  private long helloMs;
+  private long lastRoundTripMs;
+  private long hotRules;
+  private long timedUrgentSeq = NO_EVENT;
+  private long latestUrgentSeq = NO_EVENT;
+  private long latestUrgentMs;
+  private long latestReplaySeq = NO_EVENT;
+
+  /**
+   * Its health when it was last reviewed, and since when it had been good or at least answering.
+   */
+  private Health reviewed = Health.FAILED;
+
+  private long goodSinceMs = FailureDetector.NEVER;
+  private long answeringSinceMs = FailureDetector.NEVER;
+
+  ReplicaLink(int node, Loop loop, Mission mission, Owner owner) {
+    this.node = node;
+    this.loop = loop;
+    this.owner = owner;
+    gate = new DueGate(loop, mission);
+    dialledMs = Alarm.nowMs(loop);
+  }
+
+  void dial(Dialer dialer) {
+    hangUp = dialer.dial(node, loop, this::opened, this);
+  }
+
+  void close() {
+    hangUp.run();
+  }
+
+  boolean reached() {
+    return reached;
+  }
+
+  boolean owesReplay() {
+    return outstanding.events().contains(latestReplaySeq);
+  }
+
+  long hotRules() {
+    return hotRules;
+  }
+
+  long lastRoundTripMs() {
+    return lastRoundTripMs;
+  }
+
+  /** Its health at the last {@link #review}. */
+  Health health() {
+    return reviewed;
+  }
+
+  void review(long nowMs) {
+    reviewed = detector.health(nowMs);
+    if (reviewed == Health.GOOD && gate.holding()) {
+      // Its clock may be the wrong one, so a replica that has not turned the input away is better.
+      reviewed = Health.BEHIND;
+    }
+    goodSinceMs = reviewed == Health.GOOD ? Math.min(goodSinceMs, nowMs) : FailureDetector.NEVER;
+    answeringSinceMs =
+        reviewed.answers() ? Math.min(answeringSinceMs, nowMs) : FailureDetector.NEVER;
+  }
+
+  long goodSinceMs() {
+    return goodSinceMs;
+  }
+
+  long answeringSinceMs() {
+    return answeringSinceMs;
+  }
+
+  void ping() {
+    detector.onPing(Alarm.nowMs(loop));
+    Objects.requireNonNull(link).send(new FromAgent.Ping(Math.max(0, loop.wallMs())).encode());
+  }
+
+  void ask(FromAgent.Ask ask) {
+    Objects.requireNonNull(link).send(ask.encode());
+  }
+
+  boolean hasCredit(Lane lane) {
+    return sentBytes[lane.ordinal()] < limitBytes[lane.ordinal()];
+  }
+
+  /** Returns the frame's length. */
+  int send(FromAgent.Events events, long nowMs) {
+    long lastSeq = events.batch().lastSeq();
+    outstanding.events().add(events.batch().firstSeq(), lastSeq);
+    if (events.lane() == Lane.REPLAY) {
+      latestReplaySeq = lastSeq;
+    } else if (events.urgent()) {
+      latestUrgentSeq = lastSeq;
+      latestUrgentMs = nowMs;
+      timeLatestUrgent();
+    }
+    return send(events.lane(), events.encode(), nowMs);
+  }
+
+  /** Returns the frame's length. */
+  int send(FromAgent.Markers markers, long nowMs) {
+    markers.markers().forEach(each -> outstanding.windows().add(each.window(), each.window()));
+    return send(markers.lane(), markers.encode(), nowMs);
+  }
+
+  @Override
+  public void onReached() {
+    reached = true;
+  }
+
+  @Override
+  public void onFrame(byte[] frame) {
+    ToAgent message = ToAgent.decode(frame);
+    if (welcomed == (message instanceof ToAgent.Welcome)
+        && !(message instanceof ToAgent.Refused)
+        && !(message instanceof ToAgent.Moved)) {
+      throw new MalformedException("node " + node + " sent " + message + " out of turn");
+    }
+    long nowMs = Alarm.nowMs(loop);
+    detector.onHeard(nowMs);
+    switch (message) {
+      case ToAgent.Welcome welcome -> {
+        welcomed = true;
+        detector.onWelcome(nowMs - helloMs);
+        grant(welcome.credit());
+      }
+      case ToAgent.Ack ack -> {
+        answered(new Items(ack.events(), ack.windows()), nowMs);
+        grant(ack.credit());
+      }
+      case ToAgent.Reject reject -> {
+        answered(new Items(reject.events(), reject.windows()), nowMs);
+        if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
+          gate.rejectedAt(reject.wallMs());
+        }
+      }
+      case ToAgent.Pace pace -> detector.onPace(pace);
+      case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Pong _ -> ponged(nowMs);
+      case ToAgent.Moved _, ToAgent.Page _, ToAgent.Nudge _, ToAgent.Refused _ -> {}
+    }
+    owner.heard(this, message);
+  }
+
+  @Override
+  public void onClose() {
+    owner.broke(this);
+  }
+
+  private void opened(Link opened) {
+    link = opened;
+    reached = true;
+    helloMs = Alarm.nowMs(loop);
+    opened.send(owner.hello(opened.binding()).encode());
+  }
+
+  private int send(Lane lane, byte[] frame, long nowMs) {
+    sentBytes[lane.ordinal()] += frame.length;
+    detector.onSent(nowMs);
+    Objects.requireNonNull(link).send(frame);
+    return frame.length;
+  }
+
+  private void answered(Items items, long nowMs) {
+    if (items.isEmpty()) {
+      return;
+    }
+    outstanding.removeAll(items);
+    detector.onAnswer(nowMs, !outstanding.isEmpty());
+    if (timedUrgentSeq != NO_EVENT && !outstanding.events().contains(timedUrgentSeq)) {
+      detector.onUrgentAnswer(nowMs);
+      timedUrgentSeq = NO_EVENT;
+      timeLatestUrgent();
+    }
+  }
+
+  /** As in TCP, one frame is timed at a time. */
+  private void timeLatestUrgent() {
+    if (timedUrgentSeq == NO_EVENT && outstanding.events().contains(latestUrgentSeq)) {
+      timedUrgentSeq = latestUrgentSeq;
+      detector.timeUrgent(latestUrgentMs);
+    }
+  }
+
+  private void grant(Credit credit) {
+    int live = Lane.LIVE.ordinal();
+    int replay = Lane.REPLAY.ordinal();
+    limitBytes[live] = Math.max(limitBytes[live], credit.liveBytes());
+    limitBytes[replay] = Math.max(limitBytes[replay], credit.replayBytes());
+  }
+
+  private void ponged(long nowMs) {
+    if (detector.awaitsPong()) {
+      lastRoundTripMs = detector.onPong(nowMs);
+      pacer.ponged(lastRoundTripMs);
+    }
+  }
+}

@@ -1,0 +1,364 @@
+package jigsaw.agent.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import jigsaw.agent.link.FailureDetector.Health;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Dialer;
+import jigsaw.host.Loop;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an active link and a standby to a squad's replicas. The active one changes only for a
+ * healthier one, so where all replicas are behind nothing moves. A failed link stays open until
+ * another answers, as it may still carry data one way.
+ */
+final class ReplicaLinks implements ReplicaLink.Owner {
+  private static final int WANTED = 2;
+  private static final int MOST_UNANSWERED_PINGS = 64;
+
+  /** What the links bring. */
+  interface Listener {
+    void heard(ReplicaLink link, ToAgent message);
+
+    /** The link is no longer among the open ones. */
+    void lost(ReplicaLink link);
+
+    void moved(ToAgent.Moved moved);
+  }
+
+  private final Loop loop;
+  private final Mission mission;
+  private final Dialer dialer;
+  private final RandomGenerator random;
+  private final Function<byte[], FromAgent.Hello> hello;
+  private final Listener listener;
+  private final List<ReplicaLink> open = new ArrayList<>();
+
+  /** The most preferred replica, the agent's home, is first. */
+  private List<Redialer> redialers;
+
+  private long placementVersion;
+  private @Nullable ReplicaLink active;
+
+  /** How long home must have been good before the agent returns to it. */
+  private long holdDownMs;
+
+  private long standbyFromMs = FailureDetector.NEVER;
+  private long lastHandshakeMs;
+
+  /** The one back-off: it doubles when a link is given up with its items, until a prompt pong. */
+  private long silenceMs = Timings.LINK_SILENCE_MS;
+
+  private long hurriedFromMs = FailureDetector.NEVER;
+
+  ReplicaLinks(Route route, Loop loop, Mission mission, RandomGenerator random, Listener listener) {
+    this.loop = loop;
+    this.mission = mission;
+    this.dialer = route.dialer();
+    this.random = random;
+    this.hello = route.hello();
+    this.listener = listener;
+    placementVersion = route.placementVersion();
+    redialers = route.nodes().stream().map(node -> new Redialer(node, random)).toList();
+  }
+
+  /** The welcomed links, at most one for each node. */
+  List<ReplicaLink> open() {
+    return open;
+  }
+
+  /** The open link that carries new data. */
+  @Nullable ReplicaLink active() {
+    return active;
+  }
+
+  /** The healthiest of the other links. */
+  @Nullable ReplicaLink standby() {
+    ReplicaLink best = null;
+    for (int rank = 0; rank < redialers.size(); rank++) {
+      ReplicaLink link = linkTo(redialers.get(rank).node);
+      if (link != null
+          && !link.equals(active)
+          && (best == null || best.health().isWorseThan(link.health()))) {
+        best = link;
+      }
+    }
+    return best;
+  }
+
+  @Nullable ReplicaLink linkTo(int node) {
+    for (int i = 0; i < open.size(); i++) {
+      if (open.get(i).node == node) {
+        return open.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Judges the links anew, and picks the active one. */
+  void choose(long nowMs) {
+    for (int i = 0; i < open.size(); i++) {
+      open.get(i).detector.allowSilence(silenceMs);
+      open.get(i).review(nowMs);
+    }
+    ReplicaLink standby = standby();
+    ReplicaLink home = home();
+    if (active == null) {
+      active = standby;
+    } else if (standby != null
+        && standby.health().answers()
+        && active.health().isWorseThan(standby.health())) {
+      holdDown();
+      active = standby;
+    } else if (home != null
+        && home.health().answers()
+        && !home.health().isWorseThan(active.health())
+        // Its live acknowledgements are what shows that a backlog is only queued.
+        && !(active.health() == Health.GOOD && active.owesReplay())
+        && (holdDownMs == 0 || nowMs - home.goodSinceMs() >= holdDownMs)) {
+      active = home;
+    }
+    if (usable() == 0) {
+      // The fault was the radio's or every node's, and says nothing against home.
+      holdDownMs = 0;
+    }
+  }
+
+  /** Pings, calls and hangs up as is due, after {@link #choose}. Returns when to do both again. */
+  long tend(long nowMs) {
+    long nextMs = dropSurplus(nowMs);
+    for (int i = open.size() - 1; i >= 0; i--) {
+      ReplicaLink link = open.get(i);
+      if (link.detector.unansweredPings() >= MOST_UNANSWERED_PINGS) {
+        drop(link);
+        continue;
+      }
+      if (nowMs >= link.detector.pingDueMs(nowMs)) {
+        link.ping();
+      }
+      nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs));
+      nextMs = Math.min(nextMs, link.detector.nextChangeMs(nowMs));
+    }
+    long callFromMs = callFromMs(nowMs);
+    if (nowMs < callFromMs) {
+      nextMs = Math.min(nextMs, callFromMs);
+    }
+    return Math.min(nextMs, tendCalls(nowMs, nowMs >= callFromMs));
+  }
+
+  void close() {
+    redialers.forEach(Redialer::hangUp);
+    open.forEach(ReplicaLink::close);
+    open.clear();
+    active = null;
+  }
+
+  @Override
+  public FromAgent.Hello hello(byte[] binding) {
+    return hello.apply(binding);
+  }
+
+  @Override
+  public void heard(ReplicaLink link, ToAgent message) {
+    boolean welcome = message instanceof ToAgent.Welcome;
+    if (welcome) {
+      redialerOf(link).succeeded();
+      lastHandshakeMs = Alarm.nowMs(loop) - link.dialledMs;
+      ReplicaLink replaced = linkTo(link.node);
+      if (replaced != null) {
+        drop(replaced);
+      }
+      open.add(link);
+    }
+    if (message instanceof ToAgent.Moved moved && moved.placementVersion() > placementVersion) {
+      placementVersion = moved.placementVersion();
+      use(moved);
+      listener.moved(moved);
+    }
+    if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.LINK_SILENCE_MS) {
+      silenceMs = Timings.LINK_SILENCE_MS;
+    }
+    listener.heard(link, message);
+    if (welcome && !link.detector.awaitsPong()) {
+      // For the round trip and the cluster's time, unless a backlog's first burst has asked.
+      link.ping();
+    }
+    if (message instanceof ToAgent.Refused refused) {
+      end(link, refused.cause() != ToAgent.Refused.Cause.BUSY);
+    }
+  }
+
+  @Override
+  public void broke(ReplicaLink link) {
+    end(link, false);
+  }
+
+  /** A newcomer takes the rank of the node that it replaces, so the squad stays evenly spread. */
+  void use(ToAgent.Moved moved) {
+    List<Integer> placed = moved.replicas().stream().map(ToAgent.Moved.Replica::node).toList();
+    if (placed.size() != redialers.size()) {
+      return;
+    }
+    moved.replicas().forEach(at -> dialer.learn(at.node(), at.name(), at.host(), at.port()));
+    List<Integer> newcomers = new ArrayList<>(placed);
+    redialers.forEach(redialer -> newcomers.remove(Integer.valueOf(redialer.node)));
+    List<Redialer> next = new ArrayList<>();
+    for (Redialer redialer : redialers) {
+      if (placed.contains(redialer.node)) {
+        next.add(redialer);
+      } else {
+        redialer.hangUp();
+        next.add(new Redialer(newcomers.removeFirst(), random));
+      }
+    }
+    redialers = next;
+    open.stream().filter(link -> !placed.contains(link.node)).toList().forEach(this::drop);
+  }
+
+  private @Nullable ReplicaLink home() {
+    return linkTo(redialers.getFirst().node);
+  }
+
+  private int usable() {
+    int usable = 0;
+    for (int i = 0; i < open.size(); i++) {
+      usable += open.get(i).health() == Health.FAILED ? 0 : 1;
+    }
+    return usable;
+  }
+
+  private void holdDown() {
+    holdDownMs = random.nextLong(Timings.HOLD_DOWN_MS, 2 * Timings.HOLD_DOWN_MS);
+  }
+
+  /**
+   * From when another link is wanted. A standby is in no hurry while the only link answers, and
+   * least of all if its node is behind. A slow handshake is the sign of a fleet that is calling all
+   * at once, so even a hurried call first waits as long as the last one took.
+   */
+  private long callFromMs(long nowMs) {
+    int usable = usable();
+    if (usable != 1 || active == null) {
+      standbyFromMs = FailureDetector.NEVER;
+      hurriedFromMs = FailureDetector.NEVER;
+      return usable >= WANTED ? FailureDetector.NEVER : nowMs;
+    }
+    if (standbyFromMs == FailureDetector.NEVER) {
+      standbyFromMs =
+          nowMs
+              + 2 * lastHandshakeMs
+              + random.nextLong(Timings.STANDBY_SPREAD_MS / 4, Timings.STANDBY_SPREAD_MS);
+    }
+    if (!active.health().answers() || active.gate.holding()) {
+      hurriedFromMs = Math.min(hurriedFromMs, nowMs + lastHandshakeMs);
+    } else {
+      hurriedFromMs = FailureDetector.NEVER;
+    }
+    boolean behind = active.detector.lagMs() > 0;
+    return Math.min(
+        Math.min(hurriedFromMs, active.detector.urgentLateFromMs() + lastHandshakeMs),
+        standbyFromMs + (behind ? Timings.HOLD_DOWN_MS : 0));
+  }
+
+  private void end(ReplicaLink link, boolean forGood) {
+    Redialer redialer = redialerOf(link);
+    // A node that closes every link that it welcomes must not be called in a tight loop.
+    long fromMs = link.equals(redialer.call()) ? Alarm.nowMs(loop) : link.dialledMs;
+    drop(link);
+    redialer.ended(link, fromMs, forGood, usable() > 0);
+  }
+
+  private void drop(ReplicaLink link) {
+    link.close();
+    if (open.remove(link) && link.health() == Health.FAILED && !link.outstanding.isEmpty()) {
+      silenceMs = Math.min(2 * silenceMs, Timings.MOST_LINK_SILENCE_MS);
+    }
+    if (link.equals(active)) {
+      active = null;
+      if (usable() > 0) {
+        holdDown();
+      }
+    }
+    listener.lost(link);
+  }
+
+  /**
+   * Drops a third link, and one whose items another should take over. When a jam ends, one link
+   * answers a little before the other, which must not be given up for that.
+   */
+  private long dropSurplus(long nowMs) {
+    long nextMs = FailureDetector.NEVER;
+    ReplicaLink kept = active;
+    if (kept == null || !kept.health().answers()) {
+      return nextMs;
+    }
+    long trustedFromMs = kept.answeringSinceMs() + kept.detector.patienceMs();
+    ReplicaLink standby = standby();
+    for (int i = open.size() - 1; i >= 0; i--) {
+      ReplicaLink link = open.get(i);
+      boolean failed = link.health() == Health.FAILED;
+      if (link.equals(kept)) {
+        continue;
+      }
+      if (link.outstanding.isEmpty()) {
+        if (!link.equals(standby) && (failed || !link.equals(home()))) {
+          drop(link);
+        }
+      } else if (failed || (kept.health() == Health.GOOD && link.detector.isStalled(nowMs))) {
+        if (nowMs >= trustedFromMs) {
+          drop(link);
+        } else {
+          nextMs = trustedFromMs;
+        }
+      }
+    }
+    return nextMs;
+  }
+
+  /**
+   * One call at a time: when a whole fleet returns, its standbys must not delay its first links.
+   */
+  private long tendCalls(long nowMs, boolean lacking) {
+    long nextMs = FailureDetector.NEVER;
+    for (int rank = 0; rank < redialers.size(); rank++) {
+      lacking &= nowMs >= redialers.get(rank).blocksOthersUntilMs();
+    }
+    for (int rank = 0; rank < redialers.size(); rank++) {
+      Redialer redialer = redialers.get(rank);
+      ReplicaLink present = linkTo(redialer.node);
+      if (present != null && present.health() != Health.FAILED) {
+        redialer.hangUp();
+        continue;
+      }
+      if (redialer.expired(nowMs)) {
+        redialer.giveUp();
+      }
+      if ((lacking || rank == 0) && redialer.call() == null) {
+        if (nowMs >= redialer.restUntilMs()) {
+          redialer.dial(new ReplicaLink(redialer.node, loop, mission, this), dialer);
+        } else {
+          nextMs = Math.min(nextMs, redialer.restUntilMs());
+        }
+      }
+      if (redialer.call() != null) {
+        nextMs = Math.min(nextMs, redialer.expiresMs());
+        long nextCallMs = redialer.blocksOthersUntilMs();
+        if (nowMs < nextCallMs) {
+          lacking = false;
+          nextMs = Math.min(nextMs, nextCallMs);
+        }
+      }
+    }
+    return nextMs;
+  }
+
+  private Redialer redialerOf(ReplicaLink link) {
+    return redialers.stream().filter(each -> each.node == link.node).findFirst().orElseThrow();
+  }
+}

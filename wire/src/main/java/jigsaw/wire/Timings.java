@@ -1,0 +1,77 @@
+package jigsaw.wire;
+
+/** The times that depend on each other across modules, and how. */
+public final class Timings {
+  /** How long a node may hold the acknowledgement of routine frames, to merge it with the next. */
+  public static final long ACK_HOLD_MS = 1000;
+
+  /** For this long after a Hello or a Ping, a node that keeps up holds no acknowledgement. */
+  public static final long ACK_PROMPT_MS = 3000;
+
+  /** How long routine events may take to become durable. */
+  public static final long ROUTINE_ACK_MS = 350;
+
+  /** How long an agent waits for an urgent frame's acknowledgement, on a short link. */
+  public static final long URGENT_ACK_MS = 100;
+
+  /** How long an agent waits for a pong. It outlasts TCP's resending of one lost packet. */
+  public static final long PONG_MS = 400;
+
+  /** A link that is silent for this long after a ping has failed. */
+  public static final long LINK_SILENCE_MS = 1000;
+
+  /** The same at most, after links that were given up turned out to be only slow. */
+  public static final long MOST_LINK_SILENCE_MS = 8000;
+
+  /** A link that owes acknowledgements, and gives none for this long, has stalled. */
+  public static final long STALL_MS = 5000;
+
+  public static final long AGENT_HEARTBEAT_MS = 7000;
+
+  /** How often an agent pings a link that does not answer. */
+  public static final long PROBE_INTERVAL_MS = 2000;
+
+  /** A node closes an agent's link that has been silent for this long. */
+  public static final long LINK_IDLE_MS = 30_000;
+
+  /** A node whose live frames wait for longer is behind. */
+  public static final long BEHIND_MS = 125;
+
+  /** A node names a peer to its agents when it has heard another for this much longer. */
+  public static final long PEER_SILENCE_MS = 110;
+
+  /** It names the same peer again no sooner than this. */
+  public static final long ACCUSE_AGAIN_MS = 8000;
+
+  /** The most lag that a node admits to, and so the most by which agents stretch their waits. */
+  public static final long MOST_LAG_MS = 2000;
+
+  /** A replica that was left gets its agents back over one to two times this, once it is well. */
+  public static final long HOLD_DOWN_MS = 12_000;
+
+  /** When a node dies, thousands of agents want a new standby. They call within this. */
+  public static final long STANDBY_SPREAD_MS = 4000;
+
+  /** After calling a replica for this long in vain, an agent calls the next one as well. */
+  public static final long NEXT_CALL_MS = 1500;
+
+  /** The same, if that replica has taken the call and the handshake is under way. */
+  public static final long NEXT_HANDSHAKE_MS = 3000;
+
+  static {
+    require(ACK_HOLD_MS + ROUTINE_ACK_MS + MOST_LAG_MS < STALL_MS, "late comes before stalled");
+    require(URGENT_ACK_MS < PONG_MS && PONG_MS < LINK_SILENCE_MS, "suspect comes before failed");
+    require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");
+    require(3 * AGENT_HEARTBEAT_MS < LINK_IDLE_MS, "a quiet link outlives two late heartbeats");
+    require(ACCUSE_AGAIN_MS < HOLD_DOWN_MS, "a peer can be named again before agents return");
+    require(STANDBY_SPREAD_MS < HOLD_DOWN_MS, "agents have a standby before they move again");
+  }
+
+  private Timings() {}
+
+  private static void require(boolean holds, String relation) {
+    if (!holds) {
+      throw new AssertionError("the timings no longer ensure that " + relation);
+    }
+  }
+}

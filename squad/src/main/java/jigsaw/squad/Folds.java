@@ -61,6 +61,7 @@ final class Folds {
   void start(SquadReplica squad) {
     stop(squad);
     squad.active = true;
+    squad.startedMs = stripe.nowMs();
     stripe.scheduler().defer(Priority.LIVE, () -> load(squad));
   }
 
@@ -177,6 +178,9 @@ final class Folds {
     stripe.count(Counters.Name.EVENTS_REFOLDED, folded);
     if (backlog.isDone()) {
       squad.backlog = null;
+      if (backlog.foldedEvents() > 0) {
+      LOG.info("squad {} is folded here after {} ms and {} stored events", squad.index, stripe.nowMs() - squad.startedMs, backlog.foldedEvents());
+      }
       // Live Violations wait for the facts and the answers, and should not queue behind coverage.
       reports.sendBatch();
       caughtUp.accept(squad);
@@ -218,6 +222,7 @@ final class Folds {
       start(squad);
     } else {
       squad.fold = fold;
+ squad.startedMs = stripe.nowMs();
       squad.backlog = new FoldBacklog(squad, fold, logs);
       queueStep(squad, squad.backlog);
     }

@@ -40,8 +40,8 @@ final class FoldBacklog {
   }
 
   long foldedEvents() {
- return foldedEvents;
-}
+    return foldedEvents;
+  }
 
   boolean isLong() {
     return foldedEvents > (long) SHORT_EVENTS_EACH * squad.agents.size();

@@ -179,7 +179,11 @@ final class Folds {
     if (backlog.isDone()) {
       squad.backlog = null;
       if (backlog.foldedEvents() > 0) {
-      LOG.info("squad {} is folded here after {} ms and {} stored events", squad.index, stripe.nowMs() - squad.startedMs, backlog.foldedEvents());
+        LOG.info(
+            "squad {} is folded here after {} ms and {} stored events",
+            squad.index,
+            stripe.nowMs() - squad.startedMs,
+            backlog.foldedEvents());
       }
       // Live Violations wait for the facts and the answers, and should not queue behind coverage.
       reports.sendBatch();
@@ -222,7 +226,7 @@ final class Folds {
       start(squad);
     } else {
       squad.fold = fold;
- squad.startedMs = stripe.nowMs();
+      squad.startedMs = stripe.nowMs();
       squad.backlog = new FoldBacklog(squad, fold, logs);
       queueStep(squad, squad.backlog);
     }

@@ -66,7 +66,8 @@ final class RaftTransport implements Transport {
       case AppendEntriesSuccessResponse success -> {
         // Nobody awaits the answer to a mere notice of a commit.
         if (success.getFlowControlSequenceNumber() != 0) {
-          Objects.requireNonNull(syncs).acknowledge(success, () -> transmit(target, success, 0));
+          LogSyncs log = Objects.requireNonNull(syncs);
+          tasks.vital(() -> log.acknowledge(success, () -> transmit(target, success, 0)));
         }
       }
       case AppendEntriesFailureResponse refusal ->

@@ -105,6 +105,17 @@ class CommitSpeedTest {
     }
   }
 
+  /** MicroRaft swallowed the failure, and the member never acknowledged anything again. */
+  @Test
+  void aFollowerThatCannotWriteStops() {
+    int follower = (settle(Network.Weather.CALM) + 1) % 3;
+    world.machine(follower).disk().leaveFree(0);
+    cluster.entryPaddingBytes = 1 << 20;
+    assertThat(cluster.commit(1)).isTrue();
+    world.runFor(10);
+    assertThat(world.machine(follower).up()).isFalse();
+  }
+
   private int settle(Network.Weather weather) {
     cluster.awaitLeader();
     world.network().weather(weather);

@@ -6,13 +6,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
-import jigsaw.files.Times;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -76,19 +75,13 @@ final class ClusterStatus {
     }
   }
 
-  /** The latest problem of each agent and cause, whichever node saw it. */
   private static ArrayNode takeProblems(List<ObjectNode> nodes) {
-    Map<String, JsonNode> latest = new TreeMap<>();
+    Problems problems = new Problems();
     for (ObjectNode node : nodes) {
-      for (JsonNode problem : node.path("problems")) {
-        latest.merge(
-            problem.path("agent").asString() + " " + problem.path("cause").asString(),
-            problem,
-            (one, other) -> timeOf(one) >= timeOf(other) ? one : other);
-      }
+      problems.addFrom(node);
       node.remove("problems");
     }
-    return Json.MAPPER.createArrayNode().addAll(latest.values());
+    return problems.toJson();
   }
 
   /** A squad has no more copies than its best replica counts, nor than there are that answer. */
@@ -130,9 +123,5 @@ final class ClusterStatus {
     List<JsonNode> drained =
         nodes.stream().flatMap(node -> node.path("drained").valueStream()).toList();
     nodes.forEach(node -> node.put("drained", drained.contains(node.path("node"))));
-  }
-
-  private static long timeOf(JsonNode problem) {
-    return Times.parse(problem.path("at").asString());
   }
 }

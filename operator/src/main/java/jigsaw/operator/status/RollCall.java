@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import jigsaw.client.Problems;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -12,7 +13,6 @@ import jigsaw.files.Json;
 import jigsaw.mission.query.Situation;
 import jigsaw.operator.explain.FleetPicture;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Each agent as the shards and its replicas know it. */
@@ -73,10 +73,9 @@ public final class RollCall {
             .orElse(Json.MAPPER.missingNode());
     json.set("last_contact_ms", last.get("last_contact_ms"));
     json.set("clock_offset_ms", last.get("clock_offset_ms"));
-    ArrayNode problems = json.putArray("problems");
-    contacts
-        .getOrDefault(row.spec().name(), List.of())
-        .forEach(one -> one.path("problems").forEach(problems::add));
+    Problems problems = new Problems();
+    contacts.getOrDefault(row.spec().name(), List.of()).forEach(problems::addFrom);
+    json.set("problems", problems.toJson());
     return json;
   }
 

@@ -22,6 +22,7 @@ import jigsaw.files.VerdictJson;
 import jigsaw.files.VerdictText;
 import jigsaw.net.Authority;
 import jigsaw.operator.proof.Reliance;
+import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -178,8 +179,9 @@ final class KeyCommand {
 
     @Override
     public Integer call() {
-      String admin = OperatorTokens.newToken();
-      String read = OperatorTokens.newToken();
+      List<Placement.Node> nodes = order.folder().latestPlacement().nodes();
+      String admin = OperatorTokens.newToken(nodes);
+      String read = OperatorTokens.newToken(nodes);
       ObjectNode fields = Json.MAPPER.createObjectNode().put("read", read);
       fields.put("admin_sha256", OperatorTokens.sha256(admin));
       if (order.dryRun()) {

@@ -42,7 +42,7 @@ final class NodeRequests {
   }
 
   private NodeRequests(List<Placement.Node> nodes, SSLSocketFactory sockets, String token) {
-    this.nodes = nodes;
+    this.nodes = OperatorTokens.withRevocations(token, nodes);
     this.sockets = sockets;
     this.token = token;
   }

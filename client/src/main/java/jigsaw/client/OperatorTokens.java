@@ -4,8 +4,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.bytes.Sha256;
+import jigsaw.wire.Placement;
 
 /**
  * What a node needs to admit operators. It never needs the admin token itself.
@@ -22,6 +27,25 @@ public record OperatorTokens(long generation, String adminSha256, String read) {
     byte[] token = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(token);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(token);
+  }
+
+  /**
+   * A token that ends with the indexes of the revoked nodes, each after a full stop. It reaches
+   * copies of the cluster's folder that have not heard of the revocation, and tells them.
+   */
+  public static String newToken(List<Placement.Node> nodes) {
+    return IntStream.range(0, nodes.size())
+        .filter(node -> nodes.get(node).isRevoked())
+        .mapToObj(node -> "." + node)
+        .collect(Collectors.joining("", newToken(), ""));
+  }
+
+  /** The same nodes, with those revoked that the token names, so that it is never sent to them. */
+  static List<Placement.Node> withRevocations(String token, List<Placement.Node> nodes) {
+    List<String> revoked = Stream.of(token.split("\\.", -1)).skip(1).toList();
+    return IntStream.range(0, nodes.size())
+        .mapToObj(i -> revoked.contains(String.valueOf(i)) ? nodes.get(i).revoked() : nodes.get(i))
+        .toList();
   }
 
   public static String sha256(String token) {

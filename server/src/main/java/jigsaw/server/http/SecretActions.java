@@ -54,7 +54,7 @@ final class SecretActions {
   private static Administration.Change renew(JsonNode body) {
     String admin = AdminEndpoints.text(body, "admin_sha256");
     String read = AdminEndpoints.text(body, "read");
-    if (!admin.matches("[0-9a-f]{64}") || !read.matches("[\\w-]{32,}")) {
+    if (!admin.matches("[0-9a-f]{64}") || !read.matches("[\\w-]{32,}(\\.[0-9]+)*")) {
       throw new IllegalArgumentException(
           "'admin_sha256' must be 64 hex digits, and 'read' at least 32 URL-safe characters");
     } else if (admin.equals(OperatorTokens.sha256(read))) {

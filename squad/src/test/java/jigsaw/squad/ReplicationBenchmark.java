@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +24,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.Loop;
 import jigsaw.net.Authority;
 import jigsaw.net.NettyHost;
 import jigsaw.net.NodeIdentity;
@@ -191,13 +193,16 @@ final class ReplicationBenchmark {
         perEvent);
   }
 
+  /** Each loop gets its frames in one turn, as when it reads its routine links on a tick. */
   private void sendRoutine() {
+    IdentityHashMap<Loop, List<Runnable>> turns = new IdentityHashMap<>();
     for (int i = 0; i < FRAMES_PER_TICK; i++) {
       nextAgent = (nextAgent + 1009) % LIVE_AGENTS;
       BenchmarkAgent agent = agents.get(nextAgent);
       byte[] frame = agent.record(Lane.LIVE, false, FRAME_EVENTS);
-      agent.loop.execute(() -> agent.deliver(frame));
+      turns.computeIfAbsent(agent.loop, _ -> new ArrayList<>()).add(() -> agent.deliver(frame));
     }
+    turns.forEach((loop, turn) -> loop.execute(() -> turn.forEach(Runnable::run)));
   }
 
   /** The CPU of the stripes' threads by kind, and what they have allocated. */

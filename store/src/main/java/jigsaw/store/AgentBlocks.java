@@ -12,8 +12,8 @@ final class AgentBlocks {
   /** Oldest first. */
   final List<OpenBlock> blocks = new ArrayList<>();
 
-  /** Where the latest batch that it has taken lies in its generation, or 0. */
-  int latestOffset;
+  /** The number, in its generation, of the latest batch that it has taken. */
+  int latestBatch;
 
   /** A batch that supersedes starts a block, which makes it the newest account. */
   void add(EncodedBatch batch, boolean supersedes) {

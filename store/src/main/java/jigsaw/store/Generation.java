@@ -18,29 +18,37 @@ final class Generation implements JournalFrame.Records {
   private final long number;
   private final long startedMs;
 
-  /** For each batch: how far back its agent's previous one lies, whether it supersedes, itself. */
+  /** For each batch, whether it supersedes, and its record. */
   private final ByteWriter batches;
 
-  /** By agent, where its latest batch lies, or 0. */
-  private int[] latestOffsets = {};
+  // Batches are numbered from 1. Their links lie apart from their bytes, so that following them
+  // does not wait for one cache miss after another.
+  private int[] offsets;
+  private int[] previousOfAgent;
+  private int count;
+
+  /** By agent, the number of its latest batch, or 0. */
+  private int[] latest = {};
 
   private final ByAgent<AgentBlocks> read = new ByAgent<>(AgentBlocks::new);
   private long overheadBytes;
 
   Generation(long number, long startedMs) {
-    this(number, startedMs, new ByteWriter());
+    this(number, startedMs, new ByteWriter(), new int[16], new int[16]);
   }
 
-  private Generation(long number, long startedMs, ByteWriter memory) {
+  private Generation(long number, long startedMs, ByteWriter bytes, int[] offsets, int[] links) {
     this.number = number;
     this.startedMs = startedMs;
-    memory.clear();
-    batches = memory.u8(0);
+    this.batches = bytes;
+    this.offsets = offsets;
+    this.previousOfAgent = links;
   }
 
   /** A new generation in the memory of this one, which nobody may read any more. */
   Generation reuseFor(long nextNumber, long nowMs) {
-    return new Generation(nextNumber, nowMs, batches);
+    batches.clear();
+    return new Generation(nextNumber, nowMs, batches, offsets, previousOfAgent);
   }
 
   @Override
@@ -54,17 +62,22 @@ final class Generation implements JournalFrame.Records {
     if (supersedes || !continues || !has(agent)) {
       overheadBytes += BLOCK_OVERHEAD_BYTES;
     }
-    if (agent >= latestOffsets.length) {
-      latestOffsets = Arrays.copyOf(latestOffsets, 2 * agent + 1);
+    if (agent >= latest.length) {
+      latest = Arrays.copyOf(latest, 2 * agent + 1);
     }
-    int offset = batches.size();
-    batch.writeRecord(batches.varint(offset - latestOffsets[agent]).bool(supersedes));
-    latestOffsets[agent] = offset;
+    if (++count == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * count);
+      previousOfAgent = Arrays.copyOf(previousOfAgent, 2 * count);
+    }
+    offsets[count] = batches.size();
+    previousOfAgent[count] = latest[agent];
+    latest[agent] = count;
+    batch.writeRecord(batches.bool(supersedes));
   }
 
   /** Bounds both its journal's size and its memory. */
   long weightBytes() {
-    return batches.size() - 1 + overheadBytes;
+    return batches.size() + overheadBytes;
   }
 
   long number() {
@@ -76,7 +89,7 @@ final class Generation implements JournalFrame.Records {
   }
 
   int[] agents() {
-    return IntStream.range(0, latestOffsets.length).filter(this::has).toArray();
+    return IntStream.range(0, latest.length).filter(this::has).toArray();
   }
 
   /** The agent's blocks, oldest first, kept for the next read. Only for the loop. */
@@ -90,33 +103,28 @@ final class Generation implements JournalFrame.Records {
   }
 
   private boolean has(int agent) {
-    return agent < latestOffsets.length && latestOffsets[agent] > 0;
+    return agent < latest.length && latest[agent] > 0;
   }
 
   private List<OpenBlock> complete(AgentBlocks known, int agent) {
-    if (known.latestOffset == latestOffsets[agent]) {
-      return known.blocks;
+    int missing = 0;
+    for (int at = latest[agent]; at > known.latestBatch; at = previousOfAgent[at]) {
+      missing++;
     }
-    int[] offsets = new int[32];
-    int count = 0;
-    for (int at = latestOffsets[agent]; at > known.latestOffset; at -= readerAt(at).index()) {
-      if (count == offsets.length) {
-        offsets = Arrays.copyOf(offsets, 2 * count);
-      }
-      offsets[count++] = at;
+    byte[] bytes = batches.array();
+    int[] starts = new int[missing];
+    boolean[] supersedes = new boolean[missing];
+    for (int i = missing - 1, at = latest[agent]; i >= 0; i--, at = previousOfAgent[at]) {
+      starts[i] = offsets[at] + 1;
+      // Reading all the flags first fetches the batches into the cache side by side.
+      supersedes[i] = bytes[offsets[at]] != 0;
     }
     EncodedBatch batch = new EncodedBatch();
-    while (count > 0) {
-      ByteReader in = readerAt(offsets[--count]);
-      in.varint();
-      boolean supersedes = in.bool();
-      known.add(batch.readRecord(batches.array(), in), supersedes);
+    for (int i = 0; i < missing; i++) {
+      ByteReader in = new ByteReader(bytes, starts[i], batches.size() - starts[i]);
+      known.add(batch.readRecord(bytes, in), supersedes[i]);
     }
-    known.latestOffset = latestOffsets[agent];
+    known.latestBatch = latest[agent];
     return known.blocks;
-  }
-
-  private ByteReader readerAt(int offset) {
-    return new ByteReader(batches.array(), offset, batches.size() - offset);
   }
 }

@@ -65,7 +65,7 @@ final class Replication {
     close(new Source(peer, Priority.REPLAY));
   }
 
-  /** Call it every {@link StreamReceiver#PROBE_MS}. */
+  /** All the streams share one sync, and one message to each peer. */
   void tick() {
     live.tick();
     replay.tick();

@@ -14,14 +14,9 @@ import org.jspecify.annotations.Nullable;
  * durable. Nothing waits for the second partner.
  *
  * <p>An urgent batch goes to one partner while it is synced here, so the two syncs overlap. The
- * others are synced first and sent together, which takes fewer messages.
+ * others are synced with the next tick and then sent together, which takes fewer messages.
  */
 final class ReplicationStream {
-  /** Routine batches gather for this long, and then wait a little more for another's sync. */
-  private static final long GATHER_MICROS = 15_000;
-
-  private static final long SHARED_SYNC_MICROS = 5_000;
-
   /** An urgent batch that is not durable by then goes to the other partner too. */
   private static final long HEDGE_MICROS = 3_000;
 
@@ -48,9 +43,9 @@ final class ReplicationStream {
   private final EncodedBatch view = new EncodedBatch();
   private final Coalesced syncAndSend;
   private long synced;
+  private long endAtLastTick;
   private long unfinishedBytes;
   private int unfinishedUrgent;
-  private boolean gathering;
   private boolean settling;
   private Loop.@Nullable Timer hedge;
 
@@ -97,16 +92,10 @@ final class ReplicationStream {
     if (priority != Priority.LIVE) {
       hurryAll();
       syncAndSend.request();
-      return entry;
-    }
-    if (urgent) {
+    } else if (urgent) {
       unfinishedUrgent++;
       senderTo(promptPartner(agent.squad)).hurry(buffer.end());
       syncAndSend.request();
-    }
-    if (!gathering) {
-      gathering = true;
-      stripe.loop().schedule(GATHER_MICROS, this::syncThenSend);
     }
     return entry;
   }
@@ -146,11 +135,10 @@ final class ReplicationStream {
   }
 
   private void syncThenSend() {
-    gathering = false;
     long end = buffer.end();
+    endAtLastTick = end;
     logs.store()
-        .syncWithin(
-            SHARED_SYNC_MICROS,
+        .sync(
             () -> {
               senders.forEach(sender -> sender.release(end));
               onSynced(end);
@@ -317,8 +305,11 @@ final class ReplicationStream {
     }
   }
 
-  /** Probes the partners that owe an answer, and stops awaiting those that are too far behind. */
+  /** Sends what has gathered, probes partners that owe an answer, and leaves behind the slowest. */
   void tick() {
+    if (endAtLastTick < buffer.end()) {
+      syncThenSend();
+    }
     long nowMs = stripe.nowMs();
     for (StreamSender sender : senders) {
       boolean cutOff = priority != Priority.LIVE && !sender.peer.isHeard(nowMs);
@@ -328,9 +319,7 @@ final class ReplicationStream {
               || buffer.bytesBetween(sender.answered, buffer.end()) > RETAINED_BYTES)) {
         leaveBehind(sender);
       }
-      if (nowMs - sender.progressMs >= StreamReceiver.PROBE_MS) {
-        sender.probe(synced);
-      }
+      sender.probe(synced, nowMs);
     }
     send();
   }

@@ -19,9 +19,6 @@ final class StreamReceiver {
   /** A sender that awaits an answer is heard at least this often. */
   static final long PROBE_MS = 50;
 
-  /** How long a block that nobody waits for may wait to share a sync. */
-  private static final long LAZY_SYNC_MICROS = 20_000;
-
   private static final class PendingBlock {
     final PeerMessage.Append append;
 
@@ -63,6 +60,7 @@ final class StreamReceiver {
   private long received;
   private long senderSynced;
   private long answered;
+  private long acknowledged;
   private long heardMs;
   private boolean closed;
 
@@ -106,12 +104,14 @@ final class StreamReceiver {
       stripe.scheduler().run(priority, () -> store(block));
     }
     PendingBlock latest = unsynced.peekLast();
-    if (append.prompt() && latest != null && !latest.synced && !latest.hurried) {
+    if (append.prompt() && latest != null && !latest.hurried) {
       latest.hurried = true;
-      logs.store().sync(() -> {});
+      if (!latest.synced) {
+        logs.store().sync(() -> {});
+      }
     }
     advance();
-    if (append.probe()) {
+    if (append.probe() || (append.prompt() && acknowledged < answered)) {
       acknowledge();
     }
   }
@@ -125,12 +125,14 @@ final class StreamReceiver {
       events += batch.count();
     }
     logs.store()
-        .syncWithin(
-            block.hurried ? 0 : LAZY_SYNC_MICROS,
+        .afterNextSync(
             () -> {
               block.synced = true;
               advance();
             });
+    if (block.hurried) {
+      logs.store().sync(() -> {});
+    }
     return Scheduler.costOf(events);
   }
 
@@ -167,7 +169,9 @@ final class StreamReceiver {
     }
     answered = block.append.through();
     unanswered--;
-    acknowledge();
+    if (block.hurried) {
+      acknowledge();
+    }
     return Scheduler.costOf(events);
   }
 
@@ -181,14 +185,27 @@ final class StreamReceiver {
   }
 
   private void acknowledge() {
+    acknowledged = answered;
     channels.send(
         peer,
         Priority.LIVE,
         new PeerMessage.Ack(streamId, answered, !isBusy(), declined, conflicts));
   }
 
-  /** Has this replica find its own second copy for the blocks whose sender has fallen silent. */
+  /**
+   * Syncs and acknowledges the blocks that nobody waits for. If the sender has fallen silent, this
+   * replica must find its own second copy for those that are left.
+   */
   void tick() {
+    if (acknowledged < answered || (!unsynced.isEmpty() && !unsynced.getLast().synced)) {
+      logs.store()
+          .sync(
+              () -> {
+                if (acknowledged < answered && !closed) {
+                  acknowledge();
+                }
+              });
+    }
     if (stripe.nowMs() - heardMs > (priority == Priority.LIVE ? 3 : 20) * PROBE_MS) {
       unsynced.stream().filter(b -> b.append.through() > senderSynced).forEach(this::orphan);
     }

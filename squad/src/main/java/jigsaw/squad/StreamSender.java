@@ -31,6 +31,7 @@ final class StreamSender {
   private final StreamBuffer buffer;
   private final ByteWriter block = new ByteWriter();
   private long sent;
+  private long probedMs = Long.MIN_VALUE / 2;
 
   /** The entries before this position are to be sent now. */
   private long due;
@@ -96,9 +97,11 @@ final class StreamSender {
   /**
    * Asks a peer that owes an answer where it stands, which reveals any loss in either direction.
    */
-  void probe(long synced) {
+  void probe(long synced, long nowMs) {
     sent = Math.max(sent, answered);
-    if (paused || answered < sent) {
+    if ((paused || answered < sent)
+        && nowMs - Math.max(progressMs, probedMs) >= StreamReceiver.PROBE_MS) {
+      probedMs = nowMs;
       block.clear();
       append(sent, synced, true);
     }

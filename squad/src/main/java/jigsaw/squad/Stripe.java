@@ -186,11 +186,11 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
+    replication.tick();
     channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0);
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
-      replication.tick();
       reconfirmer.tick();
     }
     sessions.tick();

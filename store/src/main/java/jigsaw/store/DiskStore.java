@@ -159,12 +159,13 @@ public final class DiskStore implements EvidenceStore {
 
   @Override
   public void sync(Runnable synced) {
-    commits.await(0, synced);
+    commits.await(synced);
+    commits.startSoon();
   }
 
   @Override
-  public void syncWithin(long delayMicros, Runnable synced) {
-    commits.await(delayMicros, synced);
+  public void afterNextSync(Runnable synced) {
+    commits.await(synced);
   }
 
   @Override

@@ -47,8 +47,8 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
    */
   void sync(Runnable synced);
 
-  /** As {@link #sync}, but waits up to the delay for a commit that someone else starts. */
-  void syncWithin(long delayMicros, Runnable synced);
+  /** As {@link #sync}, but waits for a commit that someone else starts. */
+  void afterNextSync(Runnable synced);
 
   /** Whether everything appended for this agent is synced. */
   boolean isSynced(int agent);

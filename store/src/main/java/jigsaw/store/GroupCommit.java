@@ -17,8 +17,6 @@ final class GroupCommit {
   private boolean wanted;
   private boolean stepQueued;
   private boolean closed;
-  private Loop.@Nullable Timer lazyStart;
-  private long lazyStartNanos;
 
   /** What is committed. Called on the loop. */
   interface Source {
@@ -50,20 +48,11 @@ final class GroupCommit {
     return waiters.isEmpty() ? 0 : (loop.monotonicNanos() - waiters.getFirst().sinceNanos) / 1000;
   }
 
-  void await(long delayMicros, Runnable callback) {
-    long nowNanos = loop.monotonicNanos();
-    waiters.add(new Waiter(dirty ? started + 1 : started, nowNanos, callback));
+  /** Calls back once all changes so far are synced. It starts no commit. */
+  void await(Runnable callback) {
+    waiters.add(new Waiter(dirty ? started + 1 : started, loop.monotonicNanos(), callback));
     if (!dirty) {
       resume();
-    } else if (delayMicros <= 0) {
-      startSoon();
-    } else if (!wanted) {
-      long dueNanos = nowNanos + delayMicros * 1000;
-      if (lazyStart == null || dueNanos - lazyStartNanos < 0) {
-        cancelLazyStart();
-        lazyStart = loop.schedule(delayMicros, this::startSoon);
-        lazyStartNanos = dueNanos;
-      }
     }
   }
 
@@ -85,7 +74,6 @@ final class GroupCommit {
 
   void close() {
     closed = true;
-    cancelLazyStart();
   }
 
   private void step() {
@@ -109,7 +97,6 @@ final class GroupCommit {
     started++;
     dirty = false;
     wanted = false;
-    cancelLazyStart();
     worker.execute(
         () -> {
           // A failure is not caught: the file is in doubt, and a task that throws stops the node.
@@ -122,12 +109,5 @@ final class GroupCommit {
     synced = started;
     source.committed();
     step();
-  }
-
-  private void cancelLazyStart() {
-    if (lazyStart != null) {
-      lazyStart.cancel();
-      lazyStart = null;
-    }
   }
 }

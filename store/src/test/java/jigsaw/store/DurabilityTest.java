@@ -16,7 +16,7 @@ class DurabilityTest {
     List<String> told = new ArrayList<>();
     rig.machine.disk().holdSyncs(1_000);
     rig.store().append(Logs.batch(0, 6, 10));
-    rig.store().syncWithin(60_000_000, () -> told.add("lazy"));
+    rig.store().afterNextSync(() -> told.add("lazy"));
     rig.store().sync(() -> told.add("urgent"));
     rig.world.runFor(500);
     rig.store().sync(() -> told.add("nothing new"));
@@ -35,16 +35,16 @@ class DurabilityTest {
   }
 
   @Test
-  void aLazySyncStartsAtTheEarliestDeadline() {
+  void waitingForTheNextSyncStartsNone() {
     StoreRig rig = new StoreRig(1, 1 << 20);
     rig.store().append(Logs.batch(0, 1, 5));
-    rig.store().syncWithin(900_000, () -> {});
-    rig.store().syncWithin(100_000, () -> {});
+    boolean[] told = {false};
+    rig.store().afterNextSync(() -> told[0] = true);
 
-    rig.world.runFor(90);
-    assertThat(rig.store().isSynced(0)).isFalse();
-    rig.world.runFor(200);
-    assertThat(rig.store().isSynced(0)).isTrue();
+    rig.world.runFor(1000);
+    assertThat(rig.store().isSynced(0) || told[0]).isFalse();
+    rig.sync();
+    assertThat(rig.store().isSynced(0) && told[0]).isTrue();
   }
 
   @Test

@@ -29,7 +29,8 @@ final class Intake implements StreamEntry.Outcome {
   /** What is under way is served in order, so more would only be a queue that nothing can pass. */
   private static final long LIVE_UNDER_WAY_BYTES = 2 << 20;
 
-  private static final long REPLAY_UNDER_WAY_BYTES = 1 << 20;
+  /** More would make the commits that urgent batches share longer. */
+  private static final long REPLAY_UNDER_WAY_BYTES = 256 << 10;
 
   /** Urgent frames have this much room beyond that. */
   private static final long URGENT_ROOM_BYTES = 256 << 10;

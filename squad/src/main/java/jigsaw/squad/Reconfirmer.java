@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reconfirmer implements StreamEntry.Outcome {
   /** About as much as agents' replay has under way, so that the two share the peers evenly. */
-  private static final int MOST_UNFINISHED_BYTES = 512 << 10;
+  private static final int MOST_UNFINISHED_BYTES = 256 << 10;
 
   /** A read costs at least as much as this many events. */
   private static final int LEAST_EVENTS = 64;

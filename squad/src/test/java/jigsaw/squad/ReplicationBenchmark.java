@@ -57,7 +57,8 @@ final class ReplicationBenchmark {
   private int nextAgent;
 
   public static void main(String[] args) throws IOException {
-    ReplicationBenchmark run = new ReplicationBenchmark(Path.of(args[0]), Integer.parseInt(args[1]));
+    ReplicationBenchmark run =
+        new ReplicationBenchmark(Path.of(args[0]), Integer.parseInt(args[1]));
     run.replay("warm-up", 500);
     run.live("warm-up", 8);
     run.live("standard load", 10);
@@ -90,7 +91,8 @@ final class ReplicationBenchmark {
           new TlsPeers(host, () -> identity, tiers.size(), nodes, TlsPeers::directAddress);
       peers.open(new InetSocketAddress(node.host(), node.peerPort()));
       tiers.add(
-          new SquadTier(host, peers, to -> to.accept(1), rulebook, placement, StoreSettings.DEFAULT));
+          new SquadTier(
+              host, peers, to -> to.accept(1), rulebook, placement, StoreSettings.DEFAULT));
       tiers.getLast().confirm();
     }
     await(() -> tiers.stream().allMatch(ReplicationBenchmark::isReconciled));
@@ -105,8 +107,7 @@ final class ReplicationBenchmark {
   }
 
   private static boolean isReconciled(SquadTier tier) {
-    return tier.ready()
-        && tier.status().join().squads().stream().allMatch(SquadStatus::reconciled);
+    return tier.ready() && tier.status().join().squads().stream().allMatch(SquadStatus::reconciled);
   }
 
   private static Mission mission(long startMs) {

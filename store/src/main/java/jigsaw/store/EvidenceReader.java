@@ -6,9 +6,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventRun;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
@@ -148,13 +147,8 @@ final class EvidenceReader {
   }
 
   static EventBatch decode(int agent, Block block, ByteReader in, long fromSeq, long throughSeq) {
-    List<Event> events = new ArrayList<>((int) (throughSeq - fromSeq + 1));
-    Event event = EventCodec.skip(fromSeq - block.first(), in);
-    for (long seq = fromSeq; seq <= throughSeq; seq++) {
-      event = EventCodec.read(seq, event, in);
-      events.add(event);
-    }
-    return new EventBatch(agent, events);
+    int count = (int) (throughSeq - fromSeq + 1);
+    return EventRun.cut(agent, fromSeq, count, fromSeq - block.first(), in);
   }
 
   private @Nullable ByteReader payload(int agent, Block block) {

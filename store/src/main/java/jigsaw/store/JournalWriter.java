@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalWriter {
   private static final int MAX_GROWTH_BYTES = 1 << 20;
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(MAX_GROWTH_BYTES);
 
   private final Disk disk;
   private final RandomGenerator random;
@@ -36,9 +37,11 @@ final class JournalWriter {
     }
     ByteBuffer bytes = frame.seal(journal.name.detail());
     long end = journal.end + bytes.remaining();
+    // Frames this large would fill the zeroed space at once, and have all be written twice.
+    boolean small = bytes.remaining() < MAX_GROWTH_BYTES / 16;
     journal.file.write(journal.end, bytes);
-    if (end > journal.allocated) {
-      journal.file.write(end, ByteBuffer.allocate(growthBytes));
+    if (end > journal.allocated && small) {
+      journal.file.write(end, ZEROS.slice(0, growthBytes));
       journal.allocated = end + growthBytes;
     }
     journal.file.sync();

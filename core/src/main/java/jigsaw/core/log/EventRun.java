@@ -74,6 +74,16 @@ public final class EventRun {
     return taken;
   }
 
+  /** Cuts a batch from the sound rows that the reader has next, after passing over some. */
+  public static EventBatch cut(int agent, long firstSeq, int count, long passed, ByteReader rows) {
+    Event first = EventCodec.read(firstSeq, EventCodec.skip(passed, rows), rows);
+    int start = rows.position();
+    EventCodec.skip(count - 1, first, rows);
+    ByteWriter out = new ByteWriter(64 + rows.position() - start);
+    EventCodec.write(first, EventCodec.ORIGIN, out);
+    return EventBatch.ofEncoded(agent, firstSeq, count, out.raw(rows.readSince(start)).toBytes());
+  }
+
   public ByteWriter rows() {
     return rows;
   }

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -63,9 +64,12 @@ final class AgentFold {
   private final long countsFromMs;
   private final long leavesMs;
   private final boolean lost;
-  private final Deque<Lookback> lookbacks = new ArrayDeque<>(0);
+  private final List<Lookback> lookbacks = new ArrayList<>(0);
   private Missing.@Nullable Cause fault;
   private boolean unreported;
+
+  @SuppressWarnings("UnusedVariable") // The compiler would drop reads that lead to nothing.
+  private long prefetched;
 
   /**
    * Landmarks were checked with their neighbours when they arrived, so they raise no breach now.
@@ -105,6 +109,7 @@ final class AgentFold {
 
   /** Folds the events that are not folded yet, from what {@link EventBatch#write} gives. */
   void fold(byte[] bytes, int offset, int length) {
+    prefetch();
     long strayedBefore = straying.lastSeq();
     long firstSeq = new ByteReader(bytes, offset, length).varint();
     // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
@@ -126,6 +131,15 @@ final class AgentFold {
     if (straying.lastSeq() > strayedBefore) {
       reportCoverage();
     }
+  }
+
+  /** Thousands of agents take turns, so this one's state has left the cache since its last. */
+  private void prefetch() {
+    long sum = log.prefetch() + sealer.prefetch() + limits.prefetch() + whereabouts.prefetch();
+    for (Track track : tracks) {
+      sum += track.prefetch();
+    }
+    prefetched = sum + waitingMarkers.size() + late.prefetch() + lookbacks.size() + path.agent() + straying.lastSeq();
   }
 
   /** An event that is early, or that a Clear may have ruled out, is a run by itself. */
@@ -165,6 +179,7 @@ final class AgentFold {
   }
 
   void fold(Marker marker) {
+    prefetch();
     if (windows.contains(marker.window())) {
       return;
     }
@@ -192,6 +207,7 @@ final class AgentFold {
   /** Whether {@link #catchUp} or {@link #foldPast} has anything to do, or to try again. */
   boolean isBehind() {
     return log.numbers().contains(sealer.nextSeq())
+        || sealer.unhashed() > 0
         || hasMarkerToSeal()
         || owesThePast()
         || owesTotals();
@@ -203,8 +219,9 @@ final class AgentFold {
     long from = sealer.nextSeq();
     long whole = log.numbers().nextAbsent(from) - 1;
     long through = Math.min(whole, from + Math.min(maxEvents, MOST_EVENTS_PER_READ) - 1);
-    EventBatch batch =
-        through >= from && sealer.rehash(source) ? source.read(agent, from, through) : null;
+    int unhashed = sealer.unhashed();
+    boolean hashed = sealer.rehash(source);
+    EventBatch batch = through >= from && hashed ? source.read(agent, from, through) : null;
     if (batch != null) {
       DecodedRun run = RUNS.get();
       for (run.open(batch); run.hasMore(); ) {
@@ -217,7 +234,7 @@ final class AgentFold {
     if (straying.lastSeq() > strayedBefore) {
       reportCoverage();
     }
-    return recounted + (batch == null ? 0 : batch.events().size());
+    return recounted + (hashed ? unhashed : 0) + (batch == null ? 0 : batch.events().size());
   }
 
   /**
@@ -258,14 +275,14 @@ final class AgentFold {
 
   /** Reads back some events for the places that changes have added, and returns how many. */
   int foldPast(int maxEvents) {
-    Lookback oldest = lookbacks.peek();
-    if (oldest == null) {
+    if (lookbacks.isEmpty()) {
       return 0;
     }
+    Lookback oldest = lookbacks.getFirst();
     int read =
         oldest.advance(Math.min(maxEvents, MOST_EVENTS_PER_READ), source, folders, whereabouts);
     if (oldest.isDone()) {
-      lookbacks.remove();
+      lookbacks.removeFirst();
       reportCoverage();
     }
     return read;
@@ -323,7 +340,7 @@ final class AgentFold {
     EventView after = log.edge(lastSeq + 1);
     late.noteFolded(run);
     unreported = true;
-    if (run.first().seq() == sealer.nextSeq() && sealer.rehash(source)) {
+    if (run.first().seq() == sealer.nextSeq() && sealer.isReadyFor(run, source)) {
       acceptInOrder(run);
     } else if (counts(run.first())) {
       for (int i = 0; i < run.size(); i++) {
@@ -371,9 +388,7 @@ final class AgentFold {
     EventView first = run.first();
     sealer.accept(run);
     if (counts(first)) {
-      for (int i = 0; i < run.size(); i++) {
-        limits.accept(run.get(i));
-      }
+      limits.accept(run);
       // No marker of a retired agent proves its stays, so its next event can prove a long one.
       Event stayedAt = first.timeMs() >= leavesMs ? whereabouts.lastCountedFix() : null;
       if (stayedAt != null) {
@@ -470,8 +485,8 @@ final class AgentFold {
       out.choice(fault);
     }
     limits.write(out);
-    whereabouts.write(out);
-    sealer.write(out);
+    whereabouts.write(log.tail(), out);
+    sealer.write(log.tail(), out);
     out.list(lookbacks, Lookback::write);
     late.write(out);
   }
@@ -483,9 +498,9 @@ final class AgentFold {
         .forEach(marker -> waitingMarkers.put(marker.window(), marker));
     straying.restore(in, version);
     fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
-    limits.restore(in);
-    whereabouts.restore(in);
-    sealer.restore(in);
+    limits.restore(in, version);
+    whereabouts.restore(log.tail(), in);
+    sealer.restore(log.tail(), in);
     lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from)));
     if (version > 2) {
       late.restore(in);

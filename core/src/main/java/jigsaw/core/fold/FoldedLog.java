@@ -27,6 +27,10 @@ final class FoldedLog {
     return numbers;
   }
 
+  long prefetch() {
+    return numbers.max() + tail.prefetch();
+  }
+
   @Nullable EventView tail() {
     return tail.isEmpty() ? null : tail;
   }
@@ -81,12 +85,12 @@ final class FoldedLog {
 
   void write(ByteWriter out) {
     numbers.write(out);
-    StoredEvents.writeOptional(tail(), out.list(edges.values(), StoredEvents::write));
+    StoredEvents.write(tail, null, out.list(edges.values(), StoredEvents::write));
   }
 
   void restore(ByteReader in) {
     numbers.addAll(RangeSet.read(in));
     in.list(StoredEvents::read).forEach(edge -> edges.put(edge.seq(), edge));
-    StoredEvents.readOptional(in, tail);
+    StoredEvents.read(tail, null, in);
   }
 }

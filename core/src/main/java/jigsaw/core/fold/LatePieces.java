@@ -57,6 +57,10 @@ final class LatePieces {
     return !uncountedSeconds.isEmpty() || !suspects.isEmpty();
   }
 
+  long prefetch() {
+    return uncountedSeconds.rangeCount() + suspects.size();
+  }
+
   /** Takes events that the tracks are given. */
   void noteFolded(DecodedRun run) {
     for (Track track : tracks) {

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -66,6 +67,39 @@ final class LimitsCheck {
     this.leavesMs = career.service().leavesMs();
     this.listener = listener;
     this.speed = new SpeedCheck(career, mission.positionErrorM());
+  }
+
+  long prefetch() {
+    return latestMs + emitted + latest.area() + latest.kinds().size() + speed.prefetch();
+  }
+
+  /** Checks the next events of the log. */
+  void accept(DecodedRun run) {
+    boolean routine =
+        run.size() > 1
+            && run.first().timeMs() >= Math.max(latestMs, Math.max(offUntilMs, amendedMs))
+            && run.last().timeMs() < leavesMs
+            && latest.area() == AgentSpec.NO_AREA;
+    // With times in order and fixes that surely pass, only the actions are left to check.
+    int passed = routine ? speed.passOver(run) : 0;
+    if (passed > 0) {
+      latestMs = run.get(passed - 1).timeMs();
+      latestSeq = run.get(passed - 1).seq();
+      for (int i = 0; i < run.actionCount() && run.action(i).seq() <= latestSeq; i++) {
+        checkAction(run.action(i));
+      }
+    }
+    for (int i = passed; i < run.size(); i++) {
+      accept(run.get(i));
+    }
+  }
+
+  private void checkAction(EventView action) {
+    if (action.type() == EventType.EMIT) {
+      countEmission(action, latest);
+    } else {
+      checkCollect(action, latest);
+    }
   }
 
   /** Checks the next event of the log. */
@@ -208,8 +242,8 @@ final class LimitsCheck {
     out.varint(emitWindow).varint(emitFirstSeq).varint(emitted);
   }
 
-  void restore(ByteReader in) {
-    speed.restore(in);
+  void restore(ByteReader in, int version) {
+    speed.restore(in, version);
     latestMs = in.varint();
     latestSeq = in.varint();
     offUntilMs = in.varint();

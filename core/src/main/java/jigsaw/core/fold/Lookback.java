@@ -163,14 +163,14 @@ final class Lookback {
 
   void write(ByteWriter out) {
     owed.write(out.varint(afterEdition).varint(throughEdition));
-    whereabouts.write(out.varint(wholeThroughSeq).varint(firstSeq));
+    whereabouts.write(null, out.varint(wholeThroughSeq).varint(firstSeq));
   }
 
   static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in) {
     Lookback read =
         new Lookback(rulebook, agent, in.index(), in.index(), RangeSet.read(in), in.varint(), sink);
     read.firstSeq = in.varint();
-    read.whereabouts.restore(in);
+    read.whereabouts.restore(null, in);
     return read;
   }
 }

@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import org.jspecify.annotations.Nullable;
+import jigsaw.core.log.EventView;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -55,6 +57,10 @@ final class Sealer {
     return latest.seq() + 1;
   }
 
+  long prefetch() {
+    return markedEndMs + latest.prefetch() + chain.prefetch();
+  }
+
   long markedEndMs() {
     return markedEndMs;
   }
@@ -65,27 +71,45 @@ final class Sealer {
 
   /**
    * A half-finished SHA-256 cannot be saved, so after a restore the open window's events are hashed
-   * again. Nothing else may be called until this returns true.
+   * again. No marker may be matched until this returns true.
    */
   boolean rehash(EventSource source) {
-    while (hashedSeq + 1 < nextSeq()) {
+    while (unhashed() > 0) {
       EventBatch batch = source.read(agent, hashedSeq + 1, nextSeq() - 1);
       if (batch == null) {
         return false;
       }
-      batch.events().forEach(chain::add);
+      DecodedRun run = new DecodedRun();
+      for (run.open(batch); run.hasMore(); chain.add(run)) {
+        run.read(Long.MAX_VALUE, mission.endOf(mission.windowOf(run.nextTimeMs())), Long.MAX_VALUE);
+      }
       hashedSeq = batch.lastSeq();
     }
     return true;
   }
 
+  /** How many events {@link #rehash} has to read. */
+  int unhashed() {
+    return (int) Math.min(latest.seq() - hashedSeq, Integer.MAX_VALUE / 2);
+  }
+
+  /** Whether it can {@link #accept} the run. Within one window, the hashing can wait. */
+  boolean isReadyFor(DecodedRun run, EventSource source) {
+    return unhashed() <= 0
+        || mission.windowOf(run.first().timeMs()) == mission.windowOf(latest.timeMs())
+        || rehash(source);
+  }
+
   /** Takes the next events, before {@link Whereabouts} does. */
   void accept(DecodedRun run) {
-    if (!chain.continues(run.first())) {
-      closeSegment();
+    if (unhashed() <= 0) {
+      if (!chain.continues(run.first())) {
+        closeSegment();
+      }
+      chain.add(run);
+      hashedSeq = run.last().seq();
     }
-    chain.add(run);
-    hashedSeq = latest.set(run.last()).seq();
+    latest.set(run.last());
   }
 
   /** Takes a marker for an unsealed window, all of whose events have been accepted. */
@@ -146,20 +170,19 @@ final class Sealer {
     }
   }
 
-  void write(ByteWriter out) {
-    StoredEvents.writeOptional(
-        latest.isEmpty() ? null : latest,
+  void write(@Nullable EventView tail, ByteWriter out) {
+    StoredEvents.write(latest, tail,
         out.varint(markedEndMs).list(boundaries, Boundary::write));
   }
 
-  void restore(ByteReader in) {
+  void restore(@Nullable EventView tail, ByteReader in) {
     markedEndMs = in.varint();
     boundaries.clear();
     boundaries.addAll(in.list(Boundary::read));
     if (boundaries.isEmpty()) {
       throw new MalformedException("agent " + agent + " has no sealed boundary");
     }
-    StoredEvents.readOptional(in, latest);
+    StoredEvents.read(latest, tail, in);
     chain = new DigestChain(mission.windowMs(), boundaries.getLast().digest());
     hashedSeq = boundaries.getLast().seq();
   }

@@ -1,5 +1,7 @@
 package jigsaw.core.fold;
 
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.EventCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,8 +26,17 @@ import jigsaw.core.spec.Fix;
 final class SpeedCheck {
   static final long NONE_TOO_FAR = -1;
 
-  /** Only an agent whose noise outruns its top speed needs more. */
-  private static final int MOST_FIXES = 128;
+  /**
+   * Only an agent whose noise outruns its top speed needs more. They are thinned out in a
+   * checkpoint, and where comparing with them all would cost much for each new fix.
+   */
+  private static final int MANY_FIXES = 128;
+
+  private static final int MOST_FIXES = 1024;
+  private static final int MOST_KEPT_FOR_EACH_NEW = 4;
+
+  /** Within this many units of the pivot, one scale serves for distances from it. */
+  private static final double FLAT = Geo.DEGREE / 100;
 
   private static final int BEARINGS = 32;
   private static final double[] NORTHWARD = overBearings(StrictMath::cos);
@@ -48,12 +59,18 @@ final class SpeedCheck {
   private final double errorM;
 
   /** Numbers and not events, so that the collector need not trace them. */
-  private long[] fixes = new long[16 * FIELDS];
+  private long[] fixes = new long[32 * FIELDS];
 
   private int end;
   private int pivotLatE7;
   private int pivotLonE7;
   private long pivotMs;
+  private int endAtPivot;
+
+  /** At least the metres in a unit of latitude, and of longitude, near the pivot. */
+  private double northM;
+
+  private double eastM;
 
   /** The most by which a kept fix is further from the pivot than top speed carries the agent. */
   private double pivotExcessM = Double.POSITIVE_INFINITY;
@@ -67,6 +84,11 @@ final class SpeedCheck {
     if (start != null) {
       add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
     }
+  }
+
+  long prefetch() {
+    int last = fixes.length - 1;
+    return pivotMs + fixes[Math.min(end, last)] + fixes[Math.min(end + 8, last)] + fixes[Math.min(end + 16, last)];
   }
 
   List<Event> fixes() {
@@ -87,18 +109,58 @@ final class SpeedCheck {
    * {@link #NONE_TOO_FAR}. With {@code keep}, it joins them.
    */
   long check(EventView fix, boolean keep) {
-    double distanceM = Geo.distanceM(pivotLatE7, pivotLonE7, fix.latE7(), fix.lonE7());
+    if (fix.timeMs() >= amendedMs && passes(fix, keep)) {
+      return NONE_TOO_FAR;
+    }
+    return keep ? pivotOn(fix) : latestTooFarFrom(fix);
+  }
+
+  /**
+   * Keeps fixes from the run's start for as long as none is too far, and says how many. They must
+   * be under the latest top speed.
+   */
+  int passOver(DecodedRun run) {
+    int passed = 0;
+    while (passed < run.size()) {
+      if (!passes(run.get(passed), true)) {
+        // The last fix that passed is a nearer pivot, and the check by all is left to the caller.
+        if (end == endAtPivot) {
+          break;
+        }
+        pivotOnLast();
+      } else {
+        passed++;
+      }
+    }
+    return passed;
+  }
+
+  /** Whether the pivot's bound is enough to pass it. */
+  private boolean passes(EventView fix, boolean keep) {
+    double distanceM = fromPivotM(fix.latE7(), fix.lonE7());
     double legalM = speedMpms * (double) (fix.timeMs() - pivotMs);
-    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM
-        || fix.timeMs() < amendedMs
-        || (keep && end == fixes.length)) {
-      return keep ? pivotOn(fix) : latestTooFarFrom(fix);
+    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM || (keep && end == fixes.length)) {
+      return false;
     }
     if (keep) {
       pivotExcessM = Math.max(pivotExcessM, distanceM + legalM);
       add(fix);
     }
-    return NONE_TOO_FAR;
+    return true;
+  }
+
+  private void pivotOnLast() {
+    end -= FIELDS;
+    pivotOn(fixAt(end));
+  }
+
+  /** At least the distance, and at most a little more. */
+  private double fromPivotM(int latE7, int lonE7) {
+    double north = (double) latE7 - pivotLatE7;
+    double east = (double) lonE7 - pivotLonE7;
+    return Math.abs(north) + Math.abs(east) < FLAT
+        ? Math.sqrt(north * north * northM * northM + east * east * eastM * eastM)
+        : Geo.distanceM(pivotLatE7, pivotLonE7, latE7, lonE7);
   }
 
   private long latestTooFarFrom(EventView fix) {
@@ -113,32 +175,38 @@ final class SpeedCheck {
   private long pivotOn(EventView fix) {
     long tooFar = NONE_TOO_FAR;
     double mostM = fix.timeMs() < amendedMs ? Double.POSITIVE_INFINITY : 0;
+    pivotLatE7 = fix.latE7();
+    pivotLonE7 = fix.lonE7();
+    pivotMs = fix.timeMs();
+    northM = Geo.northM(Math.abs((double) pivotLatE7) + FLAT);
+    eastM = Geo.eastM(Math.max(0, Math.abs((double) pivotLatE7) - FLAT));
+    int added = end - endAtPivot;
     int kept = 0;
     for (int at = 0; at < end; at += FIELDS) {
-      double excessM = excessM(at, fix);
-      if (excessM > errorM) {
+      double excessM = fromPivotM(latE7(at), lonE7(at)) - legalM(at, fix);
+      if (excessM > errorM && excessM(at, fix) > errorM) {
         tooFar = fixes[at + SEQ];
       }
-      if (excessM > 0) {
-        long timeMs = fixes[at + TIME];
-        // The bound assumes one top speed, and time that runs forwards.
-        boolean bounded = timeMs >= amendedMs && timeMs <= fix.timeMs();
-        mostM = Math.max(mostM, bounded ? excessM : Double.POSITIVE_INFINITY);
-        kept = move(at, kept);
+      long timeMs = fixes[at + TIME];
+      // The bound assumes one top speed, and time that runs forwards.
+      if ((timeMs < amendedMs || timeMs > pivotMs) && excessM > 0) {
+        mostM = Double.POSITIVE_INFINITY;
       }
+      mostM = Math.max(mostM, excessM);
+      // Noise decides which are kept, so a branch would often be mispredicted.
+      move(at, kept);
+      kept += FIELDS & (int) (Double.doubleToRawLongBits(0 - excessM) >> 63);
     }
     end = kept;
-    if (end > MOST_FIXES * FIELDS) {
+    if (end > Math.clamp(MOST_KEPT_FOR_EACH_NEW * (long) added, MANY_FIXES * FIELDS, MOST_FIXES * FIELDS)) {
       keepOutermost(fix);
     }
     if (2 * end > fixes.length) {
       fixes = Arrays.copyOf(fixes, 2 * fixes.length);
     }
-    pivotLatE7 = fix.latE7();
-    pivotLonE7 = fix.lonE7();
-    pivotMs = fix.timeMs();
     pivotExcessM = mostM;
     add(fix);
+    endAtPivot = end;
     return tooFar;
   }
 
@@ -155,6 +223,34 @@ final class SpeedCheck {
     return topMpms * (double) Math.abs(fix.timeMs() - fromMs);
   }
 
+  /** Drops each fix from which some later one was reached with no use of the position error. */
+  private void dropImplied() {
+    int kept = end;
+    for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
+      int later = kept;
+      while (later < end && !implies(later, at)) {
+        later += FIELDS;
+      }
+      if (later == end) {
+        kept -= FIELDS;
+        move(at, kept);
+      }
+    }
+    System.arraycopy(fixes, kept, fixes, 0, end - kept);
+    end -= kept;
+    endAtPivot = end;
+  }
+
+  private boolean implies(int later, int at) {
+    double north = (double) latE7(later) - latE7(at);
+    double east = (double) lonE7(later) - lonE7(at);
+    double legalM = speedMpms * (double) (fixes[later + TIME] - fixes[at + TIME]);
+    return north * north * northM * northM + east * east * eastM * eastM <= legalM * legalM
+        && legalM >= 0
+        && fixes[at + TIME] >= amendedMs
+        && Math.abs((double) latE7(at) - pivotLatE7) + Math.abs(north) < FLAT;
+  }
+
   /**
    * Keeps the fix that constrains most now, and for each bearing the one that would if the agent
    * went that way. What is missed is then over its limit by under 0.5% of the distance, and reach
@@ -168,11 +264,11 @@ final class SpeedCheck {
     double eastScaleM = Geo.eastM(fix.latE7());
     // Newest first, since few older ones then take the lead and the branch is predicted.
     for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
-      double northM = northScaleM * ((double) latE7(at) - fix.latE7());
-      double eastM = eastScaleM * Geo.wrapped((double) lonE7(at) - fix.lonE7());
+      double toNorthM = northScaleM * ((double) latE7(at) - fix.latE7());
+      double toEastM = eastScaleM * Geo.wrapped((double) lonE7(at) - fix.lonE7());
       double legalM = legalM(at, fix);
       for (int bearing = 0; bearing < BEARINGS; bearing++) {
-        double aheadM = northM * NORTHWARD[bearing] + eastM * EASTWARD[bearing] - legalM;
+        double aheadM = toNorthM * NORTHWARD[bearing] + toEastM * EASTWARD[bearing] - legalM;
         if (aheadM > mostM[bearing]) {
           mostM[bearing] = aheadM;
           outermost[bearing] = at;
@@ -228,15 +324,35 @@ final class SpeedCheck {
   void write(ByteWriter out) {
     if (end > 0) {
       // Most kept fixes no longer constrain, and would treble a checkpoint.
-      end -= FIELDS;
-      pivotOn(fixAt(end));
+      endAtPivot = end;
+      pivotOnLast();
+      dropImplied();
     }
-    out.list(fixes(), StoredEvents::write);
+    out.varint(end / FIELDS);
+    for (int at = 0; at < end; at += FIELDS) {
+      int before = at - FIELDS;
+      out.signed(fixes[at + SEQ] - (at == 0 ? 0 : fixes[before + SEQ]))
+          .signed(fixes[at + TIME] - (at == 0 ? 0 : fixes[before + TIME]))
+          .signed(latE7(at) - (at == 0 ? 0L : latE7(before)))
+          .signed(lonE7(at) - (at == 0 ? 0L : lonE7(before)));
+    }
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     end = 0;
     pivotExcessM = Double.POSITIVE_INFINITY;
-    in.list(StoredEvents::read).forEach(this::add);
+    if (version < 3) {
+      in.list(StoredEvents::read).forEach(this::add);
+      return;
+    }
+    Event fix = EventCodec.ORIGIN;
+    for (int left = in.count(); left > 0; left--) {
+      long seq = fix.seq() + in.signed();
+      long timeMs = fix.timeMs() + in.signed();
+      fix =
+          Event.position(timeMs, (int) (fix.latE7() + in.signed()), (int) (fix.lonE7() + in.signed()))
+              .stamped(seq, timeMs);
+      add(fix);
+    }
   }
 }

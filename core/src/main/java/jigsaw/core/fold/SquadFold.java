@@ -1,5 +1,8 @@
 package jigsaw.core.fold;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import jigsaw.core.spec.Roster;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -43,7 +46,11 @@ public final class SquadFold {
   private final SquadEvents stored;
   private final FoldSink sink;
   private final List<Folder> folders;
-  private final List<AgentFold> agents;
+  private final Roster roster;
+  private final AgentFold[] agents;
+
+  /** By slot, a time through which the agent is marked. It spares a visit to most on most ticks. */
+  private final long[] markedMs;
 
   /** By slot, the agents that may have something to catch up on. */
   private final BitSet behind = new BitSet();
@@ -67,23 +74,25 @@ public final class SquadFold {
       Predicate<Marker> unrevoked) {
     this.trusted = new TrustedMarkers(rulebook.mission(), unrevoked);
     this.rulebook = rulebook;
+    this.roster = rulebook.roster();
     this.squad = squad;
     this.stored =
         new SquadEvents(
-            rulebook.mission(), rulebook.roster().members(squad), source, this::foldedEvents);
+            rulebook.mission(), roster.members(squad), source, this::foldedEvents);
     this.sink = sink;
     this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
     this.agents =
-        rulebook.roster().members(squad).stream()
+        roster.members(squad).stream()
             .map(agent -> new AgentFold(rulebook, agent, folders, stored, trusted.before(sink)))
-            .toList();
-    this.positions = new int[2 * agents.size()];
+            .toArray(AgentFold[]::new);
+    this.markedMs = new long[agents.length];
+    this.positions = new int[2 * agents.length];
   }
 
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
   public void fold(int agent, byte[] bytes, int offset, int length) {
     of(agent).fold(bytes, offset, length);
-    noteChange(rulebook.roster().slotOf(agent));
+    noteChange(roster.slotOf(agent));
   }
 
   public void fold(EventBatch batch) {
@@ -95,7 +104,9 @@ public final class SquadFold {
   public void fold(Marker marker) {
     trusted.check(marker);
     of(marker.agent()).fold(marker);
-    noteChange(rulebook.roster().slotOf(marker.agent()));
+    int slot = roster.slotOf(marker.agent());
+    markedMs[slot] = agents[slot].markedEndMs();
+    noteChange(slot);
   }
 
   /** Starts a log from its base. Nothing after the base may have been folded. */
@@ -103,7 +114,7 @@ public final class SquadFold {
     trusted.check(base.marker());
     of(base.agent()).skipTo(base);
     folders.forEach(folder -> folder.skippedThrough(base.throughMs()));
-    noteChange(rulebook.roster().slotOf(base.agent()));
+    noteChange(roster.slotOf(base.agent()));
   }
 
   /**
@@ -134,7 +145,7 @@ public final class SquadFold {
   private boolean readBack(int maxEvents, ToIntBiFunction<AgentFold, Integer> step) {
     int left = maxEvents;
     for (int slot = behind.nextSetBit(0); slot >= 0; slot = behind.nextSetBit(slot + 1)) {
-      AgentFold agent = agents.get(slot);
+      AgentFold agent = agents[slot];
       int read;
       do {
         read = step.applyAsInt(agent, left);
@@ -174,19 +185,23 @@ public final class SquadFold {
             Math.min(mission.windowOf(nowMs - MARKER_GRACE_MS), mission.lastWindow() + 1));
     long spareMs = Rulebook.SPARE_WINDOWS * mission.windowMs();
     long sealedMs = dueMs;
-    for (int member : rulebook.roster().members(squad)) {
-      AgentFold agent = of(member);
+    for (int slot = 0; slot < agents.length; slot++) {
+      if (markedMs[slot] >= dueMs) {
+        continue;
+      }
+      AgentFold agent = agents[slot];
+      markedMs[slot] = agent.markedEndMs();
       // An agent that has just come back on owes no marker for the time that it was off.
       if (agent.markedEndMs() < dueMs && agent.coverage().sealedThroughMs() < dueMs) {
-        of(member).reportIfChanged();
+        agent.reportIfChanged();
       }
-      Service service = mission.service(member);
+      Service service = mission.service(roster.members(squad).get(slot));
       if (!service.lost() && !service.isOverBy(agent.markedEndMs())) {
         sealedMs = Math.min(sealedMs, agent.markedEndMs());
       }
     }
     // An added zone's total that was dropped halfway would start again from nothing.
-    if (agents.stream().noneMatch(AgentFold::owesThePast)) {
+    if (behind.stream().noneMatch(slot -> agents[slot].owesThePast())) {
       for (Folder folder : folders) {
         folder.forgetBefore(sealedMs - spareMs);
       }
@@ -195,7 +210,7 @@ public final class SquadFold {
 
   /** Reports every agent's coverage, as a new stream needs. */
   public void reportAllCoverage() {
-    agents.forEach(AgentFold::reportCoverage);
+    Stream.of(agents).forEach(AgentFold::reportCoverage);
     reportOutline();
   }
 
@@ -204,7 +219,7 @@ public final class SquadFold {
         Outline.of(
             rulebook.mission(),
             squad,
-            agents.stream().map(AgentFold::coverage).map(trusted::limit).toList()));
+            Stream.of(agents).map(AgentFold::coverage).map(trusted::limit).toList()));
   }
 
   /** The live set, which the caller must not change. */
@@ -214,7 +229,7 @@ public final class SquadFold {
 
   /** How many events and markers it has folded or skipped. */
   public long size() {
-    return agents.stream().mapToLong(a -> a.log().numbers().size() + a.windows().size()).sum();
+    return Stream.of(agents).mapToLong(a -> a.log().numbers().size() + a.windows().size()).sum();
   }
 
   public Testimony testify(Inquiry inquiry) {
@@ -224,7 +239,7 @@ public final class SquadFold {
 
   /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */
   public long hotRules(int agent, HotPlaces hot) {
-    int slot = rulebook.roster().slotOf(agent);
+    int slot = roster.slotOf(agent);
     long mask = 0;
     for (long key : hot.keys()) {
       mask |= holds(shapeOf(key), slot) ? 1L << HotPlaces.ruleOf(key) : 0;
@@ -236,9 +251,9 @@ public final class SquadFold {
   public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
     for (long key : places.keys()) {
       Shape shape = shapeOf(key);
-      for (int slot = 0; slot < agents.size(); slot++) {
+      for (int slot = 0; slot < agents.length; slot++) {
         if (holds(shape, slot)) {
-          agent.accept(rulebook.roster().members(squad).get(slot));
+          agent.accept(roster.members(squad).get(slot));
         }
       }
     }
@@ -251,9 +266,9 @@ public final class SquadFold {
     out.u8(VERSION)
         .varint(rulebook.mission().edition())
         .varint(folders.size())
-        .varint(agents.size());
+        .varint(agents.length);
     folders.forEach(folder -> folder.write(out));
-    agents.forEach(agent -> agent.write(out));
+    Stream.of(agents).forEach(agent -> agent.write(out));
     trusted.write(out);
   }
 
@@ -266,7 +281,7 @@ public final class SquadFold {
     int version = in.versionUpTo(VERSION, "the squad's fold");
     int edition = in.index(rulebook.mission().edition() + 1);
     List<Folder> savedFolders = folders.subList(0, in.index(folders.size() + 1));
-    List<AgentFold> savedAgents = agents.subList(0, in.index(agents.size() + 1));
+    List<AgentFold> savedAgents = Arrays.asList(agents).subList(0, in.index(agents.length + 1));
     savedFolders.forEach(folder -> folder.restore(in, version));
     savedAgents.forEach(agent -> agent.restore(in, version));
     if (version >= 3) {
@@ -275,11 +290,11 @@ public final class SquadFold {
     if (edition < rulebook.mission().edition()) {
       savedAgents.forEach(agent -> agent.followFrom(edition));
     }
-    IntStream.range(0, agents.size()).forEach(this::noteChange);
+    IntStream.range(0, agents.length).forEach(this::noteChange);
   }
 
   private void noteChange(int slot) {
-    AgentFold agent = agents.get(slot);
+    AgentFold agent = agents[slot];
     if (agent.isBehind()) {
       behind.set(slot);
     }
@@ -303,6 +318,6 @@ public final class SquadFold {
   }
 
   private AgentFold of(int agent) {
-    return agents.get(rulebook.roster().slotOf(agent));
+    return agents[roster.slotOf(agent)];
   }
 }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Single events in checkpoints. */
 final class StoredEvents {
+  private static final int NONE = 0;
+  private static final int FOLLOWS = 1;
+  private static final int THE_TAIL = 2;
+
   private StoredEvents() {}
 
   static void write(EventView event, ByteWriter out) {
@@ -31,10 +35,21 @@ final class StoredEvents {
     return in.bool() ? read(in) : null;
   }
 
-  /** Leaves {@code into} as it is if there is none. */
-  static void readOptional(ByteReader in, MutableEvent into) {
-    if (in.bool()) {
-      into.set(read(in));
+  /** Writes what may be empty, and is most often the last of the log, which the reader has. */
+  static void write(MutableEvent event, @Nullable EventView tail, ByteWriter out) {
+    if (event.isEmpty()) {
+      out.u8(NONE);
+    } else if (tail != null && tail.seq() == event.seq()) {
+      out.u8(THE_TAIL);
+    } else {
+      write(event, out.u8(FOLLOWS));
+    }
+  }
+
+  static void read(MutableEvent into, @Nullable EventView tail, ByteReader in) {
+    int form = in.index((tail == null ? FOLLOWS : THE_TAIL) + 1);
+    if (form != NONE) {
+      into.set(form == THE_TAIL && tail != null ? tail : read(in));
     }
   }
 }

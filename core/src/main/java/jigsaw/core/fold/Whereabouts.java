@@ -47,6 +47,10 @@ final class Whereabouts {
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
   }
 
+  long prefetch() {
+    return countsFromMs + blindUntilMs + lastFix.prefetch();
+  }
+
   /** Where the agent's reach grows from. Its limits do not bind it to a fix that does not count. */
   @Nullable Fix anchor() {
     return lastFix.isEmpty() || lastFix.timeMs() < countsFromMs
@@ -212,8 +216,8 @@ final class Whereabouts {
     return limit;
   }
 
-  void write(ByteWriter out) {
-    StoredEvents.writeOptional(lastFix.isEmpty() ? null : lastFix, out);
+  void write(@Nullable EventView tail, ByteWriter out) {
+    StoredEvents.write(lastFix, tail, out);
     StoredEvents.writeOptional(unplacedSince, out);
     out.varint(blindUntilMs)
         .list(
@@ -221,8 +225,8 @@ final class Whereabouts {
             (spell, to) -> to.varint(spell.getKey()).varint(spell.getValue()));
   }
 
-  void restore(ByteReader in) {
-    StoredEvents.readOptional(in, lastFix);
+  void restore(@Nullable EventView tail, ByteReader in) {
+    StoredEvents.read(lastFix, tail, in);
     unplacedSince = StoredEvents.readOptional(in);
     blindUntilMs = in.varint();
     for (int left = in.count(); left > 0; left--) {

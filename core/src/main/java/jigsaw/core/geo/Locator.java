@@ -36,6 +36,11 @@ public final class Locator {
     this.places = places;
   }
 
+  /** As {@link jigsaw.core.rule.Track#prefetch}. */
+  public long prefetch() {
+    return south + toMs + (holding == null ? 0 : holding.length);
+  }
+
   /** As {@link Places#holding}. */
   public int[] holding(EventView event) {
     int[] known = event.hasFix() ? holdingAll(event, 0) : null;

@@ -59,7 +59,7 @@ public final class Places {
     for (int place = 0; place < shapes.length; place++) {
       alone[place] = new int[] {place};
       String name = specs.get(place).name();
-      byName.put(Unicode.composed(name), with(named(name), place));
+      byName.put(Unicode.composed(name).intern(), with(named(name), place));
       Box box = shapes[place].box();
       for (int row = row(box.south()); row <= row(box.north()); row++) {
         for (int column = column(box.west()); column <= column(box.east()); column++) {

@@ -19,12 +19,10 @@ public final class DecodedRun {
   private final ByteWriter encoded = new ByteWriter();
   private final ByteWriter rewritten = new ByteWriter();
   private MutableEvent[] events = {};
-  private int[] emits = {};
-  private int[] collects = {};
+  private int[] actions = {};
   private boolean more;
   private int size;
-  private int emitCount;
-  private int collectCount;
+  private int actionCount;
   private int south;
   private int north;
   private int west;
@@ -86,8 +84,7 @@ public final class DecodedRun {
   public void read(long throughSeq, long beforeMs, long mostStepMs) {
     EventReader next = reader;
     size = 0;
-    emitCount = 0;
-    collectCount = 0;
+    actionCount = 0;
     longestStepMs = 0;
     south = north = next.latE7();
     west = east = next.lonE7();
@@ -133,10 +130,8 @@ public final class DecodedRun {
   private void take(EventReader event) {
     events[size].set(event);
     // No branch could predict the types.
-    emits[emitCount] = size;
-    emitCount += event.count(EventType.EMIT);
-    collects[collectCount] = size;
-    collectCount += event.count(EventType.COLLECT);
+    actions[actionCount] = size;
+    actionCount += event.count(EventType.EMIT) + event.count(EventType.COLLECT);
     size++;
     south = Math.min(south, event.latE7());
     north = Math.max(north, event.latE7());
@@ -151,8 +146,7 @@ public final class DecodedRun {
       for (int i = had; i < events.length; i++) {
         events[i] = new MutableEvent();
       }
-      emits = new int[events.length];
-      collects = new int[events.length];
+      actions = new int[events.length];
     }
   }
 
@@ -178,21 +172,16 @@ public final class DecodedRun {
     return events[size - 1];
   }
 
-  public int emitCount() {
-    return emitCount;
+  /** How many of its events are emits or collects. */
+  public int actionCount() {
+    return actionCount;
   }
 
-  public MutableEvent emit(int index) {
-    return events[emits[index]];
+  public MutableEvent action(int index) {
+    return events[actions[index]];
   }
 
-  public int collectCount() {
-    return collectCount;
-  }
 
-  public MutableEvent collect(int index) {
-    return events[collects[index]];
-  }
 
   /** The most time between two of its events. */
   public long longestStepMs() {

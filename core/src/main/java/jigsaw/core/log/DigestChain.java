@@ -39,6 +39,13 @@ public final class DigestChain {
     return open && event.timeMs() >= segmentStartMs && event.timeMs() - segmentStartMs < windowMs;
   }
 
+  /** As {@link jigsaw.core.rule.Track#prefetch}. */
+  public long prefetch() {
+    byte[] bytes = unhashed.array();
+    int ahead = Math.min(unhashed.size() + 64, bytes.length - 1);
+    return previous.prefetch() + bytes[Math.max(0, ahead - 64)] + bytes[ahead];
+  }
+
   public void add(Event event) {
     openFor(event);
     EventCodec.write(event, previous, unhashed);

@@ -25,6 +25,11 @@ public final class MutableEvent implements EventView {
     return seq == 0;
   }
 
+  /** As {@link jigsaw.core.rule.Track#prefetch}. */
+  public long prefetch() {
+    return seq + type;
+  }
+
   public MutableEvent set(EventView event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
     if (hasTexts()) {

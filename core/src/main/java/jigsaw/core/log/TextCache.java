@@ -28,7 +28,8 @@ final class TextCache {
     int slot = (hash * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
     String text = TEXTS[slot];
     if (text == null || !isAscii(text, bytes, offset, length)) {
-      text = new String(bytes, offset, length, StandardCharsets.UTF_8);
+      // The mission's names are interned too, so that comparing with one reads neither.
+      text = new String(bytes, offset, length, StandardCharsets.UTF_8).intern();
       TEXTS[slot] = text;
     }
     return text;

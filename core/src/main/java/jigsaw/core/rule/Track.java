@@ -14,6 +14,14 @@ public interface Track {
   /** Folds new events; their neighbours in the log are given if they were folded earlier. */
   void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after);
 
+  /**
+   * Reads a little of all that the next run will need, and returns any number that depends on it.
+   * The processor then waits for that memory all at once, and not piece by piece.
+   */
+  default long prefetch() {
+    return 0;
+  }
+
   /** A marker proves that the agent had no event after this one and before the given time. */
   default void stayed(Event last, long untilMs) {}
 

@@ -59,7 +59,7 @@ final class FoldBenchmark implements EventSource, FoldSink {
             .toList();
     ahead = new HashMap<>();
     for (Frame frame : frames.frames()) {
-      if (frame.events() > 0 && !frame.backlog() && frame.sentMs() <= Frames.REPLAY_MS) {
+      if (frame.events() > 0 && frame.sentMs() <= Frames.REPLAY_MS) {
         ahead
             .computeIfAbsent(frame.agent(), _ -> new TreeMap<>())
             .put(new ByteReader(frame.bytes()).varint(), frame.bytes());
@@ -102,16 +102,22 @@ final class FoldBenchmark implements EventSource, FoldSink {
     ByteWriter state = new ByteWriter(1 << 24);
     long startNanos = THREADS.getCurrentThreadCpuTime();
     folds.forEach(fold -> fold.write(state));
+    long writeNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+    ByteReader saved = new ByteReader(state.toBytes());
+    for (int squad = 0; squad < folds.size(); squad++) {
+      new SquadFold(rulebook, squad, this, this).restore(saved);
+    }
     System.out.printf(
         Locale.ROOT,
-        "first %s | replay %s | live %s | %d facts, %d others | checkpoint %d kB, %.1f ms%n",
+        "first %s | replay %s | live %s | %d facts, %d others | checkpoint %d kB, %d ms out, %d in%n",
         start,
         replay,
         rest,
         facts,
         others,
         state.size() / 1000,
-        (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e6);
+        writeNanos / 1_000_000,
+ (THREADS.getCurrentThreadCpuTime() - startNanos - writeNanos) / 1_000_000);
   }
 
   private static boolean isEarly(Frame frame, boolean backlog) {

@@ -75,6 +75,7 @@ record Frames(Mission mission, List<Frames.Frame> frames) {
     private final List<Event> held = new ArrayList<>();
     private final List<Frame> sent = new ArrayList<>();
     private long seq;
+    private long lastSentMs;
     private long dueMs = Long.MAX_VALUE;
     private long window = -1;
 
@@ -142,7 +143,8 @@ record Frames(Mission mission, List<Frames.Frame> frames) {
     /** An agent that was only off before the start has no backlog. */
     private void add(long sentMs, int events, boolean past, ByteWriter out) {
       boolean backlog = past && seq > 1;
-      sent.add(new Frame(backlog ? REPLAY_MS : sentMs, agent, events, backlog, out.toBytes()));
+      lastSentMs = Math.max(lastSentMs, sentMs);
+      sent.add(new Frame(backlog ? REPLAY_MS : lastSentMs, agent, events, backlog, out.toBytes()));
     }
   }
 }

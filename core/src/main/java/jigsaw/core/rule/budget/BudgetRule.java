@@ -131,7 +131,7 @@ public final class BudgetRule extends Rule {
         : Places.NONE;
   }
 
-  private static boolean emits(EventView event) {
+  static boolean emits(EventView event) {
     return event.type() == EventType.EMIT && event.value() > 0;
   }
 }

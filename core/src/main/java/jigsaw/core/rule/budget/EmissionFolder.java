@@ -35,7 +35,6 @@ final class EmissionFolder implements Folder {
   private final FoldSink sink;
   private final Tallies tallies = new Tallies();
   private final Subtotals subtotals;
-  private final List<Tallies.Tally> raised = new ArrayList<>();
   private final @Nullable NearEmissions near;
   private long latestSecond;
 
@@ -60,37 +59,62 @@ final class EmissionFolder implements Folder {
     private final double marginM = near == null ? 0 : rule.mission().tolerance().outerFixM();
     private final Locator locator = new Locator(rule.places());
 
+    /** For the first zone that holds the agent, and for the others. */
+    private final Tallies.Cursor[] cursors = {tallies.new Cursor(), tallies.new Cursor()};
+
     EmissionTrack(int agent) {
       this.agent = agent;
     }
 
     @Override
+    public long prefetch() {
+      long sum = locator.prefetch() + wholeFromSecond + subtotals.prefetch();
+      for (Tallies.Cursor cursor : cursors) {
+        sum += cursor.prefetch();
+      }
+      return sum;
+    }
+
+    @Override
     public void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
-      if (run.emitCount() == 0 || !run.first().hasFix()) {
+      if (run.actionCount() == 0 || !run.first().hasFix()) {
         return;
       }
       int[] zones = locator.holdingAll(run.first(), run, marginM);
-      if (zones != null && zones.length == 0) {
-        return;
+      if (zones != null) {
+        for (int i = 0; i < zones.length; i++) {
+          countAll(run, zones[i], cursors[Math.min(i, cursors.length - 1)]);
+        }
+      } else {
+        for (int i = 0; i < run.actionCount(); i++) {
+          count(agent, run.action(i), _ -> true);
+        }
       }
-      for (int i = 0; i < run.emitCount(); i++) {
-        EventView emit = run.emit(i);
-        if (emit.value() > 0) {
-          for (int zone : zones != null ? zones : rule.zonesOf(emit)) {
-            count(agent, emit, zone);
+    }
+
+    /** Reports each second's total once. */
+    private void countAll(DecodedRun run, int zone, Tallies.Cursor cursor) {
+      Tallies.Tally raised = null;
+      for (int i = 0; i < run.actionCount(); i++) {
+        EventView emit = run.action(i);
+        if (BudgetRule.emits(emit)) {
+          Tallies.Tally tally = cursor.add(zone, agent, emit);
+          counted(agent, emit, tally);
+          if (tally != raised && raised != null) {
+            report(raised);
           }
-        }
-        if (zones == null) {
-          countNear(agent, emit, _ -> true);
+          raised = tally;
         }
       }
-      reportRaised();
+      if (raised != null) {
+        report(raised);
+      }
     }
 
     @Override
     public void addUncounted(DecodedRun run, RangeSet seconds) {
-      for (int i = 0; i < run.emitCount() && run.emit(i).timeMs() < wholeFromSecond * 1000; i++) {
-        EventView emit = run.emit(i);
+      for (int i = 0; i < run.actionCount() && run.action(i).timeMs() < wholeFromSecond * 1000; i++) {
+        EventView emit = run.action(i);
         if (rule.zonesOf(emit).length + rule.zonesBeside(emit).length > 0) {
           seconds.add(emit.timeMs() / 1000, emit.timeMs() / 1000);
         }
@@ -98,14 +122,11 @@ final class EmissionFolder implements Folder {
     }
   }
 
-  private void reportRaised() {
-    for (Tallies.Tally tally : raised) {
-      tally.raised = false;
-      latestSecond = Math.max(latestSecond, tally.second);
-      sink.fact(
-          new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
-    }
-    raised.clear();
+  private void report(Tallies.Tally tally) {
+    subtotals.invalidate(tally.zone, tally.second);
+    latestSecond = Math.max(latestSecond, tally.second);
+    sink.fact(
+        new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
   }
 
   @Override
@@ -115,17 +136,18 @@ final class EmissionFolder implements Folder {
           zone ->
               added.test(zone)
                   && event.timeMs() / 1000 * 1000 + rule.lookbackMs() > rule.span(zone).fromMs();
-      for (int zone : rule.zonesOf(event)) {
-        if (owed.test(zone)) {
-          count(agent, event, zone);
-        }
-      }
-      countNear(agent, event, owed);
+      count(agent, event, owed);
     }
-    reportRaised();
   }
 
-  private void countNear(int agent, EventView event, IntPredicate wanted) {
+  private void count(int agent, EventView event, IntPredicate wanted) {
+    for (int zone : rule.zonesOf(event)) {
+      if (wanted.test(zone)) {
+        Tallies.Tally tally = tallies.add(zone, agent, event);
+        counted(agent, event, tally);
+        report(tally);
+      }
+    }
     for (int zone : rule.zonesBeside(event)) {
       if (near != null && wanted.test(zone)) {
         near.count(agent, event, zone);
@@ -134,18 +156,13 @@ final class EmissionFolder implements Folder {
     }
   }
 
-  private void count(int agent, EventView emit, int zone) {
-    Tallies.Tally tally = tallies.add(zone, agent, emit);
-    if (near != null) {
-      near.counted(agent, emit, tally);
-    }
-    subtotals.invalidate(zone, tally.second);
-    if (rule.isLarge(emit, zone)) {
+  private void counted(int agent, EventView emit, Tallies.Tally tally) {
+    boolean large = rule.isLarge(emit, tally.zone);
+    if (large) {
       tally.large = Amounts.plus(tally.large, emit.value());
     }
-    if (!tally.raised) {
-      tally.raised = true;
-      raised.add(tally);
+    if (near != null && (large || tally.total == emit.value())) {
+      near.counted(agent, emit, tally);
     }
   }
 
@@ -197,11 +214,14 @@ final class EmissionFolder implements Folder {
     if (latestSecond < 0 || latestSecond > Event.MAX_TIME_MS / 1000) {
       throw new MalformedException("no event can be dated at second " + latestSecond);
     }
-    tallies.restoreTotals(in);
     if (version == 1) {
+      tallies.restoreTotals(in);
       tallies.forgetEventsBefore(latestSecond + 1);
-    } else {
+    } else if (version == 2) {
+      tallies.restoreTotals(in);
       tallies.restoreEvents(in);
+    } else {
+      tallies.restore(in);
     }
     wholeFromSecond = version < 3 ? tallies.eventsFromSecond() : in.varint();
     if (near != null) {

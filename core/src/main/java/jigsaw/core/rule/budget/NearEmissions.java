@@ -69,7 +69,6 @@ final class NearEmissions {
   }
 
   void restore(ByteReader in) {
-    outside.restoreTotals(in);
-    outside.restoreEvents(in);
+    outside.restore(in);
   }
 }

@@ -45,6 +45,10 @@ final class Subtotals {
     zones.clear();
   }
 
+  long prefetch() {
+    return zones.size();
+  }
+
   Testimony testify(Inquiry inquiry, int squad, Folder.FoldedEvents folded) {
     Zone zone = zones.computeIfAbsent(inquiry.place(), _ -> new Zone());
     zone.lastAsked = ++inquiries;

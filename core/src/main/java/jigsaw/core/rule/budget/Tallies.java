@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import org.agrona.collections.Long2LongHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 /** One squad's emissions by second and zone, and for recent seconds which events they were. */
 final class Tallies {
   private static final int ZONE_BITS = 24;
+  private static final int RECENT = 8;
 
-  private final NavigableMap<Long, Tally> tallies = new TreeMap<>();
+  /** In the order of their keys. Nearly all come at the end, where a tree would miss the cache. */
+  private final List<Tally> tallies = new ArrayList<>();
+
+  private long[] keys = new long[8];
   private long eventsFromSecond;
 
-  /** The tallies last used, by zone and second, which spare most searches of the tree. */
-  private final @Nullable Tally[] recent = new Tally[64];
 
   /** One zone's second. */
   static final class Tally {
@@ -36,10 +39,16 @@ final class Tallies {
     long total;
     long large;
 
-    /** Whether the total has risen since it was last reported. */
-    boolean raised;
+    /** False once only the total is kept. */
+    boolean knowsEvents = true;
 
-    /** Triples of agent, first number and last number; one for each agent. */
+    /** True once it is no longer among the squad's tallies. */
+    boolean dropped;
+
+    /** The zone's tally that an agent last went on to, which spares most searches of the tree. */
+    @Nullable Tally next;
+
+    /** Triples of agent, first number and last number; mostly one for each agent. */
     long[] extents = {};
 
     int used;
@@ -49,6 +58,10 @@ final class Tallies {
       zone = (int) (key & ((1 << ZONE_BITS) - 1));
     }
 
+    private boolean is(long otherSecond, int otherZone) {
+      return second == otherSecond && zone == otherZone && !dropped;
+    }
+
     /** How many agents have added to it, if its events are known. */
     int agents() {
       return used / 3;
@@ -56,7 +69,9 @@ final class Tallies {
 
     void add(int agent, EventView emit) {
       total = Amounts.plus(total, emit.value());
-      include(agent, emit.seq());
+      if (knowsEvents) {
+        include(agent, emit.seq());
+      }
     }
 
     void addAll(Tally other) {
@@ -92,33 +107,91 @@ final class Tallies {
         at -= 3;
       }
       if (at < 0) {
-        if (used == extents.length) {
-          extents = Arrays.copyOf(extents, 2 * used + 6);
-        }
-        extents[used++] = agent;
-        extents[used++] = seq;
-        extents[used++] = seq;
+        append(agent, seq);
       } else {
-        extents[at + 1] = Math.min(extents[at + 1], seq);
-        extents[at + 2] = Math.max(extents[at + 2], seq);
+        widen(at, seq);
       }
+    }
+
+    private int append(int agent, long seq) {
+      if (used == extents.length) {
+        extents = Arrays.copyOf(extents, 2 * used + 6);
+      }
+      extents[used++] = agent;
+      extents[used++] = seq;
+      extents[used++] = seq;
+      return used - 3;
+    }
+
+    private void widen(int at, long seq) {
+      extents[at + 1] = Math.min(extents[at + 1], seq);
+      extents[at + 2] = Math.max(extents[at + 2], seq);
+    }
+  }
+
+  /** One agent's place in the tallies of one zone, where its next emit most likely belongs. */
+  final class Cursor {
+    private @Nullable Tally tally;
+    private int at;
+
+    long prefetch() {
+      return tally == null || at >= tally.used ? 0 : tally.total + tally.extents[at];
+    }
+
+    /** As {@link Tallies#add}, always for the same agent. */
+    Tally add(int zone, int agent, EventView emit) {
+      long second = emit.timeMs() / 1000;
+      Tally last = tally;
+      Tally now = last == null || last.is(second, zone) ? last : last.next;
+      if (now == null || !now.is(second, zone)) {
+        now = find(second, zone, last == null ? 0 : last.used);
+        if (last != null && !last.dropped && last.zone == zone && last.second < second) {
+          last.next = now;
+        }
+      }
+      now.total = Amounts.plus(now.total, emit.value());
+      if (now != last) {
+        tally = now;
+        at = now.knowsEvents ? now.append(agent, emit.seq()) : 0;
+      } else if (now.knowsEvents) {
+        now.widen(at, emit.seq());
+      }
+      return now;
     }
   }
 
   /** Counts the emit, and returns the zone's tally for its second. */
   Tally add(int zone, int agent, EventView emit) {
-    long second = emit.timeMs() / 1000;
-    int slot = (int) (8L * zone + second) & (recent.length - 1);
-    Tally tally = recent[slot];
-    if (tally == null || tally.second != second || tally.zone != zone) {
-      tally = tallies.computeIfAbsent(key(second, zone), Tally::new);
-      recent[slot] = tally;
-    }
-    tally.total = Amounts.plus(tally.total, emit.value());
-    if (second >= eventsFromSecond) {
-      tally.include(agent, emit.seq());
-    }
+    Tally tally = find(emit.timeMs() / 1000, zone, 0);
+    tally.add(agent, emit);
     return tally;
+  }
+
+  /** A new one gets room for extents of that length. */
+  private Tally find(long second, int zone, int room) {
+    long key = key(second, zone);
+    int at = indexFrom(key);
+    if (at == tallies.size() || keys[at] != key) {
+      Tally tally = new Tally(key);
+      tally.knowsEvents = second >= eventsFromSecond;
+      tally.extents = new long[tally.knowsEvents ? room : 0];
+      keys = tallies.size() < keys.length ? keys : Arrays.copyOf(keys, 2 * keys.length);
+      System.arraycopy(keys, at, keys, at + 1, tallies.size() - at);
+      keys[at] = key;
+      tallies.add(at, tally);
+    }
+    return tallies.get(at);
+  }
+
+  /** Where the keys from that one on begin. */
+  private int indexFrom(long key) {
+    int recent = Math.max(0, tallies.size() - RECENT);
+    int at = Arrays.binarySearch(keys, keys[recent] <= key ? recent : 0, tallies.size(), key);
+    return at >= 0 ? at : -at - 1;
+  }
+
+  private List<Tally> between(long fromSecond, long toSecond) {
+    return tallies.subList(indexFrom(key(fromSecond, 0)), indexFrom(key(toSecond, 0)));
   }
 
   boolean knowsEventsFrom(long second) {
@@ -127,8 +200,7 @@ final class Tallies {
 
   Testimony testify(Inquiry inquiry, int squad, Folder.FoldedEvents folded) {
     Tally sum = new Tally(0);
-    for (Tally tally :
-        tallies.subMap(key(inquiry.fromMs() / 1000, 0), key(inquiry.toMs() / 1000, 0)).values()) {
+    for (Tally tally : between(inquiry.fromMs() / 1000, inquiry.toMs() / 1000)) {
       if (tally.zone == inquiry.place()) {
         sum.addAll(tally);
       }
@@ -139,9 +211,10 @@ final class Tallies {
   /** Keeps only the totals of earlier seconds. */
   void forgetEventsBefore(long second) {
     if (second > eventsFromSecond) {
-      for (Tally tally : tallies.subMap(key(eventsFromSecond, 0), key(second, 0)).values()) {
+      for (Tally tally : between(eventsFromSecond, second)) {
         tally.extents = new long[0];
         tally.used = 0;
+        tally.knowsEvents = false;
       }
       eventsFromSecond = second;
     }
@@ -153,51 +226,90 @@ final class Tallies {
 
   /** The second from which there are at most so many tallies. */
   long startOfLatest(int count) {
-    return tallies.size() <= count
-        ? 0
-        : tallies.values().stream()
-                .skip(tallies.size() - count - 1L)
-                .findFirst()
-                .orElseThrow()
-                .second
-            + 1;
+    return tallies.size() <= count ? 0 : tallies.get(tallies.size() - count - 1).second + 1;
   }
 
   void forgetBefore(long second) {
-    Map<Long, Tally> over = tallies.headMap(key(second, 0));
-    if (!over.isEmpty()) {
+    if (keys[0] < key(second, 0)) {
+      List<Tally> over = between(0, second);
+      for (Tally tally : over) {
+        tally.dropped = true;
+        tally.next = null;
+      }
+      System.arraycopy(keys, over.size(), keys, 0, tallies.size() - over.size());
       over.clear();
-      Arrays.fill(recent, null);
     }
   }
 
-  /** Writes the totals, then their events, which inquiries would else each read from the disk. */
+  /**
+   * Writes the totals with their events, which inquiries would else each read from the disk. Each
+   * number is relative to the one before, an agent's to its own.
+   */
   void write(ByteWriter out) {
-    out.list(
-        tallies.entrySet(),
-        (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue().total));
-    out.varint(eventsFromSecond);
-    for (Tally tally : tallies.values()) {
-      out.varint(tally.used / 3);
+    out.varint(eventsFromSecond).varint(tallies.size());
+    Long2LongHashMap lastSeqs = new Long2LongHashMap(-1);
+    long second = 0;
+    long agent = 0;
+    for (Tally tally : tallies) {
+      out.varint(tally.second - second).varint(tally.zone).varint(tally.total);
+      out.varint(tally.agents());
+      second = tally.second;
+      long[] extents = tally.extents;
       for (int at = 0; at < tally.used; at += 3) {
-        long first = tally.extents[at + 1];
-        out.varint(tally.extents[at]).varint(first).varint(tally.extents[at + 2] - first);
+        out.signed(extents[at] - agent)
+            .signed(extents[at + 1] - lastSeqs.put(extents[at], extents[at + 2]))
+            .varint(extents[at + 2] - extents[at + 1]);
+        agent = extents[at];
       }
     }
   }
 
-  void restoreTotals(ByteReader in) {
+  void restore(ByteReader in) {
+    eventsFromSecond = readSecond(0, in);
+    Long2LongHashMap lastSeqs = new Long2LongHashMap(-1);
+    long second = 0;
+    long agent = 0;
     for (int left = in.count(); left > 0; left--) {
-      tallies.computeIfAbsent(in.varint(), Tally::new).total = in.varint();
+      second = readSecond(second, in);
+      int zone = in.index(1 << ZONE_BITS);
+      long total = in.varint();
+      int agents = in.count();
+      Tally tally = find(second, zone, 3 * agents);
+      tally.total = total;
+      for (; agents > 0; agents--) {
+        agent += in.signed();
+        long first = lastSeqs.get(agent) + in.signed();
+        long last = first + in.varint();
+        if (agent != (int) agent || agent < 0 || first < 0 || last < first) {
+          throw new MalformedException("a tally names no events, at byte " + in.position());
+        }
+        tally.widen(tally.append((int) agent, first), last);
+        lastSeqs.put(agent, last);
+      }
     }
   }
 
-  void restoreEvents(ByteReader in) {
-    eventsFromSecond = in.varint();
-    if (eventsFromSecond < 0 || eventsFromSecond > Event.MAX_TIME_MS / 1000 + 1) {
-      throw new MalformedException("no event can be dated at second " + eventsFromSecond);
+  private static long readSecond(long after, ByteReader in) {
+    long second = after + in.varint();
+    if (second < 0 || second > Event.MAX_TIME_MS / 1000 + 1) {
+      throw new MalformedException("no event can be dated at second " + second);
     }
-    for (Tally tally : tallies.values()) {
+    return second;
+  }
+
+  /** Reads what version 1 of the fold wrote, which version 2 begins with. */
+  void restoreTotals(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      Tally saved = new Tally(in.varint());
+      find(saved.second, saved.zone, 0).total = in.varint();
+    }
+  }
+
+  /** Reads the rest of what version 2 wrote. */
+  void restoreEvents(ByteReader in) {
+    eventsFromSecond = readSecond(0, in);
+    for (Tally tally : tallies) {
+      tally.knowsEvents = tally.second >= eventsFromSecond;
       for (int left = in.count(); left > 0; left--) {
         int agent = in.index();
         long first = in.varint();

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.collection;
 
+import jigsaw.core.log.EventType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,8 +29,10 @@ final class SightingFolder implements Folder {
   @Override
   public Track newTrack(int agent) {
     return (run, _, _) -> {
-      for (int i = 0; i < run.collectCount(); i++) {
-        fold(agent, run.collect(i), _ -> true);
+      for (int i = 0; i < run.actionCount(); i++) {
+if (run.action(i).type() == EventType.COLLECT) {
+ fold(agent, run.action(i), _ -> true);
+}
       }
     };
   }

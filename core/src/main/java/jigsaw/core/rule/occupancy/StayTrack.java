@@ -44,6 +44,11 @@ final class StayTrack implements Track {
   }
 
   @Override
+  public long prefetch() {
+    return amendedMs + heldLastSeq + locator.prefetch();
+  }
+
+  @Override
   public void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
     EventView entry = before != null ? before : run.first();
     int[] throughout = leadsInto(entry, run) ? locator.holdingAll(entry, run, 0) : null;

@@ -1,5 +1,6 @@
 package jigsaw.files;
 
+import tools.jackson.databind.node.MissingNode;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 public final class TraceReader implements TraceSource {
   private static final int MAX_PROBLEMS = 20;
   private static final int MAX_REMARKS = 100;
+  private static final int MAX_VETTED = 1000;
   private static final List<String> ACTION_TYPES = List.of("collect", "emit", "blind", "off");
 
   private final String file;
@@ -36,6 +38,7 @@ public final class TraceReader implements TraceSource {
   private final LineDecoder decoder;
   private final Set<String> kinds;
   private final Set<String> remarked = new HashSet<>();
+  private final Set<List<Object>> vetted = new HashSet<>();
   private final long[] lastSeq;
   private final List<Problem> problems = new ArrayList<>();
   private long lastTimeMs;
@@ -170,12 +173,20 @@ public final class TraceReader implements TraceSource {
     } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER) {
-      vetOtherType(label, Json.MAPPER.readTree(event.extra()));
+      vetOtherType(label, event.extra().isEmpty() ? MissingNode.getInstance() : Json.MAPPER.readTree(event.extra()));
     }
   }
 
   private void vetOtherType(String type, JsonNode rest) {
+    // Comparing spellings is slow, and a trace has few types.
+    List<Object> form = List.of(type, ActionLookalikes.telltales(rest));
+    if (vetted.contains(form)) {
+      return;
+    }
     ActionLookalikes.refuse(type, rest, kinds);
+    if (vetted.size() < MAX_VETTED) {
+      vetted.add(form);
+    }
     String meant = rest.has("amount") ? "emit" : Spelling.suggestion(type, ACTION_TYPES);
     if (meant != null) {
       remark("the type '" + type + "' counts only as a position; did you mean '" + meant + "'?");

@@ -24,7 +24,9 @@ final class ActionLookalikes {
   /** All of the fields that can tell of an action: the kind, and the type of an amount or until. */
   static List<Object> telltales(JsonNode fields) {
     return List.of(
-        fields.path("kind"), fields.path("amount").getNodeType(), fields.path("until").getNodeType());
+        fields.path("kind"),
+        fields.path("amount").getNodeType(),
+        fields.path("until").getNodeType());
   }
 
   /**

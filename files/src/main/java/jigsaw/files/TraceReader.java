@@ -1,6 +1,5 @@
 package jigsaw.files;
 
-import tools.jackson.databind.node.MissingNode;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,7 @@ import jigsaw.files.LineFields.Field;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * Streams a trace, plain or gzipped. At the first bad line it reads on to gather further problems,
@@ -173,7 +173,11 @@ public final class TraceReader implements TraceSource {
     } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER) {
-      vetOtherType(label, event.extra().isEmpty() ? MissingNode.getInstance() : Json.MAPPER.readTree(event.extra()));
+      vetOtherType(
+          label,
+          event.extra().isEmpty()
+              ? MissingNode.getInstance()
+              : Json.MAPPER.readTree(event.extra()));
     }
   }
 

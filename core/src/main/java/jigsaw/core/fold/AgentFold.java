@@ -1,8 +1,6 @@
 package jigsaw.core.fold;
 
 import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -139,7 +137,13 @@ final class AgentFold {
     for (Track track : tracks) {
       sum += track.prefetch();
     }
-    prefetched = sum + waitingMarkers.size() + late.prefetch() + lookbacks.size() + path.agent() + straying.lastSeq();
+    prefetched =
+        sum
+            + waitingMarkers.size()
+            + late.prefetch()
+            + lookbacks.size()
+            + path.agent()
+            + straying.lastSeq();
   }
 
   /** An event that is early, or that a Clear may have ruled out, is a run by itself. */

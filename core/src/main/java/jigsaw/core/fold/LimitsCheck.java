@@ -1,10 +1,10 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.DecodedRun;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;

@@ -1,7 +1,5 @@
 package jigsaw.core.fold;
 
-import org.jspecify.annotations.Nullable;
-import jigsaw.core.log.EventView;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -15,9 +13,11 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.MutableEvent;
 import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes one agent's log in order, and matches markers against it. */
 final class Sealer {
@@ -80,9 +80,8 @@ final class Sealer {
         return false;
       }
       DecodedRun run = new DecodedRun();
-      for (run.open(batch); run.hasMore(); chain.add(run)) {
-        run.read(Long.MAX_VALUE, mission.endOf(mission.windowOf(run.nextTimeMs())), Long.MAX_VALUE);
-      }
+      run.open(batch);
+      chain.addAll(run);
       hashedSeq = batch.lastSeq();
     }
     return true;
@@ -171,8 +170,7 @@ final class Sealer {
   }
 
   void write(@Nullable EventView tail, ByteWriter out) {
-    StoredEvents.write(latest, tail,
-        out.varint(markedEndMs).list(boundaries, Boundary::write));
+    StoredEvents.write(latest, tail, out.varint(markedEndMs).list(boundaries, Boundary::write));
   }
 
   void restore(@Nullable EventView tail, ByteReader in) {

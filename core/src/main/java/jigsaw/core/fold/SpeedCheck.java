@@ -1,7 +1,5 @@
 package jigsaw.core.fold;
 
-import jigsaw.core.log.DecodedRun;
-import jigsaw.core.log.EventCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventView;
 import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
@@ -88,7 +88,10 @@ final class SpeedCheck {
 
   long prefetch() {
     int last = fixes.length - 1;
-    return pivotMs + fixes[Math.min(end, last)] + fixes[Math.min(end + 8, last)] + fixes[Math.min(end + 16, last)];
+    return pivotMs
+        + fixes[Math.min(end, last)]
+        + fixes[Math.min(end + 8, last)]
+        + fixes[Math.min(end + 16, last)];
   }
 
   List<Event> fixes() {
@@ -139,7 +142,8 @@ final class SpeedCheck {
   private boolean passes(EventView fix, boolean keep) {
     double distanceM = fromPivotM(fix.latE7(), fix.lonE7());
     double legalM = speedMpms * (double) (fix.timeMs() - pivotMs);
-    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM || (keep && end == fixes.length)) {
+    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM
+        || (keep && end == fixes.length)) {
       return false;
     }
     if (keep) {
@@ -198,7 +202,9 @@ final class SpeedCheck {
       kept += FIELDS & (int) (Double.doubleToRawLongBits(0 - excessM) >> 63);
     }
     end = kept;
-    if (end > Math.clamp(MOST_KEPT_FOR_EACH_NEW * (long) added, MANY_FIXES * FIELDS, MOST_FIXES * FIELDS)) {
+    if (end
+        > Math.clamp(
+            MOST_KEPT_FOR_EACH_NEW * (long) added, MANY_FIXES * FIELDS, MOST_FIXES * FIELDS)) {
       keepOutermost(fix);
     }
     if (2 * end > fixes.length) {
@@ -350,7 +356,8 @@ final class SpeedCheck {
       long seq = fix.seq() + in.signed();
       long timeMs = fix.timeMs() + in.signed();
       fix =
-          Event.position(timeMs, (int) (fix.latE7() + in.signed()), (int) (fix.lonE7() + in.signed()))
+          Event.position(
+                  timeMs, (int) (fix.latE7() + in.signed()), (int) (fix.lonE7() + in.signed()))
               .stamped(seq, timeMs);
       add(fix);
     }

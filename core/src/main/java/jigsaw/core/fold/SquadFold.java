@@ -1,32 +1,28 @@
 package jigsaw.core.fold;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
-import jigsaw.core.spec.Roster;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
-import jigsaw.core.log.EventView;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.FoldSink;
-import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Service;
 
 /**
@@ -55,9 +51,6 @@ public final class SquadFold {
   /** By slot, the agents that may have something to catch up on. */
   private final BitSet behind = new BitSet();
 
-  /** By slot, the latest latitude and longitude, side by side so that a search reads one array. */
-  private final int[] positions;
-
   private final TrustedMarkers trusted;
 
   /** For markers that have all been checked against the keys that the mission has now. */
@@ -77,8 +70,7 @@ public final class SquadFold {
     this.roster = rulebook.roster();
     this.squad = squad;
     this.stored =
-        new SquadEvents(
-            rulebook.mission(), roster.members(squad), source, this::foldedEvents);
+        new SquadEvents(rulebook.mission(), roster.members(squad), source, this::foldedEvents);
     this.sink = sink;
     this.folders = rulebook.rules().stream().map(rule -> rule.newFolder(squad, sink)).toList();
     this.agents =
@@ -86,7 +78,6 @@ public final class SquadFold {
             .map(agent -> new AgentFold(rulebook, agent, folders, stored, trusted.before(sink)))
             .toArray(AgentFold[]::new);
     this.markedMs = new long[agents.length];
-    this.positions = new int[2 * agents.length];
   }
 
   /** Folds a batch in the form that {@link EventBatch#write} gives. It keeps none of the bytes. */
@@ -237,28 +228,6 @@ public final class SquadFold {
     return inquiry.fromMs() <= stored.expiredThroughMs() ? testimony.ofWhatRemains() : testimony;
   }
 
-  /** The hint for {@link AgentMonitor#setHotRules}, by the agent's latest position. */
-  public long hotRules(int agent, HotPlaces hot) {
-    int slot = roster.slotOf(agent);
-    long mask = 0;
-    for (long key : hot.keys()) {
-      mask |= holds(shapeOf(key), slot) ? 1L << HotPlaces.ruleOf(key) : 0;
-    }
-    return mask;
-  }
-
-  /** Names the agents whose latest position lies in one of the places, perhaps more than once. */
-  public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
-    for (long key : places.keys()) {
-      Shape shape = shapeOf(key);
-      for (int slot = 0; slot < agents.length; slot++) {
-        if (holds(shape, slot)) {
-          agent.accept(roster.members(squad).get(slot));
-        }
-      }
-    }
-  }
-
   /**
    * Writes a checkpoint. It is whole only with all that the sink has taken and not yet delivered.
    */
@@ -294,27 +263,9 @@ public final class SquadFold {
   }
 
   private void noteChange(int slot) {
-    AgentFold agent = agents[slot];
-    if (agent.isBehind()) {
+    if (agents[slot].isBehind()) {
       behind.set(slot);
     }
-    EventView latest = agent.log().tail();
-    if (latest != null) {
-      notePosition(slot, latest);
-    }
-  }
-
-  private void notePosition(int slot, EventView latest) {
-    positions[2 * slot] = latest.latE7();
-    positions[2 * slot + 1] = latest.lonE7();
-  }
-
-  private Shape shapeOf(long hotKey) {
-    return rulebook.shape(HotPlaces.ruleOf(hotKey), HotPlaces.placeOf(hotKey));
-  }
-
-  private boolean holds(Shape shape, int slot) {
-    return shape.contains(positions[2 * slot], positions[2 * slot + 1]);
   }
 
   private AgentFold of(int agent) {

@@ -181,8 +181,6 @@ public final class DecodedRun {
     return events[actions[index]];
   }
 
-
-
   /** The most time between two of its events. */
   public long longestStepMs() {
     return longestStepMs;

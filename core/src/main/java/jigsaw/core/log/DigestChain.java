@@ -59,6 +59,15 @@ public final class DigestChain {
     added(run.last());
   }
 
+  /** Takes all the events that are left to read into the run. */
+  public void addAll(DecodedRun run) {
+    while (run.hasMore()) {
+      long timeMs = run.nextTimeMs();
+      run.read(Long.MAX_VALUE, timeMs - timeMs % windowMs + windowMs, Long.MAX_VALUE);
+      add(run);
+    }
+  }
+
   /** The same for an event that is also at hand as bytes, relative to the one added before it. */
   public void add(Event event, byte[] encoded, int offset, int length) {
     if (continues(event)) {

@@ -117,7 +117,7 @@ final class FoldBenchmark implements EventSource, FoldSink {
         others,
         state.size() / 1000,
         writeNanos / 1_000_000,
- (THREADS.getCurrentThreadCpuTime() - startNanos - writeNanos) / 1_000_000);
+        (THREADS.getCurrentThreadCpuTime() - startNanos - writeNanos) / 1_000_000);
   }
 
   private static boolean isEarly(Frame frame, boolean backlog) {

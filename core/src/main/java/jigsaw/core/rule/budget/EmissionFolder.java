@@ -1,6 +1,5 @@
 package jigsaw.core.rule.budget;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.bytes.ByteReader;
@@ -113,7 +112,9 @@ final class EmissionFolder implements Folder {
 
     @Override
     public void addUncounted(DecodedRun run, RangeSet seconds) {
-      for (int i = 0; i < run.actionCount() && run.action(i).timeMs() < wholeFromSecond * 1000; i++) {
+      for (int i = 0;
+          i < run.actionCount() && run.action(i).timeMs() < wholeFromSecond * 1000;
+          i++) {
         EventView emit = run.action(i);
         if (rule.zonesOf(emit).length + rule.zonesBeside(emit).length > 0) {
           seconds.add(emit.timeMs() / 1000, emit.timeMs() / 1000);

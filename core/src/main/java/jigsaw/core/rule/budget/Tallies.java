@@ -1,12 +1,9 @@
 package jigsaw.core.rule.budget;
 
-import org.agrona.collections.Long2LongHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -18,6 +15,7 @@ import jigsaw.core.report.Testimony;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Folder;
 import jigsaw.core.verdict.EventRange;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One squad's emissions by second and zone, and for recent seconds which events they were. */
@@ -30,7 +28,6 @@ final class Tallies {
 
   private long[] keys = new long[8];
   private long eventsFromSecond;
-
 
   /** One zone's second. */
   static final class Tally {
@@ -45,7 +42,7 @@ final class Tallies {
     /** True once it is no longer among the squad's tallies. */
     boolean dropped;
 
-    /** The zone's tally that an agent last went on to, which spares most searches of the tree. */
+    /** The zone's tally that an agent last went on to, which spares most searches. */
     @Nullable Tally next;
 
     /** Triples of agent, first number and last number; mostly one for each agent. */
@@ -64,7 +61,7 @@ final class Tallies {
 
     /** How many agents have added to it, if its events are known. */
     int agents() {
-      return used / 3;
+      return (int) IntStream.range(0, used / 3).mapToLong(i -> extents[3 * i]).distinct().count();
     }
 
     void add(int agent, EventView emit) {
@@ -252,7 +249,7 @@ final class Tallies {
     long agent = 0;
     for (Tally tally : tallies) {
       out.varint(tally.second - second).varint(tally.zone).varint(tally.total);
-      out.varint(tally.agents());
+      out.varint(tally.used / 3);
       second = tally.second;
       long[] extents = tally.extents;
       for (int at = 0; at < tally.used; at += 3) {

@@ -1,10 +1,10 @@
 package jigsaw.core.rule.collection;
 
-import jigsaw.core.log.EventType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
@@ -30,9 +30,9 @@ final class SightingFolder implements Folder {
   public Track newTrack(int agent) {
     return (run, _, _) -> {
       for (int i = 0; i < run.actionCount(); i++) {
-if (run.action(i).type() == EventType.COLLECT) {
- fold(agent, run.action(i), _ -> true);
-}
+        if (run.action(i).type() == EventType.COLLECT) {
+          fold(agent, run.action(i), _ -> true);
+        }
       }
     };
   }

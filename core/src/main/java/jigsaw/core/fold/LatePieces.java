@@ -58,7 +58,7 @@ final class LatePieces {
   }
 
   long prefetch() {
-    return uncountedSeconds.rangeCount() + suspects.size();
+    return (long) uncountedSeconds.rangeCount() + suspects.size();
   }
 
   /** Takes events that the tracks are given. */

@@ -32,7 +32,7 @@ final class Player {
   private final AgentGroup group;
   private final List<Unit> units;
   private final Layout layout;
-  private final ReadAhead trace;
+  private final Lines trace;
   private final int burstMs;
   private final TraceClock clock;
   private final Tally tally;
@@ -45,7 +45,7 @@ final class Player {
   private boolean waiting;
   private boolean live;
 
-  Player(Share.Cast cast, Mission mission, ReadAhead trace, int burstMs, Tally tally, Run run) {
+  Player(Share.Cast cast, Mission mission, Lines trace, int burstMs, Tally tally, Run run) {
     loop = cast.loop();
     group = cast.group();
     units = cast.units();

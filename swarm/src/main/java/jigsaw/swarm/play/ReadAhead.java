@@ -9,7 +9,7 @@ import jigsaw.files.TraceSource;
 import org.jspecify.annotations.Nullable;
 
 /** Reads or generates a trace on a thread of its own, so that the player never waits for it. */
-final class ReadAhead {
+final class ReadAhead implements Lines {
   private static final int BATCH_LINES = 512;
   private static final int BATCHES = 16;
 
@@ -22,8 +22,8 @@ final class ReadAhead {
     Thread.ofPlatform().name("trace").daemon().start(() -> fill(trace));
   }
 
-  /** The next line, or null if it is not ready or the trace has {@link #ended}. */
-  @Nullable TraceLine peek() {
+  @Override
+  public @Nullable TraceLine peek() {
     if (position == batch.size()) {
       List<TraceLine> next = ended ? null : batches.poll();
       if (next == null || next.isEmpty()) {
@@ -36,11 +36,13 @@ final class ReadAhead {
     return batch.get(position);
   }
 
-  void advance() {
+  @Override
+  public void advance() {
     position++;
   }
 
-  boolean ended() {
+  @Override
+  public boolean ended() {
     return ended;
   }
 

@@ -95,10 +95,10 @@ final class Share implements GroupListener {
   }
 
   /** Starts to play, and gives the tally at the end. */
-  CompletableFuture<byte[]> play(TraceSource trace, int burstMs) {
+  CompletableFuture<byte[]> play(Lines trace, int burstMs) {
     Run run = stage.run();
     Player player =
-        new Player(cast, stage.rulebook().mission(), new ReadAhead(trace), burstMs, tally, run);
+        new Player(cast, stage.rulebook().mission(), trace, burstMs, tally, run);
     cast.loop().execute(() -> cast.group().start(1000L * run.layout().agents() / CONNECTS_PER_S));
     CompletableFuture<Void> finished = player.start();
     cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));

@@ -46,10 +46,10 @@ public final class Worker {
     List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
     for (int share : run.layout().sharesOf(process)) {
       IntPredicate own = agent -> run.layout().shareOf(agent) == share;
-      TraceSource trace =
+      Lines trace =
           scenario == null
-              ? TraceParts.open(run.folder(), share)
-              : burstMs == 1 ? scenario.trace(own) : scenario.bursts(own, burstMs);
+              ? new ReadAhead(TraceParts.open(run.folder(), share))
+              : burstMs == 1 ? new ReadAhead(scenario.trace(own)) : Lines.generatedBy(scenario.bursts(own, burstMs));
       tallies.add(new Share(stage, share).play(trace, burstMs));
     }
     output.send(WorkerOutput.Kind.READY, "");

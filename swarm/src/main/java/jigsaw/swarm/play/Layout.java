@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
  * @param agents those of the portion
  */
 record Layout(Portion portion, int agents, int processes, int shares) {
+  /** Smaller shares queue less after a fault. Larger ones wake and sync less, for few cores. */
   private static final int AGENTS_PER_SHARE = 750;
+
+  private static final int MOST_AGENTS_PER_SHARE = 2 * AGENTS_PER_SHARE;
 
   /** Each process compiles the same code again, which a small machine feels for a minute. */
   private static final int AGENTS_PER_PROCESS = 10 * AGENTS_PER_SHARE;
@@ -23,7 +26,7 @@ record Layout(Portion portion, int agents, int processes, int shares) {
   /**
    * Uses more processes than asked for if they could not open enough files, and never idle ones.
    */
-  static Layout of(Portion portion, int fleet, int wantedProcesses, long maxOpenFiles) {
+  static Layout of(Portion portion, int fleet, int wantedProcesses, long maxOpenFiles, int cores) {
     int agents = portion.sizeIn(fleet);
     long fitting = Math.max(1, (long) ((maxOpenFiles - FILES_RESERVED) / FILES_PER_AGENT));
     long wanted =
@@ -31,7 +34,8 @@ record Layout(Portion portion, int agents, int processes, int shares) {
             ? Math.max(wantedProcesses, Math.ceilDiv(agents, fitting))
             : Math.ceilDiv(agents, Math.clamp(fitting * 19 / 20, 1, AGENTS_PER_PROCESS));
     int processes = Math.clamp(wanted, 1, Math.max(1, agents));
-    int sharesEach = Math.max(1, Math.ceilDiv(agents, processes * AGENTS_PER_SHARE));
+    int shares = Math.clamp(cores / 2, Math.ceilDiv(agents, MOST_AGENTS_PER_SHARE), Math.ceilDiv(agents, AGENTS_PER_SHARE));
+    int sharesEach = Math.max(1, Math.ceilDiv(shares, processes));
     return new Layout(portion, agents, processes, processes * sharesEach);
   }
 

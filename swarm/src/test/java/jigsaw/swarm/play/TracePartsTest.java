@@ -45,22 +45,23 @@ class TracePartsTest {
 
   @Test
   void processesFitTheLimitOnOpenFiles() {
-    assertThat(Layout.of(Portion.WHOLE, 6000, 0, 20_000))
+    assertThat(Layout.of(Portion.WHOLE, 6000, 0, 20_000, 16))
         .isEqualTo(new Layout(Portion.WHOLE, 6000, 1, 8));
-    assertThat(Layout.of(Portion.WHOLE, 6000, 1, 10_000))
+    assertThat(Layout.of(Portion.WHOLE, 6000, 0, 20_000, 2).shares()).isEqualTo(4);
+    assertThat(Layout.of(Portion.WHOLE, 6000, 1, 10_000, 16))
         .isEqualTo(new Layout(Portion.WHOLE, 6000, 2, 8));
-    assertThat(Layout.of(Portion.WHOLE, 6000, 1000, 20_000))
+    assertThat(Layout.of(Portion.WHOLE, 6000, 1000, 20_000, 16))
         .isEqualTo(new Layout(Portion.WHOLE, 6000, 1000, 1000));
-    assertThat(Layout.of(Portion.WHOLE, 5, 1000, 20_000))
+    assertThat(Layout.of(Portion.WHOLE, 5, 1000, 20_000, 16))
         .isEqualTo(new Layout(Portion.WHOLE, 5, 5, 5));
-    assertThat(Layout.of(Portion.WHOLE, 600, 0, 1024).processes()).isEqualTo(2);
+    assertThat(Layout.of(Portion.WHOLE, 600, 0, 1024, 16).processes()).isEqualTo(2);
   }
 
   @Test
   void loadMachinesTogetherPlayEachAgentOnce() {
     List<Integer> played = new ArrayList<>();
     for (String portion : List.of("1/3", "2/3", "3/3")) {
-      Layout layout = Layout.of(Portion.parse(portion), 100, 4, 20_000);
+      Layout layout = Layout.of(Portion.parse(portion), 100, 4, 20_000, 16);
       for (int share = 0; share < layout.shares(); share++) {
         int own = share;
         assertThat(IntStream.range(0, 100).filter(agent -> layout.shareOf(agent) == own))

@@ -62,14 +62,14 @@ final class Stopwatch {
         || idealMs == Arrivals.NEVER) {
       return idealMs;
     }
-    if (followsJam(window, subject.earliest(), idealMs)) {
-      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, idealMs, seenMs);
-      return idealMs;
-    }
     // A piece recorded just before a jam can be caught by it, through no fault of the monitor.
     long certainMs = firstProofMs(window, subject.latest());
     if (seenMs >= (double) certainMs && followsJam(window, subject.latest(), certainMs)) {
       add(Timing.Kind.LATE_VIOLATION, window, opensBreach, certainMs, seenMs);
+      return idealMs;
+    }
+    if (followsJam(window, subject.earliest(), idealMs)) {
+      add(Timing.Kind.LATE_VIOLATION, window, opensBreach, idealMs, seenMs);
       return idealMs;
     }
     add(Timing.Kind.LIVE, window, opensBreach, idealMs, seenMs);

@@ -186,6 +186,16 @@ class JudgeTest {
   }
 
   @Test
+  void timesAViolationFromTheJamThatCaughtItsPieceThoughAnotherEndedSooner() {
+    links.set(0, START_MS + 2100, LinkHistory.State.JAM, 0);
+    links.set(0, START_MS + 3900, LinkHistory.State.UP, 0);
+    links.set(1, START_MS + 2900, LinkHistory.State.JAM, 0);
+    links.set(1, START_MS + 3200, LinkHistory.State.UP, 0);
+    move(VIOLATION, 3950);
+    assertThat(waits(judge(), Timing.Kind.LATE_VIOLATION)).containsExactly(50.0);
+  }
+
+  @Test
   void failsAViolationAfterFiveSeconds() {
     move(VIOLATION, 8001);
     assertFaults(Fault.LATE_VIOLATION);

@@ -34,7 +34,11 @@ record Layout(Portion portion, int agents, int processes, int shares) {
             ? Math.max(wantedProcesses, Math.ceilDiv(agents, fitting))
             : Math.ceilDiv(agents, Math.clamp(fitting * 19 / 20, 1, AGENTS_PER_PROCESS));
     int processes = Math.clamp(wanted, 1, Math.max(1, agents));
-    int shares = Math.clamp(cores / 2, Math.ceilDiv(agents, MOST_AGENTS_PER_SHARE), Math.ceilDiv(agents, AGENTS_PER_SHARE));
+    int shares =
+        Math.clamp(
+            cores / 2,
+            Math.ceilDiv(agents, MOST_AGENTS_PER_SHARE),
+            Math.ceilDiv(agents, AGENTS_PER_SHARE));
     int sharesEach = Math.max(1, Math.ceilDiv(shares, processes));
     return new Layout(portion, agents, processes, processes * sharesEach);
   }

@@ -12,7 +12,6 @@ import jigsaw.agent.Member;
 import jigsaw.agent.Trouble;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.files.TraceSource;
 import jigsaw.host.Dialer;
 import jigsaw.host.Host;
 import jigsaw.host.Link;
@@ -97,8 +96,7 @@ final class Share implements GroupListener {
   /** Starts to play, and gives the tally at the end. */
   CompletableFuture<byte[]> play(Lines trace, int burstMs) {
     Run run = stage.run();
-    Player player =
-        new Player(cast, stage.rulebook().mission(), trace, burstMs, tally, run);
+    Player player = new Player(cast, stage.rulebook().mission(), trace, burstMs, tally, run);
     cast.loop().execute(() -> cast.group().start(1000L * run.layout().agents() / CONNECTS_PER_S));
     CompletableFuture<Void> finished = player.start();
     cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));

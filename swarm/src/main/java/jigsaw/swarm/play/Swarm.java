@@ -71,7 +71,13 @@ public final class Swarm {
         Math.max(System.currentTimeMillis(), workload == null ? 0 : workload.liveFromMs());
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
-    Layout layout = Layout.of(portion, agents, options.processes(), maxOpenFiles(), Runtime.getRuntime().availableProcessors());
+    Layout layout =
+        Layout.of(
+            portion,
+            agents,
+            options.processes(),
+            maxOpenFiles(),
+            Runtime.getRuntime().availableProcessors());
     if (options.processes() > 0 && layout.processes() > options.processes()) {
       options
           .progress()

@@ -16,7 +16,6 @@ import java.util.function.IntPredicate;
 import jigsaw.client.ClusterFolder;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.TraceSource;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
 import jigsaw.swarm.generate.Scenario;
@@ -49,7 +48,9 @@ public final class Worker {
       Lines trace =
           scenario == null
               ? new ReadAhead(TraceParts.open(run.folder(), share))
-              : burstMs == 1 ? new ReadAhead(scenario.trace(own)) : Lines.generatedBy(scenario.bursts(own, burstMs));
+              : burstMs == 1
+                  ? new ReadAhead(scenario.trace(own))
+                  : Lines.generatedBy(scenario.bursts(own, burstMs));
       tallies.add(new Share(stage, share).play(trace, burstMs));
     }
     output.send(WorkerOutput.Kind.READY, "");

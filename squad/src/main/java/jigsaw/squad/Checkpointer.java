@@ -26,8 +26,11 @@ final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final String FILE = "checkpoint";
 
-  /** A takeover, like a restart, folds again what has come in about this time. */
-  private static final long INTERVAL_MS = 5000;
+  /** A takeover folds again what has come in this time, while live Violations wait. */
+  private static final long INTERVAL_MS = 2500;
+
+  /** A restart can afford to read more. */
+  private static final int ROUNDS_PER_FILE = 2;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Encoded(SquadFold fold, long size, byte[] bytes) {}
@@ -43,6 +46,7 @@ final class Checkpointer {
   private final Map<SquadReplica, Encoded> encoded = new LinkedHashMap<>();
   private final ByteWriter out = new ByteWriter(16 << 10);
   private long dueMs;
+  private long rounds;
   private boolean encoding;
   private boolean writing;
 
@@ -113,8 +117,12 @@ final class Checkpointer {
       List<Snapshot> taken = new ArrayList<>();
       encoded.forEach(
           (squad, state) -> {
-            taken.add(new Snapshot(squad.index, state.size, state.bytes, open));
-            squad.keepIfLater(taken.getLast());
+            Snapshot snapshot = new Snapshot(squad.index, state.size, state.bytes, open);
+            squad.keepIfLater(snapshot);
+            // A peer that is active too would take it as leave to stand by.
+            if (squad.backlog == null) {
+              taken.add(snapshot);
+            }
           });
       shipping.ship(taken);
     }
@@ -122,7 +130,7 @@ final class Checkpointer {
     encoding = false;
     // Uneven, or one of two active replicas might always be just ahead of the other.
     dueMs = stripe.nowMs() + INTERVAL_MS - stripe.random().nextLong(INTERVAL_MS / 10);
-    if (!writing) {
+    if (rounds++ % ROUNDS_PER_FILE == 0 && !writing) {
       save();
     }
   }

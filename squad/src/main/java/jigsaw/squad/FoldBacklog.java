@@ -39,10 +39,6 @@ final class FoldBacklog {
     return slot == squad.agents.size() && !skipped;
   }
 
-  long foldedEvents() {
-    return foldedEvents;
-  }
-
   boolean isLong() {
     return foldedEvents > (long) SHORT_EVENTS_EACH * squad.agents.size();
   }

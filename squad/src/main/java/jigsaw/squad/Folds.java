@@ -1,20 +1,16 @@
 package jigsaw.squad;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
-import jigsaw.core.log.Base;
 import jigsaw.core.log.EventReader;
-import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
 import jigsaw.store.EncodedBatch;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +29,26 @@ final class Folds {
 
   private static final long OVERDUE_CHECK_MS = 250;
 
+  /** Live Violations wait for a takeover, so it gets far longer slices than other deferred work. */
+  private static final long SLICE_NANOS = 8_000_000;
+
+  private static final int SLICE_EVENTS = 32 * Parcel.STEP_EVENTS;
+
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Reports reports;
-  private final Signatures signatures;
+  private final FoldLoader loader;
   private final EventReader reader = new EventReader();
   private final List<SquadReplica> running = new ArrayList<>();
+
+  /**
+   * The active squads that have yet to be loaded or to catch up. Each is finished before the next.
+   */
+  private final Deque<SquadReplica> starting = new ArrayDeque<>();
+
+  private boolean sliceQueued;
+  private long startingSinceMs;
+  private long startingEvents;
   private final Coalesced coverAll;
   private Consumer<SquadReplica> caughtUp = _ -> {};
   private long tickedMs;
@@ -47,7 +57,7 @@ final class Folds {
     this.stripe = stripe;
     this.logs = logs;
     this.reports = reports;
-    this.signatures = signatures;
+    this.loader = new FoldLoader(stripe, logs, reports, signatures);
     this.coverAll = new Coalesced(stripe.loop(), this::reportAllCoverage);
     this.tickedMs = stripe.nowMs();
   }
@@ -61,8 +71,26 @@ final class Folds {
   void start(SquadReplica squad) {
     stop(squad);
     squad.active = true;
-    squad.startedMs = stripe.nowMs();
-    stripe.scheduler().defer(Priority.LIVE, () -> load(squad));
+    enqueue(squad);
+  }
+
+  private void enqueue(SquadReplica squad) {
+    if (!starting.contains(squad)) {
+      starting.add(squad);
+    }
+    if (!sliceQueued) {
+      sliceQueued = true;
+      startingSinceMs = stripe.nowMs();
+      startingEvents = 0;
+      stripe.scheduler().defer(Priority.LIVE, this::startSome);
+    }
+  }
+
+  /** A live Violation may be waiting for this squad, so it goes first if it has yet to start. */
+  void hasten(SquadReplica squad) {
+    if (starting.remove(squad)) {
+      starting.addFirst(squad);
+    }
   }
 
   /**
@@ -72,6 +100,7 @@ final class Folds {
    */
   void stop(SquadReplica squad) {
     squad.active = false;
+    starting.remove(squad);
     if (running.remove(squad)) {
       squad.fold = null;
       squad.backlog = null;
@@ -92,105 +121,73 @@ final class Folds {
     reports.sendBatch();
   }
 
-  private int load(SquadReplica squad) {
-    if (!squad.active || squad.fold != null) {
+  private int startSome() {
+    long startNanos = stripe.loop().monotonicNanos();
+    int events = 0;
+    while (!starting.isEmpty()
+        && events < SLICE_EVENTS
+        && stripe.loop().monotonicNanos() - startNanos < SLICE_NANOS) {
+      events += advance(starting.removeFirst());
+    }
+    startingEvents += events;
+    sliceQueued = !starting.isEmpty();
+    if (sliceQueued) {
+      stripe.scheduler().defer(Priority.LIVE, this::startSome);
+    } else {
+      long tookMs = stripe.nowMs() - startingSinceMs;
+      LOG.info(
+          "now folding {} squads, after {} ms and {} stored events",
+          running.size(),
+          tookMs,
+          startingEvents);
+    }
+    return events;
+  }
+
+  private int advance(SquadReplica squad) {
+    FoldBacklog backlog = squad.backlog;
+    if (backlog == null) {
+      SquadFold fold = loader.load(squad);
+      running.add(squad);
+      squad.fold = fold;
+      backlog = squad.backlog = new FoldBacklog(squad, fold, logs);
+    }
+    // What is left of a long backlog goes on as a replay does, from the next tick on.
+    if (backlog.isLong() || reports.isNearlyFull()) {
       return 0;
     }
-    SquadFold fold = fromSnapshot(squad);
-    if (fold == null) {
-      squad.snapshot = null;
-      fold = newFold(squad);
-      basesOf(squad).forEach(fold::skipTo);
+    int folded = step(squad, backlog);
+    if (squad.backlog != null && folded > 0) {
+      starting.addFirst(squad);
     }
-    squad.fold = fold;
-    running.add(squad);
-    for (AgentReplica agent : squad.agents) {
-      if (!agent.disputes.isEmpty()) {
-        fold.twoAccounts(agent.index, agent.disputes.first(0));
-      }
-    }
-    FoldBacklog backlog = new FoldBacklog(squad, fold, logs);
-    squad.backlog = backlog;
-    queueStep(squad, backlog);
-    return Parcel.STEP_EVENTS;
-  }
-
-  /** Queues the snapshot's open reports too, and so ahead of any coverage from the fold. */
-  private @Nullable SquadFold fromSnapshot(SquadReplica squad) {
-    Snapshot snapshot = squad.snapshot;
-    SquadFold fold = snapshot == null ? null : restored(squad, snapshot.fold());
-    if (snapshot != null && fold != null) {
-      try {
-        reports.inherit(snapshot.open());
-      } catch (MalformedException e) {
-        LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
-        return null;
-      }
-    }
-    return fold;
-  }
-
-  /** Null if the state is unusable, or needs evidence that has expired. */
-  private @Nullable SquadFold restored(SquadReplica squad, byte[] state) {
-    SquadFold fold = newFold(squad);
-    try {
-      fold.restore(new ByteReader(state));
-    } catch (MalformedException e) {
-      LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
-      return null;
-    }
-    return basesOf(squad).stream().allMatch(fold::hasPassed) ? fold : null;
-  }
-
-  private SquadFold newFold(SquadReplica squad) {
-    return new SquadFold(
-        stripe.rulebook(),
-        squad.index,
-        new DurableEvents(logs.store(), agent -> durableOf(squad, agent)),
-        squad.reports,
-        signatures::isSignedByUnrevoked);
-  }
-
-  private RangeSet durableOf(SquadReplica squad, int agent) {
-    return squad.agents.get(stripe.rulebook().roster().slotOf(agent)).durable.events();
-  }
-
-  private List<Base> basesOf(SquadReplica squad) {
-    return squad.agents.stream()
-        .map(agent -> logs.store().base(agent.index))
-        .filter(Objects::nonNull)
-        .toList();
+    return folded;
   }
 
   private void queueStep(SquadReplica squad, FoldBacklog backlog) {
     backlog.queued = true;
-    // Only a replay waits for the shards, and one event can make a fact for every place.
-    Priority priority = backlog.isLong() || reports.isBackedUp() ? Priority.REPLAY : Priority.LIVE;
-    stripe.scheduler().defer(priority, () -> step(squad, backlog));
+    stripe
+        .scheduler()
+        .defer(
+            Priority.REPLAY,
+            () -> {
+              backlog.queued = false;
+              int folded = backlog.equals(squad.backlog) ? step(squad, backlog) : 0;
+              if (squad.backlog != null && folded > 0) {
+                queueStep(squad, backlog);
+              }
+              return folded;
+            });
   }
 
   private int step(SquadReplica squad, FoldBacklog backlog) {
-    backlog.queued = false;
-    if (!backlog.equals(squad.backlog)) {
-      return 0;
-    }
     int folded = backlog.step();
     stripe.count(Counters.Name.EVENTS_REFOLDED, folded);
     if (backlog.isDone()) {
       squad.backlog = null;
-      if (backlog.foldedEvents() > 0) {
-        LOG.info(
-            "squad {} is folded here after {} ms and {} stored events",
-            squad.index,
-            stripe.nowMs() - squad.startedMs,
-            backlog.foldedEvents());
-      }
       // Live Violations wait for the facts and the answers, and should not queue behind coverage.
       reports.sendBatch();
       caughtUp.accept(squad);
       backlog.fold.reportAllCoverage();
-    } else if (folded > 0) {
-      queueStep(squad, backlog);
     }
     return folded;
   }
@@ -201,6 +198,9 @@ final class Folds {
   void onDurable(SquadReplica squad, EncodedBatch batch, boolean urgent) {
     SquadFold fold = squad.fold;
     if (fold == null) {
+      if (urgent) {
+        hasten(squad);
+      }
       return;
     }
     if (batch.isMarker()) {
@@ -219,16 +219,13 @@ final class Folds {
     if (squad.fold == null) {
       return;
     }
-    ByteWriter state = new ByteWriter(16 << 10);
-    squad.fold.write(state);
-    SquadFold fold = restored(squad, state.toBytes());
+    SquadFold fold = loader.carryOver(squad, squad.fold);
     if (fold == null) {
       start(squad);
     } else {
       squad.fold = fold;
-      squad.startedMs = stripe.nowMs();
       squad.backlog = new FoldBacklog(squad, fold, logs);
-      queueStep(squad, squad.backlog);
+      enqueue(squad);
     }
   }
 
@@ -237,7 +234,7 @@ final class Folds {
     long roundMs = Math.min(LONGEST_ROUND_MS, stripe.mission().windowMs());
     for (SquadReplica squad : running) {
       SquadFold fold = Objects.requireNonNull(squad.fold);
-      if (squad.backlog != null && !squad.backlog.queued) {
+      if (squad.backlog != null && !squad.backlog.queued && !starting.contains(squad)) {
         queueStep(squad, squad.backlog);
       }
       if (fold.mayBeBehind() && !squad.sealing) {

@@ -57,19 +57,30 @@ final class PeerHealth {
     }
   }
 
-  void tick(long nowMs, boolean ownDiskAils, List<ReportStream> streams) {
+  /** Returns why the peer is unhealthy, if it has only now become so. */
+  @Nullable String tick(long nowMs, boolean ownDiskAils, List<ReportStream> streams) {
     boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
     seenHeardMs = peer.lastHeardMs;
     silentTicks = inTouch ? 0 : Math.min(silentTicks + 1, SILENT_TICKS);
-    healthy = silentTicks < SILENT_TICKS && (ownDiskAils || status == null || !status.diskAils());
+    String trouble = null;
+    if (silentTicks == SILENT_TICKS) {
+      trouble = "it is out of touch";
+    } else if (!ownDiskAils && status != null && status.diskAils()) {
+      trouble = "its disk is slow or full";
+    }
     for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
       Stall stall = entry.getValue();
       if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
         stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
       }
-      healthy &= !stall.isThePeersAlone(nowMs);
+      if (trouble == null && stall.isThePeersAlone(nowMs)) {
+        trouble = "a shard does not answer it";
+      }
     }
+    boolean wasHealthy = healthy;
+    healthy = trouble == null;
     unhealthyMs = healthy ? unhealthyMs : nowMs;
+    return wasHealthy ? trouble : null;
   }
 
   boolean isHealthy() {

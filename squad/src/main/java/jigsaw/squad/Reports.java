@@ -153,6 +153,11 @@ final class Reports implements FoldSink {
     return waitingCount() > BACKED_UP_ITEMS;
   }
 
+  /** Even a takeover waits then. It may add the outboxes of a peer that was backed up too. */
+  boolean isNearlyFull() {
+    return waitingCount() > 3 * BACKED_UP_ITEMS;
+  }
+
   private int waitingCount() {
     int count = 0;
     for (SquadReports sink : sinks.values()) {

@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import jigsaw.core.log.RangeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides for which squads this stripe is <i>active</i>, and so folds and reports, and for which it
@@ -11,6 +13,8 @@ import jigsaw.core.log.RangeSet;
  * once only repeat each other. The placement's order ranks them, and its first is the primary.
  */
 final class Roles {
+  private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+
   /** A standby leaves this long to each healthy one that ranks above it. */
   private static final int TURN_TICKS = 3;
 
@@ -18,7 +22,7 @@ final class Roles {
   private static final int RECONCILE_TICKS = 40;
 
   /** How long a peer must have been healthy before a squad is left to it again. */
-  private static final long PROBATION_MS = 3000;
+  private static final long PROBATION_MS = 5000;
 
   private static final long SLOW_SYNC_MS = 100;
   private static final long SLOW_SYNC_MEMORY_MS = 1000;
@@ -70,10 +74,19 @@ final class Roles {
   void tick(boolean heartbeat) {
     long nowMs = stripe.nowMs();
     examineSelf(nowMs);
-    healths.values().forEach(health -> health.tick(nowMs, diskAils, reports.streams()));
+    healths.forEach(
+        (peer, health) -> {
+          String trouble = health.tick(nowMs, diskAils, reports.streams());
+          if (trouble != null) {
+            LOG.info(
+                "{} is not relied on to report, as {}", stripe.peers().nameOf(peer.node), trouble);
+          }
+        });
     for (SquadReplica squad : replicas.squads()) {
       if (!squad.active) {
         standBy(squad);
+      } else if (squad.fold == null) {
+        reconsider(squad);
       }
     }
     if (heartbeat || hasNews) {
@@ -116,24 +129,40 @@ final class Roles {
     }
   }
 
+  /** A takeover that has not reached this squad is called off, if the peer was only held up. */
+  private void reconsider(SquadReplica squad) {
+    for (Peer peer : squad.peers) {
+      if (healthOf(peer).isHealthy() && isBetterAndActive(peer, squad)) {
+        leaveTo(peer, squad);
+      }
+    }
+  }
+
+  private boolean isBetterAndActive(Peer peer, SquadReplica squad) {
+    PeerHealth health = healthOf(peer);
+    boolean whole = health.isWholeFor(squad.index);
+    return health.isActiveFor(squad.index)
+        && (whole == squad.isWhole() ? squad.isOutrankedBy(peer) : whole);
+  }
+
+  private void leaveTo(Peer peer, SquadReplica squad) {
+    folds.stop(squad);
+    squad.primary = peer;
+    hasNews = true;
+  }
+
   /** A squad changes hands without a fault only here, when there is least to fold again. */
   void onSnapshot(Peer peer, Snapshot snapshot) {
     SquadReplica squad = replicas.squad(snapshot.squad());
     if (squad == null || !squad.keepIfLater(snapshot)) {
       return;
     }
-    PeerHealth health = healthOf(peer);
-    boolean peerIsWhole = health.isWholeFor(squad.index);
-    boolean peerIsBetter = peerIsWhole == squad.isWhole() ? squad.isOutrankedBy(peer) : peerIsWhole;
     if (squad.active) {
-      if (peerIsBetter
-          && health.isActiveFor(squad.index)
-          && health.isHealthySince(stripe.nowMs() - PROBATION_MS)) {
-        folds.stop(squad);
-        squad.primary = peer;
-        hasNews = true;
+      if (isBetterAndActive(peer, squad)
+          && healthOf(peer).isHealthySince(stripe.nowMs() - PROBATION_MS)) {
+        leaveTo(peer, squad);
       }
-    } else if (!peerIsBetter && !diskAils && squad.isPrimary() && squad.isWhole()) {
+    } else if (squad.isPrimary() && squad.isWhole() && !diskAils) {
       activate(squad);
     }
   }

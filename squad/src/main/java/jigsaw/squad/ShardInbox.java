@@ -30,6 +30,7 @@ final class ShardInbox implements Peers.Receiver {
   private final StripeContext stripe;
   private final Reports reports;
   private final Replicas replicas;
+  private final Folds folds;
   private final Consumer<HotPlaces> becameHot;
   private final IntConsumer shardLostReports;
   private final Set<Question> queued = new HashSet<>();
@@ -41,12 +42,14 @@ final class ShardInbox implements Peers.Receiver {
       StripeContext stripe,
       Reports reports,
       Replicas replicas,
+      Folds folds,
       Consumer<HotPlaces> becameHot,
       IntConsumer shardLostReports) {
     this.shardLostReports = shardLostReports;
     this.stripe = stripe;
     this.reports = reports;
     this.replicas = replicas;
+    this.folds = folds;
     this.becameHot = becameHot;
   }
 
@@ -63,8 +66,7 @@ final class ShardInbox implements Peers.Receiver {
       case FromShard.Leader news -> stream.onLeader(news);
       case FromShard.UnknownStream refusal -> {
         if (stream.reopen(refusal)) {
-          replicas.squads().forEach(SquadReplica::reportAllCoverage);
-          stream.sendBatch();
+          folds.reportAllCoverage();
         }
       }
       case FromShard.Forgotten news -> {
@@ -116,6 +118,7 @@ final class ShardInbox implements Peers.Receiver {
       }
       if (replica != null && (replica.fold == null || replica.backlog != null)) {
         recent.add(new Asked(question, nowMs));
+        folds.hasten(replica);
       }
     }
   }

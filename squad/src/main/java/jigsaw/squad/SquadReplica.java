@@ -37,9 +37,6 @@ final class SquadReplica {
   /** Whether this replica folds and reports. If not, it stands by. */
   boolean active;
 
-  /** When its fold was last begun. */
-  long startedMs;
-
   /** How long it has stood by while no other replica was fit to report. */
   int unservedTicks;
 

@@ -97,7 +97,7 @@ final class Stripe implements PeerChannels.Listener {
     channels.listen(this);
     ShardInbox inbox =
         new ShardInbox(
-            context, reports, replicas, sessions::hintAgentsIn, this::onShardLostReports);
+            context, reports, replicas, folds, sessions::hintAgentsIn, this::onShardLostReports);
     folds.onCaughtUp(inbox::answerRecent);
     context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
     tick();

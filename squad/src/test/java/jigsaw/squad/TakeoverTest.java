@@ -108,6 +108,17 @@ class TakeoverTest {
   }
 
   @Test
+  void aPrimaryWithABacklogIsLeftToWorkItOff() {
+    world.runFor(3000);
+    EventBatch backlog = TestCluster.positions(0, 1, 200_000);
+    TestLink link = cluster.connect(0, 1);
+    link.replay(backlog);
+    cluster.await(() -> link.hasAck(backlog), 5000);
+
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

@@ -50,14 +50,15 @@ final class LogSyncs {
       send.run();
       return;
     }
-    store.syncSoon(
+    Runnable synced =
         () -> {
           send.run();
           if (isCurrent(success.getTerm())) {
             syncedIndex = Math.max(syncedIndex, index);
             tasks.runNow(this::commitPaired);
           }
-        });
+        };
+    tasks.vital(() -> store.syncSoon(synced));
   }
 
   /** Takes {@link Pipeline#pairedIndex} from the leader of that term. */

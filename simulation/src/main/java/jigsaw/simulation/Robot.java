@@ -101,11 +101,13 @@ final class Robot implements GroupListener {
   boolean finished(long endsMs) {
     Mission mission = stage.mission().endingAt(Math.min(endsMs, stage.mission().endsMs()));
     SentLog log = stage.logs().get(index);
+    // The end may have moved to before its first window.
+    boolean hasNoWindow = mission.windowOf(mission.joinsMs(index)) > mission.lastWindow();
     return scrapped
         || (machine.up()
             && agent != null
             && toDo.isEmpty()
-            && log.markers().ceilingKey(mission.lastWindow()) != null
+            && (hasNoWindow || log.markers().ceilingKey(mission.lastWindow()) != null)
             && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0
                 || (wasSentAway && isAcknowledgedBefore(mission.endsMs()))));
   }

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -89,11 +90,15 @@ class Cluster:
         return self._home(node) / "data"
 
     def order(self, *words: str) -> None:
-        """Exit code 4 asks for the order to be given again."""
+        """Exit code 4 asks for the order to be given again, unless a drained node awaits agents."""
         command = self.command(*words, "--reason", "a check")
-        given = subprocess.run(command, stdout=subprocess.DEVNULL, timeout=ORDER_S)
-        if given.returncode == 4:
-            given = subprocess.run(command, stdout=subprocess.DEVNULL, timeout=ORDER_S)
+        for _ in range(2):
+            given = subprocess.run(command, capture_output=True, text=True, timeout=ORDER_S)
+            sys.stderr.write(given.stderr)
+            if "holds nothing, but stays on" in given.stderr:
+                return
+            if given.returncode != 4:
+                break
         given.check_returncode()
 
     def add(self) -> str:

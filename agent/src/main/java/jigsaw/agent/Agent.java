@@ -68,7 +68,7 @@ public final class Agent {
     monitor = new AgentMonitor(group.rulebook(), log.agent());
     Route route =
         new Route(
-            group.placement().version(),
+            group.tidings().enrolledNodes(),
             Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
@@ -85,6 +85,7 @@ public final class Agent {
     if (recalled != null) {
       uplink.recall(recalled);
     }
+    uplink.recall(group.tidings().nodes());
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
     feeds = new Feeds(group, log, recorder);
@@ -308,6 +309,11 @@ public final class Agent {
     @Override
     public void moved(ToAgent.Moved moved) {
       group.tidings().keep(squad, moved);
+    }
+
+    @Override
+    public void nodesChanged(ToAgent.Nodes nodes) {
+      group.tidings().keep(nodes);
     }
 
     @Override

@@ -13,6 +13,7 @@ import jigsaw.client.LocalCluster;
 import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
 import jigsaw.client.Settling;
+import jigsaw.client.StrandedAgents;
 import jigsaw.files.InputException;
 import jigsaw.files.Json;
 import jigsaw.net.Authority;
@@ -86,6 +87,7 @@ final class ClusterNodeCommands {
         Placement placement = Settling.await(order.folder(), patience.length(), List.of(name));
         order.folder().remember(placement);
         if (!placement.nodes().get(placement.indexOf(name)).isRevoked()) {
+          StrandedAgents.requireNoneWithout(order.folder(), name);
           revoke(order, name);
         }
         System.err.println(name + " holds nothing, and its successors have caught up.");

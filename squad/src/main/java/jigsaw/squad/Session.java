@@ -125,6 +125,12 @@ final class Session {
     toldPace = pace;
   }
 
+  void tellNodes(ToAgent.Nodes nodes) {
+    if (version > FromAgent.OLDEST_VERSION) {
+      send(nodes);
+    }
+  }
+
   private boolean hearsPace() {
     return version > FromAgent.OLDEST_VERSION;
   }

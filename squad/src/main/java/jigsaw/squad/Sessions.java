@@ -83,7 +83,10 @@ final class Sessions {
     return caller;
   }
 
-  /** Tells the agents whose squads have moved, and all of them if the mission has changed. */
+  /**
+   * Tells the agents whose squads have moved, and all of them if the mission or the nodes have
+   * changed.
+   */
   void follow(Placement next) {
     Placement before = placement;
     placement = next;
@@ -95,6 +98,9 @@ final class Sessions {
           if (changed
               || !next.squadReplicas().get(squad).equals(before.squadReplicas().get(squad))) {
             sessions.forEach(session -> session.send(ToAgent.Moved.of(next, squad)));
+          }
+          if (!next.nodes().equals(before.nodes())) {
+            sessions.forEach(session -> session.tellNodes(ToAgent.Nodes.of(next)));
           }
         });
   }
@@ -269,7 +275,12 @@ final class Sessions {
       }
       sessions.add(opened);
       opened.welcome();
-      whereIs(opened.agent.index).ifPresent(opened::send);
+      whereIs(opened.agent.index)
+          .ifPresent(
+              moved -> {
+                opened.send(moved);
+                opened.tellNodes(ToAgent.Nodes.of(placement));
+              });
     }
 
     void refuse(Refused.Cause cause, String detail) {

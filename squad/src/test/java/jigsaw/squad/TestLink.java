@@ -114,7 +114,7 @@ final class TestLink implements Link.Handler {
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pace told -> paces.add(told);
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());
-      case ToAgent.Pong _, ToAgent.Moved _, ToAgent.Page _ -> {}
+      case ToAgent.Pong _, ToAgent.Moved _, ToAgent.Nodes _, ToAgent.Page _ -> {}
     }
     sendBacklog();
   }

@@ -48,6 +48,31 @@ class NodeReplacementTest {
   }
 
   @Test
+  void agentsThatAreJammedWhileAllTheirReplicasAreReplacedAskTheOtherNodes() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    for (int added = 3; added < 6; added++) {
+      cluster.order(0, NodeChanges.add(SimulatedOperations.at(added)));
+      cluster.boot(added);
+    }
+    cluster.world.runFor(3000);
+    cluster.robots.radio().jam();
+    for (int drained = 0; drained < 3; drained++) {
+      cluster.order(2, NodeChanges.drain("n" + drained));
+    }
+    cluster.await(() -> IntStream.range(3, 6).allMatch(node -> hasTakenOver(cluster, node)));
+    IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).crash());
+    // They must also remember the added nodes, which their enrolment does not name.
+    cluster.restartAgentsWith(Posts::key);
+    cluster.robots.radio().up();
+
+    for (int agent = 0; agent < Posts.CREW; agent++) {
+      RangeSet acknowledged = cluster.acknowledgedOf(agent);
+      long before = acknowledged.max();
+      cluster.await(() -> acknowledged.max() > before + 20 && acknowledged.rangeCount() == 1);
+    }
+  }
+
+  @Test
   void rebalancingGivesAnAddedNodeItsShareAndLosesNothing() {
     SimulatedOperations cluster = new SimulatedOperations(0);
     cluster.order(0, NodeChanges.add(SimulatedOperations.at(3)));

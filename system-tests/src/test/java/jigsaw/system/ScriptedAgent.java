@@ -207,6 +207,7 @@ final class ScriptedAgent {
           }
           case ToAgent.Hint _,
               ToAgent.Moved _,
+              ToAgent.Nodes _,
               ToAgent.Page _,
               ToAgent.Nudge _,
               ToAgent.Pace _,

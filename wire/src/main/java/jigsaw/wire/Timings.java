@@ -58,6 +58,9 @@ public final class Timings {
   /** The same, if that replica has taken the call and the handshake is under way. */
   public static final long NEXT_HANDSHAKE_MS = 3000;
 
+  /** An agent that no replica answers asks another node every one to two times this. */
+  public static final long SEARCH_PAUSE_MS = 2000;
+
   static {
     require(ACK_HOLD_MS + ROUTINE_ACK_MS + MOST_LAG_MS < STALL_MS, "late comes before stalled");
     require(URGENT_ACK_MS < PONG_MS && PONG_MS < LINK_SILENCE_MS, "suspect comes before failed");

@@ -15,7 +15,7 @@ final class Redialer {
   private static final long PATIENT_UNANSWERED_MS = 1500;
 
   /** Giving up a handshake sooner would add to the storm that delays it. */
-  private static final long HANDSHAKE_MS = 8000;
+  static final long HANDSHAKE_MS = 8000;
 
   /** A node with a longer queue would greet only callers that have left, so patience doubles. */
   private static final int MAX_DOUBLINGS = 3;

@@ -183,7 +183,11 @@ final class ReplicaLink implements Link.Handler {
       case ToAgent.Pace pace -> detector.onPace(pace);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
       case ToAgent.Pong _ -> ponged(nowMs);
-      case ToAgent.Moved _, ToAgent.Page _, ToAgent.Nudge _, ToAgent.Refused _ -> {}
+      case ToAgent.Moved _,
+          ToAgent.Nodes _,
+          ToAgent.Page _,
+          ToAgent.Nudge _,
+          ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);
   }

@@ -38,6 +38,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private final RandomGenerator random;
   private final Function<byte[], FromAgent.Hello> hello;
   private final Listener listener;
+  final NodeSearch search;
   private final List<ReplicaLink> open = new ArrayList<>();
 
   /** The most preferred replica, the agent's home, is first. */
@@ -64,7 +65,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     this.random = random;
     this.hello = route.hello();
     this.listener = listener;
-    placementVersion = route.placementVersion();
+    placementVersion = route.cluster().placementVersion();
+    search = new NodeSearch(route, loop, mission, random, this::isReplica, this::follow);
     redialers = route.nodes().stream().map(node -> new Redialer(node, random)).toList();
   }
 
@@ -149,10 +151,12 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     if (nowMs < callFromMs) {
       nextMs = Math.min(nextMs, callFromMs);
     }
-    return Math.min(nextMs, tendCalls(nowMs, nowMs >= callFromMs));
+    nextMs = Math.min(nextMs, tendCalls(nowMs, nowMs >= callFromMs));
+    return Math.min(nextMs, tendSearch(nowMs));
   }
 
   void close() {
+    search.stop();
     redialers.forEach(Redialer::hangUp);
     open.forEach(ReplicaLink::close);
     open.clear();
@@ -176,10 +180,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       }
       open.add(link);
     }
-    if (message instanceof ToAgent.Moved moved && moved.placementVersion() > placementVersion) {
-      placementVersion = moved.placementVersion();
-      use(moved);
-      listener.moved(moved);
+    if (message instanceof ToAgent.Moved moved) {
+      follow(moved);
     }
     if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.LINK_SILENCE_MS) {
       silenceMs = Timings.LINK_SILENCE_MS;
@@ -201,7 +203,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   /** A newcomer takes the rank of the node that it replaces, so the squad stays evenly spread. */
   void use(ToAgent.Moved moved) {
-    List<Integer> placed = moved.replicas().stream().map(ToAgent.Moved.Replica::node).toList();
+    List<Integer> placed = moved.replicas().stream().map(ToAgent.Address::node).toList();
     if (placed.size() != redialers.size()) {
       return;
     }
@@ -219,6 +221,30 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     }
     redialers = next;
     open.stream().filter(link -> !placed.contains(link.node)).toList().forEach(this::drop);
+  }
+
+  private void follow(ToAgent.Moved moved) {
+    if (moved.placementVersion() > placementVersion) {
+      placementVersion = moved.placementVersion();
+      use(moved);
+      listener.moved(moved);
+    }
+  }
+
+  private boolean isReplica(int node) {
+    return redialers.stream().anyMatch(redialer -> redialer.node == node);
+  }
+
+  /** It gives way to a handshake with a replica, so that a jam's end brings no more of them. */
+  private long tendSearch(long nowMs) {
+    if (usable() > 0) {
+      search.stop();
+    } else if (redialers.stream().map(Redialer::call).anyMatch(c -> c != null && c.reached())) {
+      search.hangUp();
+    } else {
+      return search.tend(nowMs);
+    }
+    return FailureDetector.NEVER;
   }
 
   private @Nullable ReplicaLink home() {

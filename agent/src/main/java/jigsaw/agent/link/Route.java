@@ -8,15 +8,17 @@ import jigsaw.core.spec.Roster;
 import jigsaw.host.Dialer;
 import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
 
 /**
  * How one agent reaches its squad's replicas.
  *
+ * @param cluster the nodes that it was enrolled with
  * @param nodes the replicas, the most preferred first
  * @param hello signs a Hello for a link's binding
  */
 public record Route(
-    long placementVersion,
+    ToAgent.Nodes cluster,
     List<Integer> nodes,
     Dialer dialer,
     Function<byte[], FromAgent.Hello> hello) {

@@ -50,6 +50,8 @@ public final class Uplink {
     /** The agent now uses these replicas. */
     void moved(ToAgent.Moved moved);
 
+    void nodesChanged(ToAgent.Nodes nodes);
+
     /** A whole briefing, which follows on the one before. */
     void briefed(byte[] briefing);
   }
@@ -111,6 +113,11 @@ public final class Uplink {
    */
   public void recall(ToAgent.Moved moved) {
     links.use(moved);
+  }
+
+  /** The same for the cluster's nodes. */
+  public void recall(ToAgent.Nodes nodes) {
+    links.search.use(nodes);
   }
 
   /** Starts to call the replicas after the delay. */
@@ -314,6 +321,11 @@ public final class Uplink {
         case ToAgent.Refused refusal -> listener.refused(link.node, refusal);
         case ToAgent.Nudge nudge -> accuse(nudge.node());
         case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
+        case ToAgent.Nodes nodes -> {
+          if (links.search.follow(nodes)) {
+            listener.nodesChanged(nodes);
+          }
+        }
         case ToAgent.Page page -> briefing.heard(link.node, page);
         case ToAgent.Pong pong -> {
           if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
@@ -328,6 +340,7 @@ public final class Uplink {
     @Override
     public void moved(ToAgent.Moved moved) {
       listener.moved(moved);
+      loop.execute(Uplink.this::review);
     }
 
     @Override

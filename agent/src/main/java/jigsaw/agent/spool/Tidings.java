@@ -16,17 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a group must still know after a restart out of range, though its enrolment is older: where
- * its squads are, and when the mission ends. A damaged file counts as none.
+ * its squads and the nodes are, and when the mission ends. A damaged file counts as none.
  */
 public final class Tidings {
   private static final String FILE = "tidings";
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 3;
 
   private final Disk disk;
   private final Loop worker;
   private final Placement enrolled;
+  private final ToAgent.Nodes enrolledNodes;
   private final AtomicReference<byte @Nullable []> unwritten = new AtomicReference<>();
   private final Map<Integer, ToAgent.Moved> bySquad = new TreeMap<>();
+  private ToAgent.Nodes nodes;
   private int missionVersion;
   private long endsMs;
 
@@ -34,11 +36,13 @@ public final class Tidings {
     this.disk = disk;
     this.worker = worker;
     enrolled = placement;
+    enrolledNodes = ToAgent.Nodes.of(placement);
+    nodes = enrolledNodes;
     missionVersion = mission.version();
     endsMs = mission.endsMs();
     byte[] file = disk.readAll(FILE);
     for (ByteReader in : Blocks.read(FILE, file == null ? new byte[0] : file)) {
-      in.version(FORMAT, "the agent's tidings");
+      int format = in.versionUpTo(FORMAT, "the agent's tidings");
       int storedVersion = in.index();
       long storedEndsMs = in.varint();
       if (storedVersion > missionVersion) {
@@ -52,6 +56,26 @@ public final class Tidings {
           bySquad.put(squad, moved);
         }
       }
+      if (format == FORMAT
+          && ToAgent.decode(in.blob()) instanceof ToAgent.Nodes stored
+          && stored.placementVersion() > placement.version()) {
+        nodes = stored;
+      }
+    }
+  }
+
+  public ToAgent.Nodes enrolledNodes() {
+    return enrolledNodes;
+  }
+
+  public ToAgent.Nodes nodes() {
+    return nodes;
+  }
+
+  public void keep(ToAgent.Nodes told) {
+    if (!told.addresses().equals(nodes.addresses())) {
+      nodes = told;
+      store();
     }
   }
 
@@ -99,6 +123,6 @@ public final class Tidings {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(missionVersion).varint(endsMs);
     out.list(
         bySquad.entrySet(), (kept, to) -> to.varint(kept.getKey()).blob(kept.getValue().encode()));
-    return out.toBytes();
+    return out.blob(nodes.encode()).toBytes();
   }
 }

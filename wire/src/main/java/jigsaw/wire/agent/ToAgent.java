@@ -1,6 +1,7 @@
 package jigsaw.wire.agent;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -20,6 +21,7 @@ public sealed interface ToAgent {
   int NUDGE = 0x18;
   int PAGE = 0x19;
   int PACE = 0x1B;
+  int NODES = 0x1C;
 
   byte[] encode();
 
@@ -50,12 +52,8 @@ public sealed interface ToAgent {
                   in.index(),
                   in.bool(),
                   in.blob());
-          case MOVED ->
-              new Moved(
-                  in.varint(),
-                  in.list(
-                      from ->
-                          new Moved.Replica(from.index(), from.text(), from.text(), from.index())));
+          case MOVED -> new Moved(in.varint(), in.list(Address::read));
+          case NODES -> new Nodes(in.varint(), in.list(Address::read));
           default -> throw new MalformedException("a node's frame has the unknown tag " + tag);
         };
     if (in.remaining() > 0) {
@@ -216,20 +214,29 @@ public sealed interface ToAgent {
     }
   }
 
-  /** Says where the agent's squad is, before or after Welcome. The highest version counts. */
-  record Moved(long placementVersion, List<Moved.Replica> replicas) implements ToAgent {
-    /** A node, and where agents reach it. */
-    public record Replica(int node, String name, String host, int port) {}
+  /** A node, and where agents reach it. */
+  record Address(int node, String name, String host, int port) {
+    static Address of(Placement placement, int node) {
+      Placement.Node at = placement.nodes().get(node);
+      return new Address(node, at.name(), at.host(), at.agentPort());
+    }
 
+    static Address read(ByteReader in) {
+      return new Address(in.index(), in.text(), in.text(), in.index());
+    }
+
+    void write(ByteWriter out) {
+      out.varint(node).text(name).text(host).varint(port);
+    }
+  }
+
+  /** Says where the agent's squad is, before or after Welcome. The highest version counts. */
+  record Moved(long placementVersion, List<Address> replicas) implements ToAgent {
     public static Moved of(Placement placement, int squad) {
       return new Moved(
           placement.version(),
           placement.squadReplicas().get(squad).stream()
-              .map(
-                  node -> {
-                    Placement.Node at = placement.nodes().get(node);
-                    return new Replica(node, at.name(), at.host(), at.agentPort());
-                  })
+              .map(node -> Address.of(placement, node))
               .toList());
     }
 
@@ -238,9 +245,28 @@ public sealed interface ToAgent {
       return new ByteWriter()
           .u8(MOVED)
           .varint(placementVersion)
-          .list(
-              replicas,
-              (at, out) -> out.varint(at.node).text(at.name).text(at.host).varint(at.port))
+          .list(replicas, Address::write)
+          .toBytes();
+    }
+  }
+
+  /** From version 3 on, names every node that is not revoked. The highest version counts. */
+  record Nodes(long placementVersion, List<Address> addresses) implements ToAgent {
+    public static Nodes of(Placement placement) {
+      return new Nodes(
+          placement.version(),
+          IntStream.range(0, placement.nodes().size())
+              .filter(node -> !placement.nodes().get(node).isRevoked())
+              .mapToObj(node -> Address.of(placement, node))
+              .toList());
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(NODES)
+          .varint(placementVersion)
+          .list(addresses, Address::write)
           .toBytes();
     }
   }

@@ -65,32 +65,29 @@ class ProtocolExamplesTest {
           "markers",
           new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
   private static final Map<String, ToAgent> TO_AGENT =
-      Map.of(
-          "welcome",
-          new ToAgent.Welcome(3, T, CREDIT),
-          "refused",
-          new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting"),
-          "ack",
-          new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT),
-          "reject",
-          new ToAgent.Reject(ToAgent.Reject.Cause.CONFLICT, RangeSet.of(2, 2), new RangeSet(), T),
-          "hint",
-          new ToAgent.Hint(0b100),
-          "moved",
-          new ToAgent.Moved(
-              2,
-              List.of(
-                  new ToAgent.Moved.Replica(3, "n4", "d", 7400),
-                  new ToAgent.Moved.Replica(1, "n2", "b", 7400),
-                  new ToAgent.Moved.Replica(2, "n3", "c", 7400))),
-          "page",
-          new ToAgent.Page(2, ASK, 1, true, new byte[3]),
-          "pace",
-          new ToAgent.Pace(250, false),
-          "nudge",
-          new ToAgent.Nudge(2),
-          "pong",
-          new ToAgent.Pong(T));
+      Map.ofEntries(
+          Map.entry("welcome", new ToAgent.Welcome(3, T, CREDIT)),
+          Map.entry("refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting")),
+          Map.entry("ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT)),
+          Map.entry(
+              "reject",
+              new ToAgent.Reject(
+                  ToAgent.Reject.Cause.CONFLICT, RangeSet.of(2, 2), new RangeSet(), T)),
+          Map.entry("hint", new ToAgent.Hint(0b100)),
+          Map.entry(
+              "moved",
+              new ToAgent.Moved(
+                  2,
+                  List.of(
+                      new ToAgent.Address(3, "n4", "d", 7400),
+                      new ToAgent.Address(1, "n2", "b", 7400),
+                      new ToAgent.Address(2, "n3", "c", 7400)))),
+          Map.entry(
+              "nodes", new ToAgent.Nodes(2, List.of(new ToAgent.Address(3, "n4", "d", 7400)))),
+          Map.entry("page", new ToAgent.Page(2, ASK, 1, true, new byte[3])),
+          Map.entry("pace", new ToAgent.Pace(250, false)),
+          Map.entry("nudge", new ToAgent.Nudge(2)),
+          Map.entry("pong", new ToAgent.Pong(T)));
 
   @Test
   void framesAreAsDocumented() throws IOException {

@@ -1,0 +1,121 @@
+package jigsaw.agent.link;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Loop;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the cluster's other nodes in turn where the squad is, while none of its replicas answers.
+ * All three may have been replaced during a jam.
+ */
+final class NodeSearch implements ReplicaLink.Owner {
+  private final Route route;
+  private final Loop loop;
+  private final Mission mission;
+  private final RandomGenerator random;
+  private final IntPredicate isReplica;
+  private final Consumer<ToAgent.Moved> found;
+  private List<ToAgent.Address> nodes;
+  private long placementVersion;
+  private @Nullable ReplicaLink call;
+  private long nextCallMs = FailureDetector.NEVER;
+  private int turn;
+
+  NodeSearch(
+      Route route,
+      Loop loop,
+      Mission mission,
+      RandomGenerator random,
+      IntPredicate isReplica,
+      Consumer<ToAgent.Moved> found) {
+    this.route = route;
+    this.loop = loop;
+    this.mission = mission;
+    this.random = random;
+    this.isReplica = isReplica;
+    this.found = found;
+    nodes = route.cluster().addresses();
+    placementVersion = route.cluster().placementVersion();
+  }
+
+  /** Returns whether the list is the latest that the agent has heard. */
+  boolean follow(ToAgent.Nodes told) {
+    if (told.placementVersion() <= placementVersion) {
+      return false;
+    }
+    placementVersion = told.placementVersion();
+    use(told);
+    return true;
+  }
+
+  void use(ToAgent.Nodes told) {
+    nodes = told.addresses();
+    nodes.forEach(at -> route.dialer().learn(at.node(), at.name(), at.host(), at.port()));
+  }
+
+  /** Call it while no replica answers. Returns when to call it again. */
+  long tend(long nowMs) {
+    if (nowMs >= expiresMs()) {
+      hangUp();
+    }
+    if (call == null && (nextCallMs == FailureDetector.NEVER || nowMs >= nextCallMs)) {
+      if (nowMs >= nextCallMs) {
+        callNext();
+      }
+      nextCallMs = nowMs + random.nextLong(Timings.SEARCH_PAUSE_MS, 2 * Timings.SEARCH_PAUSE_MS);
+    }
+    return call == null ? nextCallMs : expiresMs();
+  }
+
+  void stop() {
+    hangUp();
+    nextCallMs = FailureDetector.NEVER;
+  }
+
+  void hangUp() {
+    if (call != null) {
+      call.close();
+      call = null;
+    }
+  }
+
+  @Override
+  public FromAgent.Hello hello(byte[] binding) {
+    return route.hello().apply(binding);
+  }
+
+  @Override
+  public void heard(ReplicaLink link, ToAgent message) {
+    if (message instanceof ToAgent.Moved moved) {
+      hangUp();
+      found.accept(moved);
+    }
+  }
+
+  @Override
+  public void broke(ReplicaLink link) {
+    hangUp();
+  }
+
+  private long expiresMs() {
+    return call == null
+        ? FailureDetector.NEVER
+        : call.dialledMs + (call.reached() ? Redialer.HANDSHAKE_MS : Timings.NEXT_CALL_MS);
+  }
+
+  private void callNext() {
+    int[] others =
+        nodes.stream().mapToInt(ToAgent.Address::node).filter(isReplica.negate()).toArray();
+    if (others.length > 0) {
+      call = new ReplicaLink(others[Math.floorMod(turn++, others.length)], loop, mission, this);
+      call.dial(route.dialer());
+    }
+  }
+}

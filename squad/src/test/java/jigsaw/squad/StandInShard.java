@@ -140,7 +140,7 @@ final class StandInShard {
     feed.addAll(decider.decide(world.wallMs() + aheadMs));
     if (message instanceof ToShard.Numbered) {
       for (Inquiry inquiry : decider.inquiries()) {
-        broadcast(peers, new FromShard.Ask(0, 1, true, encode(inquiry::write)));
+        broadcast(peers, new FromShard.Ask(0, 1, encode(inquiry::write)));
       }
       hint(peers);
     }

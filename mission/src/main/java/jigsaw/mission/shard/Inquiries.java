@@ -24,13 +24,10 @@ final class Inquiries {
   private static final long FIRST_RETRY_NANOS = 100_000_000;
   private static final long LAST_RETRY_NANOS = 1_000_000_000;
 
-  /** A window that begins later than this can wait for one replica of each squad, and a retry. */
+  /** A window that begins later than this can wait longer for a retry. */
   private static final long LEISURE_MS = 1000;
 
   private static final long LEISURELY_RETRY_NANOS = 400_000_000;
-
-  /** Three answers from each of more squads would take longer than the slowest single one. */
-  private static final int MOST_SQUADS_ASKED_THRICE = 32;
 
   private record Key(int rule, int place, long window) {}
 
@@ -144,7 +141,7 @@ final class Inquiries {
       open.put(key, one);
       boolean leisurely =
           state.edition().rules().mission().startOf(inquiry.window()) > state.timeMs() + LEISURE_MS;
-      send(inquiry, !leisurely && inquiry.squads().size() <= MOST_SQUADS_ASKED_THRICE);
+      send(inquiry);
       retryAfter(one, leisurely ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
     }
     return key;
@@ -164,7 +161,7 @@ final class Inquiries {
     retryAfter(one, Math.min(2 * one.waitNanos, LAST_RETRY_NANOS));
     if (one.uncommitted == 0) {
       boolean all = unheard.isEmpty() || one.waitNanos == LAST_RETRY_NANOS;
-      send(all ? inquiry : inquiry.to(unheard), true);
+      send(all ? inquiry : inquiry.to(unheard));
     }
   }
 
@@ -173,13 +170,13 @@ final class Inquiries {
     one.againAtNanos = loop.monotonicNanos() + waitNanos;
   }
 
-  private void send(Inquiry inquiry, boolean everyReplica) {
+  private void send(Inquiry inquiry) {
     ByteWriter out = new ByteWriter();
     inquiry.write(out);
     int missionVersion = state.edition().rules().mission().version();
     stripes.send(
         stripes.holding(inquiry.squads().stream().mapToInt(squad -> squad)),
-        new FromShard.Ask(shard, missionVersion, everyReplica, out.toBytes()));
+        new FromShard.Ask(shard, missionVersion, out.toBytes()));
   }
 
   private static Key keyOf(Testimony testimony) {

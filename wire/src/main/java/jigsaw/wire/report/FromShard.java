@@ -46,10 +46,9 @@ public sealed interface FromShard {
    * Asks the stripe for one {@link ToShard.Answer} for each of its squads that the inquiry names.
    * The answers go to the sender of this message.
    *
-   * @param everyReplica if false, a replica answers only while it speaks for the squad
    * @param inquiry the bytes of core's Inquiry
    */
-  record Ask(int shard, int missionVersion, boolean everyReplica, byte[] inquiry)
+  record Ask(int shard, int missionVersion, byte[] inquiry)
       implements FromShard {}
 
   /**
@@ -69,7 +68,7 @@ public sealed interface FromShard {
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
-      case Ask m -> out.u8(3).varint(m.missionVersion).bool(m.everyReplica).blob(m.inquiry);
+      case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.inquiry);
       case Hot m -> m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places));
     }
     return out.toBytes();
@@ -83,7 +82,7 @@ public sealed interface FromShard {
       case 0 -> new Ack(shard, in.int64(), in.varint());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
-      case 3 -> new Ask(shard, in.index(), in.bool(), in.blob());
+      case 3 -> new Ask(shard, in.index(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
       default -> new Hot(shard, in.index(), in.blob(), RangeSet.read(in));
     };

@@ -13,8 +13,10 @@ import jigsaw.core.verdict.Missing;
 
 /** In which windows one agent's unsealed events could matter to a place. */
 record Blocking(Rulebook rulebook) {
-  /** The first window, up to {@code cap}, that it blocks. It blocks all later ones too. */
-  long first(Coverage coverage, Rule rule, int place, long cap) {
+  /** The first window, up to {@code cap}, that it blocks. It blocks all later ones too. If that
+   * is before {@code floor}, the answer may be any window up to the floor.
+   */
+  long first(Coverage coverage, Rule rule, int place, long floor, long cap) {
     Mission mission = rulebook.mission();
     Career career = mission.career(coverage.agent());
     // After it has left, an agent reaches no further.
@@ -27,10 +29,21 @@ record Blocking(Rulebook rulebook) {
       return firstUnsealed;
     }
     AgentSpec spec = career.loosestSince(coverage.sealedThroughMs(), coverage.anchor());
-    long earliestMs =
-        rule.concerns(spec)
-            ? rulebook.reach().earliestMs(spec, coverage.anchor(), rule, place, byMs)
-            : Reach.NEVER;
+    if (!rule.concerns(spec)) {
+      return cap;
+    }
+    // The exact distance to a place is dear, and most that block are well within reach.
+    if (firstUnsealed <= floor
+        && rulebook
+            .reach()
+            .isSurelyReached(
+                spec,
+                coverage.anchor(),
+                rule.places().shape(place),
+                Math.min(byMs, mission.endOf(floor)))) {
+      return floor;
+    }
+    long earliestMs = rulebook.reach().earliestMs(spec, coverage.anchor(), rule, place, byMs);
     // Reach is taken at the window's end, so an arrival on the stroke of it still blocks.
     return earliestMs == Reach.NEVER
         ? cap
@@ -42,7 +55,7 @@ record Blocking(Rulebook rulebook) {
     Mission mission = rulebook.mission();
     long leavesMs = mission.service(coverage.agent()).leavesMs();
     long to = mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
-    long from = window >= to ? to : first(coverage, rule, place, to);
+    long from = window >= to ? to : first(coverage, rule, place, 0, to);
     if (from >= to) {
       return Losses.NONE;
     }

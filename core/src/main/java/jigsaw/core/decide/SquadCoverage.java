@@ -180,12 +180,10 @@ final class SquadCoverage {
         fewest = blockers;
       }
     }
-    if (fewest.isEmpty()) {
-      return fewest;
+    if (views.length > 1 && !fewest.isEmpty()) {
+      fewest.replaceAll(blocker -> isHeard(blocker, endMs) ? blocker : best(blocker.agent()));
     }
-    return fewest.stream()
-        .map(blocker -> isHeard(blocker, endMs) ? blocker : best(blocker.agent()))
-        .toList();
+    return fewest;
   }
 
   /** A replica that leaves the speaking to another has an old view, in which everybody blocks. */
@@ -207,7 +205,11 @@ final class SquadCoverage {
   }
 
   private long countHeard(List<Coverage> blockers, long endMs) {
-    return blockers.stream().filter(blocker -> isHeard(blocker, endMs)).count();
+    long heard = 0;
+    for (Coverage blocker : blockers) {
+      heard += isHeard(blocker, endMs) ? 1 : 0;
+    }
+    return heard;
   }
 
   private boolean isHeard(Coverage blocker, long endMs) {

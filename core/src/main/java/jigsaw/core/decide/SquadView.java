@@ -40,6 +40,9 @@ final class SquadView {
   /** The slots of the agents that no outline can speak for. */
   private final BitSet strayed = new BitSet();
 
+  /** By slot, how far each agent is sealed. A scan for blockers passes most over by this alone. */
+  private final long[] sealedMs;
+
   private long leastSealedMs;
   private long leastMarkedMs;
   private long latestMarkedMs;
@@ -64,8 +67,10 @@ final class SquadView {
             .mapToInt(Revocation::edition)
             .max()
             .orElse(0);
+    sealedMs = new long[agents.length];
     for (int slot = 0; slot < agents.length; slot++) {
       lost.set(slot, mission.service(agents[slot].agent()).lost());
+      sealedMs[slot] = agents[slot].sealedThroughMs();
     }
   }
 
@@ -88,6 +93,7 @@ final class SquadView {
         mission.history().revokesAfter(coverage.edition(), coverage.agent())
             ? coverage.beforeTheft(mission)
             : coverage;
+    sealedMs[slot] = agents[slot].sealedThroughMs();
     reported.set(slot);
     strayed.set(slot, coverage.strayed());
     if (boxes.length > 0) {
@@ -119,8 +125,10 @@ final class SquadView {
     if (!mayBlock(rule, place, mission.startOf(cap), horizonMs)) {
       return cap;
     }
-    for (int slot = 0; slot < agents.length && cap > from; slot++) {
-      cap = firstBlocked(slot, rule, place, cap);
+    Box target = targetOf(rule, place);
+    for (int slot = nextSuspect(0, target, cap); slot >= 0; ) {
+      cap = blocking.first(agents[slot], rule, place, from, cap);
+      slot = cap > from ? nextSuspect(slot + 1, target, cap) : -1;
     }
     return Math.max(from, cap);
   }
@@ -134,8 +142,13 @@ final class SquadView {
       return List.of();
     }
     List<Coverage> blockers = new ArrayList<>();
-    for (int slot = 0; slot < agents.length; slot++) {
-      if ((!far || strayed.get(slot)) && firstBlocked(slot, rule, place, window + 1) <= window) {
+    Box target = targetOf(rule, place);
+    long cap = window + 1;
+    for (int slot = nextSuspect(0, target, cap);
+        slot >= 0;
+        slot = nextSuspect(slot + 1, target, cap)) {
+      if ((!far || strayed.get(slot))
+          && blocking.first(agents[slot], rule, place, window, cap) < cap) {
         blockers.add(agents[slot]);
       }
     }
@@ -197,18 +210,27 @@ final class SquadView {
       return from;
     }
     for (int slot = strayed.nextSetBit(0); slot >= 0; slot = strayed.nextSetBit(slot + 1)) {
-      cap = blocking.first(agents[slot], rule, place, cap);
+      cap = blocking.first(agents[slot], rule, place, 0, cap);
     }
     return squadReach.firstInReach(outline, rule, place, from, cap);
   }
 
-  private long firstBlocked(int slot, Rule rule, int place, long cap) {
-    boolean excused =
-        agents[slot].sealedThroughMs() >= mission.startOf(cap)
-            || lost.get(slot)
-            || (rule.spec().scope() == RuleSpec.Scope.REACH
-                && !boxOf(slot).intersects(rule.places().shape(place).box()));
-    return excused ? cap : blocking.first(agents[slot], rule, place, cap);
+  /** What an agent must reach to block the place, or null if any agent does. */
+  private static @Nullable Box targetOf(Rule rule, int place) {
+    return rule.spec().scope() == RuleSpec.Scope.REACH ? rule.places().shape(place).box() : null;
+  }
+
+  /** The next slot whose agent may block the target before that window, or -1. */
+  private int nextSuspect(int fromSlot, @Nullable Box target, long cap) {
+    long capMs = mission.startOf(cap);
+    for (int slot = fromSlot; slot < sealedMs.length; slot++) {
+      if (sealedMs[slot] < capMs
+          && !lost.get(slot)
+          && (target == null || boxOf(slot).intersects(target))) {
+        return slot;
+      }
+    }
+    return -1;
   }
 
   /** {@code horizonMs} is the latest end of any window that is asked about. */

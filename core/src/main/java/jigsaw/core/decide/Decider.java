@@ -382,6 +382,11 @@ public final class Decider {
     return hints.hotPlaces(now.nowMs());
   }
 
+  /** Some or all of the places that one more agent would break. */
+  public HotPlaces fullPlaces() {
+    return hints.fullPlaces(now.nowMs());
+  }
+
   /** The present records of an owned place's windows that have begun and are not settled. */
   public List<Verdict> open(int rule, int place) {
     return open(rule, place, Mission.NO_END);

@@ -28,10 +28,18 @@ final class Hints {
    */
   private static final int MOST_HINTED_AGENTS = 1000;
 
+  /**
+   * A crowd is proved only by the next events of those already inside. Were they hinted after the
+   * newcomer, those events would make a second pass, so a full cell is hot beforehand. Where most
+   * cells hold one agent that would be all traffic, hence a bound.
+   */
+  private static final int MOST_HINTED_OCCUPANTS = 100;
+
   private final Mission mission;
   private final Roster roster;
   private final List<Docket> dockets;
   private final BitSet maybeHot = new BitSet();
+  private final BitSet maybeFull = new BitSet();
 
   /** The places found crowded in the present second. Counting is too slow to do for each report. */
   private final BitSet crowded = new BitSet();
@@ -46,10 +54,12 @@ final class Hints {
 
   void mayBeHot(BitSet changedDockets) {
     maybeHot.or(changedDockets);
+    maybeFull.or(changedDockets);
   }
 
   void anyMayBeHot() {
     maybeHot.set(0, dockets.size());
+    maybeFull.set(0, dockets.size());
   }
 
   Outlook outlook(int number, List<Fact> unmerged, long nowMs) {
@@ -101,6 +111,22 @@ final class Hints {
       }
     }
     return new HotPlaces(hot);
+  }
+
+  HotPlaces fullPlaces(long nowMs) {
+    Set<Long> full = new HashSet<>();
+    int occupants = 0;
+    for (int i = maybeFull.nextSetBit(0); i >= 0; i = maybeFull.nextSetBit(i + 1)) {
+      Docket docket = dockets.get(i);
+      int inside = docket.findings().state().occupantsIfFull();
+      if (inside == 0) {
+        maybeFull.clear(i);
+      } else if (occupants + inside <= MOST_HINTED_OCCUPANTS && canStillBreak(docket, nowMs)) {
+        occupants += inside;
+        full.add(docket.hotKey());
+      }
+    }
+    return new HotPlaces(full);
   }
 
   /** What is held back may break a window that has just ended, even if the next is broken. */

@@ -48,6 +48,11 @@ public interface PlaceState {
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
 
+  /** How many agents are in the place, if one more would break the rule, or else 0. */
+  default int occupantsIfFull() {
+    return 0;
+  }
+
   /** For how long agents and squads may keep a piece back while the place is not hot. */
   default long longestHeldMs() {
     return FoldSink.LONGEST_DEFERRAL_MS;

@@ -96,6 +96,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
+  public int occupantsIfFull() {
+    return logged.occupantsIfFull();
+  }
+
+  @Override
   public long longestHeldMs() {
     return logged.longestHeldMs();
   }

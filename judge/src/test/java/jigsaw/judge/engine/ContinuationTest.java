@@ -114,6 +114,17 @@ class ContinuationTest implements FoldSink, EventSource {
   }
 
   @Test
+  void aCellIsNamedForAsLongAsItIsFull() {
+    move(0, 1000, INSIDE_M);
+    decider.decide(Field.START_MS + 1000);
+    assertThat(decider.fullPlaces().contains(CELLS, 0)).isTrue();
+
+    move(0, 2000, OUTSIDE_M);
+    decider.decide(Field.START_MS + 2000);
+    assertThat(decider.fullPlaces().isEmpty()).isTrue();
+  }
+
+  @Test
   void aReturnInTheInstantOfLeavingIsAskedForUntilItEnds() {
     move(0, 1000, INSIDE_M);
     move(0, 1000, OUTSIDE_M);

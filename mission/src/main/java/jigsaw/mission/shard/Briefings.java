@@ -61,7 +61,7 @@ final class Briefings {
       stripes.send(everyStripe, leader);
     }
     heated.removeIf(place -> !lookahead.hasUncommitted(place));
-    hot = state.decider().hotPlaces();
+    hot = state.decider().hotPlaces().union(state.decider().fullPlaces());
     sendHot(everyStripe);
   }
 

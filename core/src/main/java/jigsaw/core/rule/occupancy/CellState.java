@@ -135,6 +135,18 @@ final class CellState implements PlaceState {
   }
 
   @Override
+  public int occupantsIfFull() {
+    if (agents.size() < atMost) {
+      return 0;
+    }
+    int inside = 0;
+    for (List<Stay> stays : agents.values()) {
+      inside += stays.getLast().open() ? 1 : 0;
+    }
+    return inside >= atMost ? inside : 0;
+  }
+
+  @Override
   public Usage usage(long nowMs) {
     long inside = agents.values().stream().filter(stays -> stays.getLast().open()).count();
     return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);

@@ -29,6 +29,9 @@ final class Member {
   /** The heartbeats after which a silent leader or follower is given up. */
   static final long TIMEOUT_BEATS = 5;
 
+  /** While no change of members is wanted, only every so many beats look at them. */
+  private static final int SETTLED_BEATS = 10;
+
   private static final int MAX_PROPOSALS = 1024;
   private static final long MAX_PROPOSED_BYTES = 32 << 20;
 
@@ -66,6 +69,7 @@ final class Member {
   private int proposals;
   private long proposedBytes;
   private boolean changing;
+  private long settledBeats;
 
   /** The store must hold the history already, with this member's vote for itself. */
   Member(
@@ -153,10 +157,20 @@ final class Member {
     if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
       tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
     }
+    if (isSettled(wanted) && ++settledBeats % SETTLED_BEATS != 0) {
+      return;
+    }
     if (leading() && !changing) {
       moveTowards(wanted);
     }
     tellLeader();
+  }
+
+  private boolean isSettled(Goal wanted) {
+    Goal goal = applier.goal();
+    return wanted.placementVersion() <= goal.placementVersion()
+        && goal.members().stream().noneMatch(revoked::test)
+        && Replacement.isReached(node.state(), goal);
   }
 
   private void onAlive(Endpoint busy) {

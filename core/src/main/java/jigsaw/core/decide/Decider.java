@@ -157,6 +157,10 @@ public final class Decider {
     recalling.remove(dockets.numberOf(part.rule(), part.place()));
   }
 
+  public boolean hasRecalls() {
+    return !recalling.isEmpty();
+  }
+
   /** What places wait to have read from the archive, longest first. */
   public Stream<Recall> recalls() {
     return recalling.stream().flatMap(i -> Stream.ofNullable(dockets.get(i).recall()));
@@ -249,11 +253,12 @@ public final class Decider {
     Arrays.stream(coverage.takeChanged()).forEach(agenda::coverageChanged);
     BitSet touched = dockets.touched();
     hints.mayBeHot(touched);
+    // Facts touch places by the hundred, whose routine work must still wait its turn.
+    int waiting = Agenda.ANNOUNCE | (decidesAs > 2 && effort == 0 ? Agenda.SETTLE : 0);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
-      // A large backlog touches thousands of places, whose Unknowns must still wait their turn.
       int chores = agenda.take(i);
-      agenda.add(i, chores & Agenda.ANNOUNCE);
-      attend(i, chores & ~Agenda.ANNOUNCE, asVersionOne, records);
+      agenda.add(i, chores & waiting);
+      attend(i, chores & ~waiting, asVersionOne, records);
     }
     touched.clear();
     for (long left = effort; left > 0 && !agenda.isEmpty(); ) {

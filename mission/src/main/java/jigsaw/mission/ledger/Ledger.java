@@ -67,6 +67,11 @@ public final class Ledger implements Archive {
 
   /** Writes without a sync: the Raft log can decide the records again until the next snapshot. */
   public void append(List<Verdict> decided, long decidedMs) {
+    append(decided, decidedMs, () -> {});
+  }
+
+  /** The same, and runs {@code show} as soon as {@link #recentFrom} has the records. */
+  public void append(List<Verdict> decided, long decidedMs, Runnable show) {
     Iterator<Verdict> next = decided.iterator();
     while (next.hasNext()) {
       RecordCodec packed = new RecordCodec();
@@ -79,6 +84,7 @@ public final class Ledger implements Archive {
       keepRecent(block);
       extend(Block.at(extent.bytes(), block.payload()));
     }
+    show.run();
     for (Verdict verdict : decided) {
       if (verdict.settled()) {
         long key = key(verdict.rule(), verdict.place());

@@ -52,6 +52,10 @@ final class Recalls {
     if (reading || queuedBytes > MOST_QUEUED_BYTES) {
       return;
     }
+    if (!state.decider().hasRecalls()) {
+      underWay.clear();
+      return;
+    }
     List<Recall> open = state.decider().recalls().limit(MOST_UNDER_WAY).toList();
     underWay.retainAll(open.stream().map(Recall::id).collect(Collectors.toSet()));
     List<Recall> fresh =

@@ -161,8 +161,7 @@ final class ShardState implements ShardView {
     Entry entry = Entry.read(edition.rules(), encoded);
     decider.decideAs(encoded[0]);
     timeMs = Math.max(timeMs, entry.timeMs());
-    ledger.append(decider.begin(timeMs), timeMs);
-    show.run();
+    ledger.append(decider.begin(timeMs), timeMs, show);
     entry.reports().forEach(this::accept);
     entry.testimonies().forEach(decider::accept);
     entry.recalled().forEach(decider::accept);
@@ -170,12 +169,11 @@ final class ShardState implements ShardView {
         encoded[0] == Entry.FIRST_FORMAT
             ? decider.decideAsVersionOne(timeMs)
             : decider.decideNews(timeMs),
-        timeMs);
-    show.run();
+        timeMs,
+        show);
     if (entry.effort() > 0) {
       long startNanos = nanos.getAsLong();
-      ledger.append(decider.doChores(entry.effort()), timeMs);
-      show.run();
+      ledger.append(decider.doChores(entry.effort()), timeMs, show);
       if (decider.hasChores()) {
         pace.measured(entry.effort(), nanos.getAsLong() - startNanos);
       }

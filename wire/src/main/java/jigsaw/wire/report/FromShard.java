@@ -48,8 +48,7 @@ public sealed interface FromShard {
    *
    * @param inquiry the bytes of core's Inquiry
    */
-  record Ask(int shard, int missionVersion, byte[] inquiry)
-      implements FromShard {}
+  record Ask(int shard, int missionVersion, byte[] inquiry) implements FromShard {}
 
   /**
    * This shard's hot places, in place of its earlier ones. Sent to the near squads on each change,

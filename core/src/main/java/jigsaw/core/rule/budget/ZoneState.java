@@ -286,8 +286,11 @@ final class ZoneState implements PlaceState {
 
   private long sumByMinute(long from, long to) {
     long sum = 0;
-    for (Map.Entry<Long, MinuteTotals> entry : minutes.subMap(minuteOf(from), to).entrySet()) {
-      sum = Amounts.plus(sum, entry.getValue().sum(from - entry.getKey(), to - entry.getKey()));
+    for (long start = minuteOf(from); start < to; start += MINUTE) {
+      MinuteTotals minute = minutes.get(start);
+      if (minute != null) {
+        sum = Amounts.plus(sum, minute.sum(from - start, to - start));
+      }
     }
     return sum;
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -52,6 +53,7 @@ public final class Checker {
   private final List<RecordedLog> logs;
   private final List<SquadFold> folds;
   private final Outbox outbox = new Outbox();
+  private final DecodedRun run = new DecodedRun();
   private final Decider decider;
   private final long lookbackMs;
   private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
@@ -74,7 +76,7 @@ public final class Checker {
             .toList();
     this.folds =
         IntStream.range(0, roster.squadCount())
-            .mapToObj(squad -> new SquadFold(rulebook, squad, new RecentEmits(), outbox))
+            .mapToObj(squad -> new SquadFold(rulebook, squad, new Recent(), outbox))
             .toList();
     this.decider = new Decider(rulebook, Ownership.ALL);
     this.lookbackMs =
@@ -129,7 +131,7 @@ public final class Checker {
       return;
     }
     for (int agent = 0; agent < logs.size(); agent++) {
-      logs.get(agent).foldThrough(last, folds.get(roster.squadOf(agent)));
+      logs.get(agent).foldThrough(last, folds.get(roster.squadOf(agent)), run);
     }
     sealedWindow = last;
     long nowMs = mission.endOf(last);
@@ -159,8 +161,8 @@ public final class Checker {
     records.add(record);
   }
 
-  /** Events arrive in order, so only inquiries read any back, and those need only emits. */
-  private final class RecentEmits implements EventSource {
+  /** Events arrive in order, so only inquiries read any back. */
+  private final class Recent implements EventSource {
     @Override
     public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
       return null;
@@ -168,7 +170,7 @@ public final class Checker {
 
     @Override
     public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
-      logs.get(agent).scanEmits(fromMs, toMs, batches);
+      logs.get(agent).scan(fromMs, toMs, batches);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
@@ -96,7 +97,7 @@ public final class Rehearsal {
       while (next < heard.size() && heard.get(next).timeMs() < mission.endOf(window)) {
         log.record(heard.get(next++));
       }
-      log.foldThrough(window, fold);
+      log.foldThrough(window, fold, new DecodedRun());
     }
     if (next < heard.size()) {
       fold.fold(new EventBatch(agent, heard.subList(next, heard.size())));

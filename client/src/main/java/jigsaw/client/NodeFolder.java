@@ -56,6 +56,12 @@ public final class NodeFolder extends SettingsFolder {
       # Compile rare branches too. Otherwise a window's end or a failover discards the hot code.
       -XX:PerMethodTrapLimit=0
       -XX:PerBytecodeTrapLimit=0
+      # Inline and unroll less. In a node's first minute the compiler costs more than they gain.
+      -XX:FreqInlineSize=70
+      -XX:InlineSmallCode=600
+      -XX:MaxInlineLevel=6
+      -XX:LoopOptsCount=5
+      -XX:LoopMaxUnroll=2
       -XX:+UseCompactObjectHeaders
       -XX:+ExitOnOutOfMemoryError
       # Counters in a mapped file would let a busy disk stretch a pause.

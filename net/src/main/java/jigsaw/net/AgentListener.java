@@ -1,4 +1,5 @@
 package jigsaw.net;
+import java.util.function.BooleanSupplier;
 
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -16,6 +17,7 @@ public final class AgentListener {
    * Listens until the host closes, and returns the port. Either function may throw {@link
    * MalformedException} to close the link.
    *
+   * @param ready until it holds, connections are closed at once
    * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
    * @param accept takes the link and that frame on the picked loop, and must close a link whose
    *     agent does not prove its key
@@ -24,6 +26,7 @@ public final class AgentListener {
       NettyHost host,
       Supplier<NodeIdentity> identity,
       InetSocketAddress address,
+      BooleanSupplier ready,
       Function<byte[], Loop> loopFor,
       BiFunction<Link, byte[], Link.Handler> accept)
       throws BindException {
@@ -35,6 +38,7 @@ public final class AgentListener {
                 connection.moveTo(
                     NettyLoop.requireSockets(loopFor.apply(hello)),
                     () -> accept.apply(connection, hello)))
+        .closedUntil(ready)
         .open(address);
   }
 }

@@ -1,4 +1,5 @@
 package jigsaw.net;
+import java.util.function.BooleanSupplier;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -42,6 +43,7 @@ final class Doorway {
   private final int maxFrameBytes;
   private final Admission admission;
   private final SecureRandom random = new SecureRandom();
+  private BooleanSupplier ready = () -> true;
   private int opening;
   private long arrivals;
 
@@ -50,6 +52,12 @@ final class Doorway {
     this.tls = tls;
     this.maxFrameBytes = maxFrameBytes;
     this.admission = admission;
+  }
+
+  /** Until this holds, callers are closed on before they have cost a handshake. */
+  Doorway closedUntil(BooleanSupplier condition) {
+    ready = condition;
+    return this;
   }
 
   /** Listens until the loop stops, and returns the port. */
@@ -65,7 +73,11 @@ final class Doorway {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Visitor(channel).begin();
+                    if (ready.getAsBoolean()) {
+new Visitor(channel).begin();
+} else {
+ChannelFuture _ = channel.close();
+}
                   }
                 })
             .bind(address)

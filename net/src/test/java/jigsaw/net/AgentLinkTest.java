@@ -42,6 +42,7 @@ class AgentLinkTest {
             host,
             () -> identity,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            () -> true,
             hello -> {
               new ByteReader(hello).version(1, "the hello");
               return stripe;

@@ -103,6 +103,7 @@ public final class NodeProcess {
         host,
         identity,
         new InetSocketAddress(folder.bindHost(), self.agentPort()),
+        node.squads()::hasStarted,
         node.squads()::loopFor,
         node.squads()::accept);
     try (HttpApi api = openHttpApi()) {

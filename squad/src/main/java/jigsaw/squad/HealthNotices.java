@@ -58,7 +58,7 @@ final class HealthNotices {
     follow(listening ? nowMs - freshestMs > 2 * Timings.BEHIND_MS : pace.cutOff());
     // Measured against another peer, so that a node that is cut off names nobody.
     long silentBeforeMs = freshestMs - Timings.PEER_SILENCE_MS;
-    if (listening && stalestMs < silentBeforeMs && meter.lagMs() <= 2 * Timings.BEHIND_MS) {
+    if (listening && stalestMs < silentBeforeMs && meter.lagMs() <= Timings.LEAST_LAG_MS) {
       for (SquadReplica squad : replicas.squads()) {
         for (Peer peer : squad.peers) {
           if (peer.lastHeardMs < silentBeforeMs) {
@@ -73,7 +73,9 @@ final class HealthNotices {
     if (pace.lagMs() == meter.lagMs() && pace.cutOff() == cutOff) {
       return;
     }
-    boolean turned = (pace.lagMs() == 0) != (meter.lagMs() == 0) || pace.cutOff() != cutOff;
+    // Agents act on the first two steps up, and on the last step down.
+    boolean rose = meter.lagMs() > pace.lagMs() && pace.lagMs() <= Timings.LEAST_LAG_MS;
+    boolean turned = rose || meter.lagMs() == 0 || pace.cutOff() != cutOff;
     pace = new ToAgent.Pace(meter.lagMs(), cutOff);
     if (turned) {
       replicas.squads().forEach(squad -> tell(squad, Session::tellPaceIfAwaited));

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * credit. The lag rises at once and falls by halves, so that agents are seldom told of a change.
  */
 final class IntakeMeter {
-  private static final long LEAST_LAG_MS = 2 * Timings.BEHIND_MS;
   private static final long HALF_LIFE_MS = 1000;
 
   private static final int LIVE_WINDOW_BYTES = 16 << 10;
@@ -81,16 +80,16 @@ final class IntakeMeter {
     long waitMs = Math.max(loopLateMs, live.waitMs(Lane.LIVE, nowMs));
     if (replay.waitMs(Lane.REPLAY, nowMs) > USUAL_REPLAY_WAIT_MS) {
       // Slower live batches are what leaves the backlog its share.
-      waitMs = Math.max(waitMs, 2 * LEAST_LAG_MS);
+      waitMs = Math.max(waitMs, 2 * Timings.LEAST_LAG_MS);
     }
     if (waitMs > Math.max(Timings.BEHIND_MS, lagMs / 2)) {
-      lagMs = Math.max(lagMs, LEAST_LAG_MS);
+      lagMs = Math.max(lagMs, Timings.LEAST_LAG_MS);
       while (lagMs < Math.min(waitMs, Timings.MOST_LAG_MS)) {
         lagMs *= 2;
       }
       lagSetMs = nowMs;
     } else if (lagMs > 0 && nowMs - lagSetMs >= HALF_LIFE_MS) {
-      lagMs = lagMs == LEAST_LAG_MS ? 0 : lagMs / 2;
+      lagMs = lagMs == Timings.LEAST_LAG_MS ? 0 : lagMs / 2;
       lagSetMs = nowMs;
     }
   }

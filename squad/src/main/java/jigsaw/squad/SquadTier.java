@@ -139,6 +139,11 @@ public final class SquadTier {
     slots.forEach(slot -> slot.loop.execute(() -> startIfDue(slot)));
   }
 
+  /** Whether every stripe takes links. Any thread may call this. */
+  public boolean hasStarted() {
+    return slots.stream().allMatch(slot -> slot.stripe != null);
+  }
+
   private void startIfDue(Slot slot) {
     Runnable start = slot.start;
     if (confirmed && start != null) {

@@ -43,6 +43,9 @@ public final class Timings {
   /** It names the same peer again no sooner than this. */
   public static final long ACCUSE_AGAIN_MS = 8000;
 
+  /** The least lag that a node that is behind reports. */
+  public static final long LEAST_LAG_MS = 2 * BEHIND_MS;
+
   /** The most lag that a node admits to, and so the most by which agents stretch their waits. */
   public static final long MOST_LAG_MS = 2000;
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * All three may have been replaced during a jam.
  */
 final class NodeSearch implements ReplicaLink.Owner {
+  /** Any node knows the answer, so one that is slow is not waited for as a replica is. */
+  private static final long HANDSHAKE_MS = 8000;
+
   private final Route route;
   private final Loop loop;
   private final Mission mission;
@@ -107,7 +110,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   private long expiresMs() {
     return call == null
         ? FailureDetector.NEVER
-        : call.dialledMs + (call.reached() ? Redialer.HANDSHAKE_MS : Timings.NEXT_CALL_MS);
+        : call.dialledMs + (call.reached() ? HANDSHAKE_MS : Timings.NEXT_CALL_MS);
   }
 
   private void callNext() {

@@ -15,14 +15,16 @@ final class Redialer {
   private static final long PATIENT_UNANSWERED_MS = 1500;
 
   /** Giving up a handshake sooner would add to the storm that delays it. */
-  static final long HANDSHAKE_MS = 8000;
+  private static final long HANDSHAKE_MS = 30_000;
 
-  /** A node with a longer queue would greet only callers that have left, so patience doubles. */
-  private static final int MAX_DOUBLINGS = 3;
-
+  /**
+   * The rest after a refusal doubles each time. It stays shorter for home, so that when all nodes
+   * return, the first of them does not get the whole fleet.
+   */
   private static final long REST_MS = 150;
-  private static final long SPARE_REST_MS = 2000;
-  private static final long REFUSED_REST_MS = 5000;
+
+  private static final long MOST_HOME_REST_MS = 600;
+  private static final long MOST_REST_MS = 4800;
 
   private static final long LAST_CHANCE_MS = 5;
 
@@ -33,8 +35,7 @@ final class Redialer {
   private long restUntilMs = Long.MIN_VALUE;
   private long lastChanceMs;
   private int calls;
-  private int handshakeDoublings;
-  private int restDoublings;
+  private long restMs = REST_MS;
 
   /** When the first of the calls that have all gone unanswered began. */
   private long callingSinceMs;
@@ -54,14 +55,17 @@ final class Redialer {
     return restUntilMs;
   }
 
-  /** Until when the call under way keeps the agent from calling another replica as well. */
-  long blocksOthersUntilMs() {
+  /** Until when the call under way keeps the agent from calling that replica as well. */
+  long blocksUntilMs(Redialer other) {
     if (call == null) {
       return Long.MIN_VALUE;
     }
-    long unansweredMs = callingSinceMs + Timings.NEXT_CALL_MS;
-    // A handshake that is slow is most likely queued, as it would be at the next node.
-    return call.reached() ? call.dialledMs + Timings.NEXT_HANDSHAKE_MS : unansweredMs;
+    if (!call.reached()) {
+      return callingSinceMs + Timings.NEXT_CALL_MS;
+    }
+    // Two nodes that were both down have the whole fleet queued at their doors.
+    boolean restart = restMs > REST_MS && other.restMs > REST_MS;
+    return call.dialledMs + (restart ? Timings.HOLD_DOWN_MS : Timings.NEXT_HANDSHAKE_MS);
   }
 
   void dial(ReplicaLink link, Dialer dialer) {
@@ -83,7 +87,7 @@ final class Redialer {
         ? Long.MAX_VALUE
         : Math.max(
             lastChanceMs,
-            call.dialledMs + (call.reached() ? HANDSHAKE_MS << handshakeDoublings : unansweredMs));
+            call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
   }
 
   /**
@@ -101,16 +105,7 @@ final class Redialer {
     roundTripMs = Math.max(1, Objects.requireNonNull(call).detector.roundTripMs());
     call = null;
     calls = 0;
-    handshakeDoublings = 0;
-    restDoublings = 0;
-  }
-
-  /** Ends a call that has expired. */
-  void giveUp() {
-    if (call != null && call.reached()) {
-      handshakeDoublings = Math.min(handshakeDoublings + 1, MAX_DOUBLINGS);
-    }
-    hangUp();
+    restMs = REST_MS;
   }
 
   void hangUp() {
@@ -120,18 +115,14 @@ final class Redialer {
     }
   }
 
-  /**
-   * A call or a link has ended. A node that is not there is called again soon. One that took the
-   * call paid for a handshake, so the rest doubles each time until it welcomes the agent.
-   */
-  void ended(ReplicaLink link, long fromMs, boolean refusedForGood, boolean hasAnotherLink) {
-    long restMs = hasAnotherLink ? SPARE_REST_MS : REST_MS << restDoublings;
+  /** A call or a link has been refused or has broken, and the next waits from then. */
+  void ended(ReplicaLink link, long fromMs, long leastRestMs, boolean home) {
+    restUntilMs = fromMs + jittered(Math.max(restMs, leastRestMs));
     if (link.equals(call)) {
       hangUp();
       calls = link.reached() ? 0 : calls;
-      restDoublings = link.reached() ? Math.min(restDoublings + 1, MAX_DOUBLINGS) : 0;
+      restMs = Math.min(2 * restMs, home ? MOST_HOME_REST_MS : MOST_REST_MS);
     }
-    restUntilMs = fromMs + jittered(refusedForGood ? REFUSED_REST_MS : restMs);
   }
 
   private long jittered(long aboutMs) {

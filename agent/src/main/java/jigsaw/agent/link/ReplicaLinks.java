@@ -22,6 +22,11 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private static final int WANTED = 2;
   private static final int MOST_UNANSWERED_PINGS = 64;
 
+  /** The least rest between calls while another link works, and after a refusal that will last. */
+  private static final long SPARE_REST_MS = 2000;
+
+  private static final long REFUSED_REST_MS = 5000;
+
   /** What the links bring. */
   interface Listener {
     void heard(ReplicaLink link, ToAgent message);
@@ -115,7 +120,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       active = standby;
     } else if (standby != null
         && standby.health().answers()
-        && active.health().isWorseThan(standby.health())) {
+        && active.health().isWorseThan(standby.health())
+        && !isBarelyBehind(active)) {
       holdDown();
       active = standby;
     } else if (home != null
@@ -247,6 +253,13 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     return FailureDetector.NEVER;
   }
 
+  /** Moving a node's agents for that would only put the next node behind. */
+  private static boolean isBarelyBehind(ReplicaLink link) {
+    return link.health() == Health.BEHIND
+        && !link.gate.holding()
+        && link.detector.lagMs() <= Timings.LEAST_LAG_MS;
+  }
+
   private @Nullable ReplicaLink home() {
     return linkTo(redialers.getFirst().node);
   }
@@ -297,7 +310,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     // A node that closes every link that it welcomes must not be called in a tight loop.
     long fromMs = link.equals(redialer.call()) ? Alarm.nowMs(loop) : link.dialledMs;
     drop(link);
-    redialer.ended(link, fromMs, forGood, usable() > 0);
+    long leastRestMs = forGood ? REFUSED_REST_MS : usable() > 0 ? SPARE_REST_MS : 0;
+    redialer.ended(link, fromMs, leastRestMs, redialer.equals(redialers.getFirst()));
   }
 
   private void drop(ReplicaLink link) {
@@ -353,33 +367,24 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private long tendCalls(long nowMs, boolean lacking) {
     long nextMs = FailureDetector.NEVER;
     for (int rank = 0; rank < redialers.size(); rank++) {
-      lacking &= nowMs >= redialers.get(rank).blocksOthersUntilMs();
-    }
-    for (int rank = 0; rank < redialers.size(); rank++) {
       Redialer redialer = redialers.get(rank);
       ReplicaLink present = linkTo(redialer.node);
-      if (present != null && present.health() != Health.FAILED) {
+      boolean linked = present != null && present.health() != Health.FAILED;
+      if (linked || redialer.expired(nowMs)) {
         redialer.hangUp();
-        continue;
       }
-      if (redialer.expired(nowMs)) {
-        redialer.giveUp();
-      }
-      if ((lacking || rank == 0) && redialer.call() == null) {
-        if (nowMs >= redialer.restUntilMs()) {
+      if (!linked && (lacking || rank == 0) && redialer.call() == null) {
+        long fromMs = redialer.restUntilMs();
+        for (int other = 0; rank > 0 && other < redialers.size(); other++) {
+          fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer));
+        }
+        if (nowMs >= fromMs) {
           redialer.dial(new ReplicaLink(redialer.node, loop, mission, this), dialer);
         } else {
-          nextMs = Math.min(nextMs, redialer.restUntilMs());
+          nextMs = Math.min(nextMs, fromMs);
         }
       }
-      if (redialer.call() != null) {
-        nextMs = Math.min(nextMs, redialer.expiresMs());
-        long nextCallMs = redialer.blocksOthersUntilMs();
-        if (nowMs < nextCallMs) {
-          lacking = false;
-          nextMs = Math.min(nextMs, nextCallMs);
-        }
-      }
+      nextMs = Math.min(nextMs, redialer.expiresMs());
     }
     return nextMs;
   }

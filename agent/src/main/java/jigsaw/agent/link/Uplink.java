@@ -180,7 +180,7 @@ public final class Uplink {
     }
     transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, live && urgent, nowMs);
     if (live && urgent) {
-      copyToStandby(nowMs);
+      copyToStandby(active, nowMs);
     }
     if (hasBacklog()) {
       review();
@@ -198,11 +198,11 @@ public final class Uplink {
   }
 
   /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom both streams. */
-  private void copyToStandby(long nowMs) {
+  private void copyToStandby(ReplicaLink active, long nowMs) {
     ReplicaLink standby = links.standby();
     if (standby != null
         && standby.health() == Health.GOOD
-        && standby.detector.roundTripMs() >= LONG_LINK_MS) {
+        && (standby.detector.roundTripMs() >= LONG_LINK_MS || active.health() != Health.GOOD)) {
       copyLive(standby, nowMs);
       alarm.ringBy(standby.detector.nextChangeMs(nowMs));
     }

@@ -52,6 +52,10 @@ public final class Agent {
   private final long markerDelayMs;
   private final int squad;
   private boolean refusing;
+
+  /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
+  private boolean inCrowd;
+
   private Mission known;
 
   /** The signing thread's. It is null once a briefing could not be followed. */
@@ -93,7 +97,7 @@ public final class Agent {
     timekeeper =
         clock == null ? null : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
     stagedAlarm = new Alarm(group.loop(), () -> group.spool().whenSynced(false, () -> {}));
-    notary = new Notary(group, log, member.key(), name, batcher::add);
+    notary = new Notary(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
@@ -264,7 +268,7 @@ public final class Agent {
       markerAlarm.ringWithin(MARKER_RETRY_MS);
     } else if (log.nextWindow() <= log.lastWindow()) {
       // Under a sealed off the next marker is far away, unless an event breaks the promise.
-      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + markerDelayMs - nowMs;
+      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + (inCrowd ? 0 : markerDelayMs) - nowMs;
       long previousDueInMs = dueInMs - mission.windowMs();
       markerAlarm.ringWithin(
           Math.min(previousDueInMs > 0 ? previousDueInMs : dueInMs, CLOCK_CHECK_MS));
@@ -338,6 +342,11 @@ public final class Agent {
     public void hinted(long hotRules) {
       if (monitor.setHotRules(hotRules)) {
         batcher.flush(true);
+      }
+      boolean wasInCrowd = inCrowd;
+      inCrowd = (hotRules & group.rulebook().presenceRules()) != 0;
+      if (inCrowd && !wasInCrowd) {
+        markEndedWindows();
       }
     }
   }

@@ -110,11 +110,11 @@ final class Batcher {
   }
 
   /** The window's last events leave with its marker, which seals nothing without them. */
-  void add(RangeSet signedWindows) {
+  void add(RangeSet signedWindows, boolean urgent) {
     windows.addAll(signedWindows);
     newestMs = Math.max(newestMs, group.mission().endOf(signedWindows.max()));
     if (isLive()) {
-      flush(false);
+      flush(urgent);
     } else {
       alarm.ringWithin(PAST_MS);
     }

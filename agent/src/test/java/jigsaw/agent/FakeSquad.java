@@ -44,6 +44,7 @@ final class FakeSquad {
   long welcomeDelayMs;
   long pongDelayMs;
 
+  int hellos;
   int futureRejections;
   boolean conflicting;
 
@@ -121,6 +122,7 @@ final class FakeSquad {
     public void onFrame(byte[] frame) {
       switch (FromAgent.decode(0, frame)) {
         case FromAgent.Hello hello -> {
+          hellos++;
           assertThat(key.signed(hello, link.binding())).isTrue();
           loop.schedule(
               welcomeDelayMs * 1000,

@@ -72,6 +72,19 @@ class SendingTest {
   }
 
   @Test
+  void aMarkerThatMayProveACrowdDoesNotWaitForTheSpread() {
+    rig.inCell = true;
+    rig.work(9000);
+    squad.links.forEach(link -> link.send(new ToAgent.Hint(1).encode()));
+    rig.work(2000);
+
+    long window = squad.markers.firstKey();
+    assertThat(squad.markerArrivalsMs)
+        .hasEntrySatisfying(
+            window, atMs -> assertThat(atMs - Rig.MISSION.endOf(window)).isLessThan(60));
+  }
+
+  @Test
   void anUrgentEventGoesToTheStandbyWhenItsReplicaIsPaused() {
     rig.work(3000);
     rig.world.machine(0).pause();

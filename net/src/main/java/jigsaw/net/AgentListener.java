@@ -1,9 +1,9 @@
 package jigsaw.net;
-import java.util.function.BooleanSupplier;
 
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import jigsaw.host.Link;

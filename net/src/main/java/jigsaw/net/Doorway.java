@@ -1,5 +1,4 @@
 package jigsaw.net;
-import java.util.function.BooleanSupplier;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -14,6 +13,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -74,10 +74,10 @@ final class Doorway {
                   @Override
                   protected void initChannel(Channel channel) {
                     if (ready.getAsBoolean()) {
-new Visitor(channel).begin();
-} else {
-ChannelFuture _ = channel.close();
-}
+                      new Visitor(channel).begin();
+                    } else {
+                      ChannelFuture _ = channel.close();
+                    }
                   }
                 })
             .bind(address)

@@ -234,11 +234,13 @@ final class Intake implements StreamEntry.Outcome {
     }
     int bytes = frame.length;
     uncheckedBytes += bytes;
-    signatures.check(lane, due, bySigned -> takeChecked(session, bySigned, bytes));
+    boolean urgent = lane == Lane.LIVE && session.isInCrowd();
+    signatures.check(lane, urgent, due, bySigned -> takeChecked(session, bySigned, bytes, urgent));
     return sent.markers().size();
   }
 
-  private void takeChecked(Session session, Map<Boolean, List<Marker>> bySigned, int frameBytes) {
+  private void takeChecked(
+      Session session, Map<Boolean, List<Marker>> bySigned, int frameBytes, boolean urgent) {
     uncheckedBytes -= frameBytes;
     for (Marker forged : bySigned.getOrDefault(false, List.of())) {
       noteProblem(
@@ -251,9 +253,9 @@ final class Intake implements StreamEntry.Outcome {
     }
     if (isServed(session)) {
       for (Marker marker : bySigned.getOrDefault(true, List.of())) {
-        submit(session, EncodedBatch.of(marker), false);
+        submit(session, EncodedBatch.of(marker), urgent);
       }
-      endFrame(session, frameBytes, false);
+      endFrame(session, frameBytes, urgent);
     }
     queueStep();
   }

@@ -202,6 +202,11 @@ final class Session {
     send(new ToAgent.Reject(cause, rejected.events(), rejected.windows(), stripe.loop().wallMs()));
   }
 
+  /** Whether the agent's cell is near its limit, so that its marker may be what proves a crowd. */
+  boolean isInCrowd() {
+    return (hotRules & stripe.rulebook().presenceRules()) != 0;
+  }
+
   boolean isHinted() {
     return hotRules != 0;
   }

@@ -55,9 +55,16 @@ final class Signatures {
         });
   }
 
-  /** Answers with the markers that the agent signed for this mission (true) and the rest. */
-  void check(Lane lane, List<Marker> markers, Consumer<Map<Boolean, List<Marker>>> sorted) {
-    (lane == Lane.LIVE ? liveWorker : replayWorker)
+  /**
+   * Answers with the markers that the agent signed for this mission (true) and the rest. Urgent
+   * ones pass the queue of a window's end.
+   */
+  void check(
+      Lane lane,
+      boolean urgent,
+      List<Marker> markers,
+      Consumer<Map<Boolean, List<Marker>>> sorted) {
+    (urgent ? helloWorker : lane == Lane.LIVE ? liveWorker : replayWorker)
         .execute(
             () -> {
               Map<Boolean, List<Marker>> bySigned =

@@ -90,7 +90,8 @@ class HeldAcknowledgementTest {
     TestLink link = settled(0);
     cluster.node(0).disk().holdSyncs(1000);
     sendNext(link);
-    assertThat(link.paces).containsExactly(new ToAgent.Pace(250, false), new ToAgent.Pace(500, false));
+    assertThat(link.paces)
+        .containsExactly(new ToAgent.Pace(250, false), new ToAgent.Pace(500, false));
     world.runFor(5000);
     assertThat(link.paces.getLast()).isEqualTo(ToAgent.Pace.KEEPING_UP);
   }
@@ -100,7 +101,8 @@ class HeldAcknowledgementTest {
     TestLink link = settled(0);
     world.network().dropIf((from, to, topic, message) -> from == 0);
     sendNext(link);
-    assertThat(link.paces).containsExactly(new ToAgent.Pace(250, false), new ToAgent.Pace(500, false));
+    assertThat(link.paces)
+        .containsExactly(new ToAgent.Pace(250, false), new ToAgent.Pace(500, false));
   }
 
   @Test

@@ -26,6 +26,8 @@ final class Backlog {
   private final Stretches urgent = new Stretches(8);
   private final Stretches pieces = new Stretches(64);
 
+  private long newestSentWindow;
+
   Backlog(AgentLog log) {
     this.log = log;
   }
@@ -44,6 +46,7 @@ final class Backlog {
   /** Sends one burst of what is due, between the two pings that time it. */
   void sendBurst(ReplicaLink link, long recentFromMs, long nowMs) {
     DueGate gate = link.gate;
+    sendNewestMarker(link, nowMs);
     long sentBytes = 0;
     while (link.hasCredit(Lane.REPLAY) && sentBytes < link.pacer.burstBytes()) {
       long frameBytes = Math.min(MAX_FRAME_BYTES, link.pacer.burstBytes() - sentBytes);
@@ -63,6 +66,20 @@ final class Backlog {
     if (sentBytes > 0) {
       link.pacer.sent(sentBytes);
       link.ping();
+    }
+  }
+
+  /** It seals all the windows before it, so it must not wait for their markers to be checked. */
+  private void sendNewestMarker(ReplicaLink link, long nowMs) {
+    long window = waiting.windows().max();
+    if (waiting.windows().size() > 1
+        && window > newestSentWindow
+        && link.gate.windowDue(window)
+        && link.hasCredit(Lane.LIVE)) {
+      Marker newest = Objects.requireNonNull(log.markers().get(window));
+      link.send(new FromAgent.Markers(Lane.LIVE, List.of(newest)), nowMs);
+      waiting.windows().remove(window, window);
+      newestSentWindow = window;
     }
   }
 

@@ -23,7 +23,7 @@ final class Redialer {
    */
   private static final long REST_MS = 150;
 
-  private static final long MOST_HOME_REST_MS = 600;
+  private static final long MOST_HOME_REST_MS = 1200;
   private static final long MOST_REST_MS = 4800;
 
   private static final long LAST_CHANCE_MS = 5;
@@ -85,9 +85,7 @@ final class Redialer {
   long expiresMs() {
     return call == null
         ? Long.MAX_VALUE
-        : Math.max(
-            lastChanceMs,
-            call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
+        : Math.max(lastChanceMs, call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
   }
 
   /**

@@ -172,7 +172,7 @@ public final class Uplink {
     if (live) {
       ageLive(nowMs);
       newerLive.addAll(items);
-      lastUrgentSeq = urgent ? items.events().max() : lastUrgentSeq;
+      lastUrgentSeq = urgent ? Math.max(lastUrgentSeq, items.events().max()) : lastUrgentSeq;
     }
     ReplicaLink active = links.active();
     if (active == null) {

@@ -61,6 +61,15 @@ public final class Rulebook implements Fact.Reader {
     return recentMs;
   }
 
+  /** The rules that count presence, as a hint's mask names them. */
+  public long presenceRules() {
+    long mask = 0;
+    for (int i = 0; i < rules.size(); i++) {
+      mask |= rules.get(i).countsPresence() ? 1L << i : 0;
+    }
+    return mask;
+  }
+
   public List<Rule> rules() {
     return rules;
   }

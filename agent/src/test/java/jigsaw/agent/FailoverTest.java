@@ -1,0 +1,101 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import jigsaw.agent.FakeSquad.Arrival;
+import jigsaw.core.log.Event;
+import jigsaw.wire.agent.ToAgent;
+import org.junit.jupiter.api.Test;
+
+/** What an agent does about replicas that are slow, and links that lose packets. */
+class FailoverTest {
+  private final Rig rig = new Rig(1);
+  private final FakeSquad squad = rig.squad;
+
+  @Test
+  void replicasThatAreAllBehindGetFewerFramesAndNoRepeatsOrCalls() {
+    rig.inCell = true;
+    rig.work(6000);
+    IntStream.range(0, 3).forEach(squad.withholding::add);
+    squad.links.forEach(link -> link.send(new ToAgent.Pace(2000, false).encode()));
+    int framesBefore = squad.arrivals.size();
+    int hellosBefore = squad.hellos;
+    Event first = rig.step();
+    rig.work(3000);
+
+    assertThat(squad.arrivals.size() - framesBefore).isLessThan(4);
+    assertThat(squad.arrivalsOf(first.seq())).hasSize(1);
+    assertThat(squad.hellos).isEqualTo(hellosBefore);
+  }
+
+  @Test
+  void aReplicaThatIsFarBehindIsLeftForOneThatKeepsUp() {
+    rig.inCell = true;
+    rig.work(6000);
+    squad.withholding.add(0);
+    Event waiting = rig.step();
+    rig.idle(300);
+    squad.links.getFirst().send(new ToAgent.Pace(500, false).encode());
+    rig.idle(100);
+
+    assertThat(squad.arrivalsOf(waiting.seq())).extracting(Arrival::node).containsExactly(0, 1);
+  }
+
+  @Test
+  void aReplicaThatIsBarelyBehindKeepsAllButItsUrgentEvents() {
+    rig.work(6000);
+    squad.links.getFirst().send(new ToAgent.Pace(250, false).encode());
+    rig.idle(100);
+    Event urgent = rig.cross();
+    rig.idle(100);
+    Event routine = rig.step();
+    rig.idle(500);
+
+    assertThat(squad.arrivalsOf(urgent.seq())).hasSize(2);
+    assertThat(squad.arrivalsOf(routine.seq())).extracting(Arrival::node).containsExactly(0);
+  }
+
+  @Test
+  void onlyOnALongLinkDoesAnUrgentEventTakeBothLinksAtOnce() {
+    rig.work(6000);
+    Event near = rig.cross();
+    rig.robot.radio().delay(40_000, 0);
+    rig.work(22_000);
+    Event far = rig.cross();
+    rig.idle(100);
+
+    assertThat(squad.arrivalsOf(near.seq())).hasSize(1);
+    assertThat(squad.arrivalsOf(far.seq()))
+        .hasSize(2)
+        .allMatch(arrival -> arrival.atMs() - far.timeMs() < 50);
+  }
+
+  @Test
+  void whenAllNodesReturnToAQueueOfHandshakesAnAgentMakesOne() {
+    rig.work(6000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.work(10_000);
+    squad.welcomeDelayMs = 9000;
+    int hellosBefore = squad.hellos;
+    rig.world.machine(0).restart();
+    rig.idle(1600);
+    IntStream.range(1, 3).forEach(node -> rig.world.machine(node).restart());
+    rig.world.runUntil(() -> rig.agent().linkCount() > 0, 11_000);
+
+    assertThat(rig.agent().linkCount()).isOne();
+    assertThat(squad.hellos - hellosBefore).isOne();
+  }
+
+  @Test
+  void aBacklogsNewestMarkerGoesBeforeTheOthers() {
+    rig.robot.radio().jam();
+    rig.work(66_000);
+    rig.robot.radio().delay(20_000, 0);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(squad.markerArrivalsMs.get(squad.markers.lastKey()))
+        .isLessThan(squad.markerArrivalsMs.get(squad.markers.firstKey()));
+  }
+}

@@ -38,7 +38,8 @@ public final class BenchReport {
           "handshakes",
           "elections",
           "generator_cores",
-          "generator_late_p99_ms");
+          "generator_late_p99_ms",
+          "spool_sync_p99_ms");
 
   private final BenchResult result;
   private final Waits waits;
@@ -78,9 +79,18 @@ public final class BenchReport {
     add(
         "generator_late_p99_ms",
         "lateness of the agents' lines, p99, ms",
-        result.play().lateP99Ms(),
+        result.play().lateness().percentileMs(99),
         "");
-    add("generator_late_worst_ms", "the same at worst, ms", result.play().lateMaxMs(), "");
+    add(
+        "generator_late_worst_ms",
+        "the same at worst, ms",
+        result.play().lateness().percentileMs(100),
+        "");
+    add(
+        "spool_sync_p99_ms",
+        "a sync of the agents' spools, p99, ms",
+        result.play().syncs().percentileMs(99),
+        "");
     add(
         "disk_bytes_per_event",
         "disk for each event and copy, bytes",
@@ -269,7 +279,7 @@ public final class BenchReport {
   }
 
   private boolean generatorLimited() {
-    return result.play().lateP99Ms() > GENERATOR_LATE_MS;
+    return result.play().lateness().percentileMs(99) > GENERATOR_LATE_MS;
   }
 
   private List<String> failures() {
@@ -285,14 +295,23 @@ public final class BenchReport {
             wait ->
                 String.format(
                     Locale.ROOT,
-                    "%.1f ms%s for %s at %s, provable %.3f s into the run (%s)",
+                    "%.1f ms%s for %s at %s, provable %.3f s into the run (%s)%s",
                     wait.ms(),
                     wait.kind() == Timing.Kind.LIVE ? "" : " after a jam",
                     names.ruleName(wait.rule()),
                     names.placeName(wait.rule(), wait.place()),
                     (double) (wait.fromMs() - result.workload().liveFromMs()) / 1000,
-                    Instant.ofEpochMilli(wait.fromMs())))
+                    Instant.ofEpochMilli(wait.fromMs()),
+                    generatorDuring(wait)))
         .toList();
+  }
+
+  private String generatorDuring(Timing.Wait wait) {
+    long toMs = wait.fromMs() + (long) wait.ms();
+    double lateMs = result.play().lateness().worstMs(wait.fromMs(), toMs);
+    double syncMs = result.play().syncs().worstMs(wait.fromMs(), toMs);
+    return (lateMs > 0 ? "; lines were up to " + number(lateMs) + " ms late" : "")
+        + (syncMs > 0 ? "; a spool's sync took " + number(syncMs) + " ms" : "");
   }
 
   private void add(String key, String label, double value, String target) {

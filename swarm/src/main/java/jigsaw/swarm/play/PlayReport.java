@@ -7,8 +7,9 @@ import java.util.Locale;
  * How a trace was played.
  *
  * @param heldByJammed events left with agents whose links ended jammed or deaf
- * @param liveLines lines of a workload's live part, or of a file from when the player had caught up
- *     with the present; lateness is theirs
+ * @param lateness of the lines of a workload's live part, or of a file from when the player had
+ *     caught up with the present
+ * @param syncs of the spools, in the live part
  * @param cpuSeconds of the agents' processes, with their proxies and generators
  * @param sentBytes by the agents, TLS and handshakes included
  * @param handshakes connections that the agents opened from the start of the live part
@@ -18,10 +19,8 @@ public record PlayReport(
     long events,
     long acknowledged,
     long heldByJammed,
-    long liveLines,
-    double lateP50Ms,
-    double lateP99Ms,
-    double lateMaxMs,
+    Delays lateness,
+    Delays syncs,
     double cpuSeconds,
     long sentBytes,
     long receivedBytes,
@@ -30,7 +29,7 @@ public record PlayReport(
 
   /** Of a machine that played nothing. */
   public static final PlayReport NONE =
-      new PlayReport(0, 0, 0, 0, Double.NaN, Double.NaN, Double.NaN, 0, 0, 0, 0, List.of());
+      new PlayReport(0, 0, 0, new Delays(), new Delays(), 0, 0, 0, 0, List.of());
 
   /** Events that the cluster will never acknowledge. */
   public long rejected() {
@@ -50,15 +49,15 @@ public record PlayReport(
             (double) sentBytes / Math.max(1, events),
             (double) receivedBytes / Math.max(1, events),
             cpuSeconds);
-    return liveLines == 0
+    return lateness.count() == 0
         ? text
         : text
             + String.format(
                 Locale.ROOT,
                 "\n%,d live lines were late by %.1f ms at the median, %.1f at p99, %.1f at worst.",
-                liveLines,
-                lateP50Ms,
-                lateP99Ms,
-                lateMaxMs);
+                lateness.count(),
+                lateness.percentileMs(50),
+                lateness.percentileMs(99),
+                lateness.percentileMs(100));
   }
 }

@@ -119,7 +119,7 @@ final class Player {
     int lines = line instanceof TraceLine.Recorded first ? recordBurst(first, dueMs) : 1;
     linesInTurn += lines;
     if (dueMs >= liveFromMs && live) {
-      tally.lateMicros.recordValueWithCount(lateMicros, lines);
+      tally.lateness.record(dueMs, lateMicros, lines);
     } else if (dueMs >= liveFromMs) {
       tally.catchUpLines += lines;
     }

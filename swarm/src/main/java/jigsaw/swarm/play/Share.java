@@ -13,6 +13,7 @@ import jigsaw.agent.Trouble;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Dialer;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Link;
 import jigsaw.host.Loop;
@@ -84,8 +85,11 @@ final class Share implements GroupListener {
             SETTINGS,
             clock,
             stage.rulebook().mission().endsMs());
+    Host host =
+        Forwarding.withDisks(
+            stage.host(), disk -> new TimedDisk(disk, stage.run().liveFromMs(), tally.syncs));
     AgentGroup group =
-        new AgentGroup(stage.host(), new TickingLoop(loop), "spool-" + index, setup, members, this);
+        new AgentGroup(host, new TickingLoop(loop), "spool-" + index, setup, members, this);
     List<Unit> units = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       units.add(new Unit(group.agents().get(i), links.get(i)));

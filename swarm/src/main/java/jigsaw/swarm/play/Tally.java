@@ -1,16 +1,13 @@
 package jigsaw.swarm.play;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.DataFormatException;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import org.HdrHistogram.Histogram;
 
 /** What players count. Tallies add up to a {@link PlayReport}. */
 final class Tally {
-  final Histogram lateMicros = new Histogram(2);
+  final Delays lateness = new Delays();
+  final Delays syncs = new Delays();
   long catchUpLines;
   long events;
   long acknowledged;
@@ -21,10 +18,10 @@ final class Tally {
   long handshakes;
 
   byte[] encode() {
-    ByteBuffer histogram = ByteBuffer.allocate(lateMicros.getNeededByteBufferCapacity());
-    int length = lateMicros.encodeIntoCompressedByteBuffer(histogram);
-    return new ByteWriter()
-        .varint(catchUpLines)
+    ByteWriter out = new ByteWriter();
+    lateness.write(out);
+    syncs.write(out);
+    return out.varint(catchUpLines)
         .varint(events)
         .varint(acknowledged)
         .varint(heldByJammed)
@@ -32,12 +29,13 @@ final class Tally {
         .varint(sentBytes)
         .varint(receivedBytes)
         .varint(handshakes)
-        .blob(Arrays.copyOf(histogram.array(), length))
         .toBytes();
   }
 
   void add(byte[] encoded) {
     ByteReader in = new ByteReader(encoded);
+    lateness.add(in);
+    syncs.add(in);
     catchUpLines += in.varint();
     events += in.varint();
     acknowledged += in.varint();
@@ -46,11 +44,6 @@ final class Tally {
     sentBytes += in.varint();
     receivedBytes += in.varint();
     handshakes += in.varint();
-    try {
-      lateMicros.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(in.blob()), 0));
-    } catch (DataFormatException e) {
-      throw new IllegalStateException("a worker's tally is damaged", e);
-    }
   }
 
   PlayReport report(List<String> problems) {
@@ -58,10 +51,8 @@ final class Tally {
         events,
         acknowledged,
         heldByJammed,
-        lateMicros.getTotalCount(),
-        lateMicros.getValueAtPercentile(50) / 1e3,
-        lateMicros.getValueAtPercentile(99) / 1e3,
-        lateMicros.getMaxValue() / 1e3,
+        lateness,
+        syncs,
         cpuMs / 1e3,
         sentBytes,
         receivedBytes,

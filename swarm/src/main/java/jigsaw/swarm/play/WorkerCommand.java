@@ -37,10 +37,8 @@ final class WorkerCommand {
       List.of(
           "-XX:+UseParallelGC",
           "-XX:ParallelGCThreads=4",
-          "-Xms1500m",
-          "-Xmn1g",
           "-XX:+AlwaysPreTouch",
-          "-XX:MaxTenuringThreshold=1",
+          "-XX:MaxTenuringThreshold=0",
           "-XX:+UseTransparentHugePages",
           "-XX:MetaspaceSize=128m");
 
@@ -56,7 +54,10 @@ final class WorkerCommand {
     command.addAll(COMMON);
     int agents = layout.agents() / layout.processes();
     command.addAll(agents < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
-    if (agents >= BUSY_AGENTS && !dense) {
+    if (agents >= BUSY_AGENTS && dense) {
+      int youngMib = Math.max(512, agents / 3);
+      command.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
+    } else if (agents >= BUSY_AGENTS) {
       // Each process plans the whole fleet, whichever part of it is played here.
       int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40;
       // A heap that grows would have the agents' threads wait for the kernel's pages.

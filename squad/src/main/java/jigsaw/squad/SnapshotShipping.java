@@ -1,4 +1,5 @@
 package jigsaw.squad;
+import jigsaw.host.Loop;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ final class SnapshotShipping {
   private final StripeContext stripe;
   private final Replicas replicas;
   private final PeerChannels channels;
+  private final SnapshotCheck check;
   private final BiConsumer<Peer, Snapshot> received;
   private final Map<Peer, Transfer> outgoing = new LinkedHashMap<>();
   private final Map<Integer, Transfer> incoming = new LinkedHashMap<>();
@@ -38,10 +40,12 @@ final class SnapshotShipping {
       StripeContext stripe,
       Replicas replicas,
       PeerChannels channels,
+      Loop worker,
       BiConsumer<Peer, Snapshot> received) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;
+    this.check = new SnapshotCheck(stripe, worker);
     this.received = received;
   }
 
@@ -87,11 +91,10 @@ final class SnapshotShipping {
     ByteWriter bytes = transfer.bytes.raw(part.bytes(), 0, part.bytes().length);
     if (part.last()) {
       incoming.remove(peer.node);
-      for (Snapshot snapshot : Snapshots.read(new ByteReader(bytes.array(), 0, bytes.size()))) {
-        if (shares(peer, snapshot)) {
-          received.accept(peer, snapshot);
-        }
-      }
+      List<Snapshot> shipment = Snapshots.read(new ByteReader(bytes.array(), 0, bytes.size()));
+      shipment.removeIf(snapshot -> !shares(peer, snapshot));
+      shipment.forEach(snapshot -> received.accept(peer, snapshot));
+      check.sample(shipment);
     }
   }
 }

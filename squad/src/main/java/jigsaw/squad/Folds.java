@@ -104,8 +104,7 @@ final class Folds {
     if (running.remove(squad)) {
       squad.fold = null;
       squad.backlog = null;
-      squad.reports.release();
-      reports.streams().forEach(ReportStream::renew);
+      reports.detach(squad.reports);
       coverAll.request();
     }
   }
@@ -149,6 +148,7 @@ final class Folds {
     if (backlog == null) {
       SquadFold fold = loader.load(squad);
       running.add(squad);
+      reports.attach(squad.reports);
       squad.fold = fold;
       backlog = squad.backlog = new FoldBacklog(squad, fold, logs);
     }

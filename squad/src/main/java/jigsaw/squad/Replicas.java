@@ -57,7 +57,7 @@ final class Replicas {
 
   /** Starts a standby from the checkpoint, and from what the store holds. */
   SquadReplica add(int index, Checkpoint checkpoint) {
-    SquadReplica squad = new SquadReplica(stripe, index, reports.sinkOf(index));
+    SquadReplica squad = new SquadReplica(stripe, index, new SquadReports(reports));
     addMembers(squad);
     List<Holdings> durable = checkpoint.durable().getOrDefault(index, List.of());
     for (int slot = 0; slot < Math.min(durable.size(), squad.agents.size()); slot++) {

@@ -3,8 +3,6 @@ package jigsaw.squad;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
 final class Reports implements FoldSink {
-  /** What may wait for all shards together, at about 150 bytes each. */
+  /** What may wait for all shards together, at about 100 bytes each. */
   static final int MAX_WAITING_ITEMS = 200_000;
 
   /** One event can make a fact for every place, so backlogs wait while this many facts do. */
@@ -34,7 +32,10 @@ final class Reports implements FoldSink {
   private static final long HINT_LIFE_MS = 220;
 
   private final StripeContext stripe;
-  private final Map<Integer, SquadReports> sinks = new TreeMap<>();
+
+  /** Those of the squads that have a fold here. */
+  private final List<SquadReports> sinks = new ArrayList<>();
+
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
   private final List<RangeSet> nearByShard = new ArrayList<>();
@@ -78,7 +79,7 @@ final class Reports implements FoldSink {
 
   /** Forgets all that it was given. Each fold must then begin again from a snapshot. */
   void restart() {
-    sinks.values().forEach(SquadReports::release);
+    sinks.forEach(SquadReports::release);
     streams.forEach(ReportStream::restart);
     inherited = null;
   }
@@ -120,14 +121,20 @@ final class Reports implements FoldSink {
     return streams;
   }
 
-  SquadReports sinkOf(int squad) {
-    return sinks.computeIfAbsent(squad, _ -> new SquadReports(this));
+  void attach(SquadReports sink) {
+    sinks.add(sink);
+  }
+
+  /** Takes what the sink still holds, and goes on with new streams. */
+  void detach(SquadReports sink) {
+    sinks.remove(sink);
+    sink.release();
+    streams.forEach(ReportStream::renew);
   }
 
   /** What a snapshot needs beside it. That includes what the squads hold back. */
   OpenReports open() {
-    List<Fact> held =
-        sinks.values().stream().flatMap(sink -> sink.held.peek().facts().stream()).toList();
+    List<Fact> held = sinks.stream().flatMap(sink -> sink.held.peek().facts().stream()).toList();
     List<OpenReports.OfShard> byShard = new ArrayList<>();
     for (ReportStream stream : streams) {
       OpenReports.OfShard open = stream.open();
@@ -160,7 +167,7 @@ final class Reports implements FoldSink {
 
   private int waitingCount() {
     int count = 0;
-    for (SquadReports sink : sinks.values()) {
+    for (SquadReports sink : sinks) {
       count += sink.held.size();
     }
     for (ReportStream stream : streams) {
@@ -182,13 +189,13 @@ final class Reports implements FoldSink {
       boolean wasHinted = hinted[shard];
       hinted[shard] = stripe.nowMs() - hintedMs[shard] < HINT_LIFE_MS;
       if (wasHinted && !hinted[shard]) {
-        sinks.values().forEach(SquadReports::release);
+        sinks.forEach(SquadReports::release);
         streams.get(shard).sendBatch();
       }
     }
     streams.forEach(ReportStream::tick);
     if (isBackedUp()) {
-      sinks.values().forEach(SquadReports::release);
+      sinks.forEach(SquadReports::release);
       sendBatch();
     }
   }
@@ -211,7 +218,7 @@ final class Reports implements FoldSink {
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
     HotPlaces added = places.minus(before);
     streams.get(shard).lazy.moveFacts(added, this);
-    sinks.values().forEach(sink -> sink.sendFactsOf(added));
+    sinks.forEach(sink -> sink.sendFactsOf(added));
     return added;
   }
 

@@ -1,5 +1,4 @@
 package jigsaw.squad;
-import jigsaw.host.Loop;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Loop;
 
 /**
  * Carries snapshots to a squad's other replicas, a part in each tick so that evidence is not stuck

@@ -29,9 +29,7 @@ final class SquadReports implements FoldSink {
 
   /** Passes all that is held to the next batch. */
   void release() {
-    if (!held.isEmpty()) {
-      held.take(Integer.MAX_VALUE).facts().forEach(reports::addToBatch);
-    }
+    held.drainFacts(reports::addToBatch);
   }
 
   @Override

@@ -72,7 +72,8 @@ final class Stripe implements PeerChannels.Listener {
     folds = new Folds(context, logs, reports, signatures);
     replicas = new Replicas(context, logs, reports, folds);
     roles = new Roles(context, logs, replicas, folds, reports, channels);
-    shipping = new SnapshotShipping(context, replicas, channels, checkpointWorker, roles::onSnapshot);
+    shipping =
+        new SnapshotShipping(context, replicas, channels, checkpointWorker, roles::onSnapshot);
     replication = new Replication(context, logs, replicas, channels);
     reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
     repair = new Repair(context, logs, replicas, replication.copy, channels);

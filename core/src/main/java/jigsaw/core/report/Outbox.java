@@ -6,36 +6,26 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What a replica has yet to report to a shard. Updates to the same thing take the room of one. */
 public final class Outbox implements FoldSink {
   /** Like items are neighbours in this order, which makes a report short. */
-  private static final Comparator<Fact> FACT_ORDER =
-      Comparator.comparing((Fact fact) -> fact instanceof Near)
-          .thenComparingInt(Fact::rule)
-          .thenComparingInt(Fact::place);
+  private static final Comparator<Fact> FACT_ORDER = Comparator.comparingLong(Outbox::rank);
 
   private record BreachKey(int agent, long window) {}
 
   private record DoubtKey(int rule, int agent, long seq, int cause, long fromMs) {}
 
-  /** By {@link HotPlaces#key}, then by {@link Fact#key}. */
-  private final Map<Long, Map<Long, Fact>> facts = new LinkedHashMap<>();
-
+  private final FactQueue facts = new FactQueue();
   private final Map<DoubtKey, Doubt> doubts = new LinkedHashMap<>();
   private final Map<BreachKey, Breach> breaches = new LinkedHashMap<>();
   private final Map<Integer, Coverage> coverage = new LinkedHashMap<>();
   private final Map<Integer, Outline> outlines = new LinkedHashMap<>();
-  private int factCount;
 
   @Override
   public void fact(Fact fact) {
-    Map<Long, Fact> ofPlace =
-        facts.computeIfAbsent(
-            HotPlaces.key(fact.rule(), fact.place()), _ -> new LinkedHashMap<>(4));
-    factCount -= ofPlace.size();
-    ofPlace.merge(fact.key(), fact, Fact::merge);
-    factCount += ofPlace.size();
+    facts.add(fact);
   }
 
   @Override
@@ -72,7 +62,7 @@ public final class Outbox implements FoldSink {
   }
 
   public int size() {
-    return factCount + doubts.size() + breaches.size() + coverage.size() + outlines.size();
+    return facts.size() + doubts.size() + breaches.size() + coverage.size() + outlines.size();
   }
 
   public boolean isEmpty() {
@@ -95,19 +85,18 @@ public final class Outbox implements FoldSink {
 
   /** Removes the facts of these places, and gives them to the sink. */
   public void moveFacts(HotPlaces places, FoldSink sink) {
-    for (long place : places.keys()) {
-      Map<Long, Fact> ofPlace = facts.remove(place);
-      if (ofPlace != null) {
-        factCount -= ofPlace.size();
-        ofPlace.values().forEach(sink::fact);
-      }
-    }
+    facts.drain(places, sink::fact);
+  }
+
+  /** Removes all facts. */
+  public void drainFacts(Consumer<Fact> taker) {
+    facts.drain(facts.size(), taker);
   }
 
   /** Everything held, without removing it. */
   public Report peek() {
     return new Report(
-        facts.values().stream().flatMap(ofPlace -> ofPlace.values().stream()).toList(),
+        facts.toList(),
         List.copyOf(doubts.values()),
         List.copyOf(breaches.values()),
         List.copyOf(coverage.values()),
@@ -115,18 +104,14 @@ public final class Outbox implements FoldSink {
   }
 
   private List<Fact> takeFacts(int most) {
-    List<Fact> taken = new ArrayList<>(Math.min(most, factCount));
-    Iterator<Map<Long, Fact>> oldestFirst = facts.values().iterator();
-    while (taken.size() < most && oldestFirst.hasNext()) {
-      Map<Long, Fact> ofPlace = oldestFirst.next();
-      taken.addAll(take(ofPlace, most - taken.size()));
-      if (ofPlace.isEmpty()) {
-        oldestFirst.remove();
-      }
-    }
-    factCount -= taken.size();
+    List<Fact> taken = new ArrayList<>(Math.min(most, facts.size()));
+    facts.drain(most, taken::add);
     taken.sort(FACT_ORDER);
     return taken;
+  }
+
+  private static long rank(Fact fact) {
+    return HotPlaces.key(fact.rule(), fact.place()) | (fact instanceof Near ? 1L << 62 : 0);
   }
 
   private static <T> List<T> take(Map<?, T> items, int most) {

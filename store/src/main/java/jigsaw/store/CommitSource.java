@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers appends into journal frames, and starts a new generation when one is full. */
 final class CommitSource implements GroupCommit.Source {
+  private static final int SMALL_BYTES = 64 << 10;
+
   private final Catalog catalog;
   private final Conflicts conflicts;
   private final JournalWriter journal;
@@ -42,6 +44,12 @@ final class CommitSource implements GroupCommit.Source {
 
   long unsyncedBytes() {
     return filling.recordBytes() + writingBytes;
+  }
+
+  @Override
+  public boolean isSmall() {
+    return filling.recordBytes() <= SMALL_BYTES
+        && journal.hasRoomFor(catalog.active().number(), SMALL_BYTES);
   }
 
   @Override

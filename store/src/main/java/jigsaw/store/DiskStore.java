@@ -346,7 +346,7 @@ public final class DiskStore implements EvidenceStore {
         full,
         indexes -> {
           catalog.compacted(indexes);
-          journalWorker.execute(() -> journal.release(full.number()));
+          journal.release(full.number());
           commits.resume();
         });
   }

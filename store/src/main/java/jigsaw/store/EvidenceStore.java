@@ -43,7 +43,8 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /**
    * Starts a group commit when the current task ends, or when the commit under way does. The
    * callback runs in a later task on the loop, once all that was appended before this call is
-   * synced. Callbacks run in the order of the calls. A failed write or sync stops the node.
+   * synced. The loop may wait for the disk, so send first what should not. Callbacks run in the
+   * order of the calls. A failed write or sync stops the node.
    */
   void sync(Runnable synced);
 

@@ -5,8 +5,17 @@ import java.util.Deque;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when commits start, one at a time, and tells those who wait for them. */
+/**
+ * Decides when commits start, one at a time, and tells those who wait for them. A small commit to a
+ * quick disk runs on the loop, which saves two hand-offs. Any other runs on the worker.
+ */
 final class GroupCommit {
+  /** A small commit that takes longer shows a slow disk. */
+  private static final long SLOW_NANOS = 5_000_000;
+
+  /** After that, commits stay on the worker for this many times as long as it took. */
+  private static final int WARY_FACTOR = 50;
+
   private final Loop loop;
   private final Loop worker;
   private final Source source;
@@ -17,11 +26,15 @@ final class GroupCommit {
   private boolean wanted;
   private boolean stepQueued;
   private boolean closed;
+  private long waryUntilNanos;
 
   /** What is committed. Called on the loop. */
   interface Source {
     /** The blocking work that makes all changes so far durable, or null until {@link #resume}. */
     @Nullable Runnable takeCommit();
+
+    /** Whether the next commit would be one short write and one sync. */
+    boolean isSmall();
 
     void committed();
   }
@@ -32,6 +45,7 @@ final class GroupCommit {
     this.loop = loop;
     this.worker = worker;
     this.source = source;
+    waryUntilNanos = loop.monotonicNanos();
   }
 
   /** Notes a change, and returns the number of the commit that will carry it. */
@@ -80,6 +94,10 @@ final class GroupCommit {
     if (wanted && started == synced && !closed) {
       start();
     }
+    tellWaiters();
+  }
+
+  private void tellWaiters() {
     // Those who begin to wait inside a callback are called in a later task.
     for (int left = waiters.size(); left > 0 && !closed; left--) {
       if (!isSynced(waiters.getFirst().commit)) {
@@ -90,6 +108,7 @@ final class GroupCommit {
   }
 
   private void start() {
+    boolean small = source.isSmall();
     Runnable commit = source.takeCommit();
     if (commit == null) {
       return;
@@ -97,17 +116,35 @@ final class GroupCommit {
     started++;
     dirty = false;
     wanted = false;
+    // A failure is not caught: the file is in doubt, and a task that throws stops the node.
+    if (small && loop.monotonicNanos() - waryUntilNanos >= 0) {
+      finish(time(commit, loop));
+      return;
+    }
     worker.execute(
         () -> {
-          // A failure is not caught: the file is in doubt, and a task that throws stops the node.
-          commit.run();
-          loop.execute(this::finish);
+          long tookNanos = time(commit, worker);
+          loop.execute(
+              () -> {
+                finish(small ? tookNanos : 0);
+                tellWaiters();
+                // In a later task, so that what the waiters send leaves before a sync on the loop.
+                resume();
+              });
         });
   }
 
-  private void finish() {
+  private static long time(Runnable commit, Loop on) {
+    long startNanos = on.monotonicNanos();
+    commit.run();
+    return on.monotonicNanos() - startNanos;
+  }
+
+  private void finish(long tookNanos) {
+    if (tookNanos > SLOW_NANOS) {
+      waryUntilNanos = loop.monotonicNanos() + WARY_FACTOR * tookNanos;
+    }
     synced = started;
     source.committed();
-    step();
   }
 }

@@ -9,8 +9,8 @@ import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes frames to the journal of their generation, on the journal's worker. Space is zeroed ahead
- * and compacted journals are reused, so a sync seldom has to change a file's size or extents.
+ * Writes frames to the journal of their generation. Space is zeroed ahead and compacted journals
+ * are reused, so a sync seldom has to change a file's size or extents.
  */
 final class JournalWriter {
   private static final int MAX_GROWTH_BYTES = 1 << 20;
@@ -21,7 +21,7 @@ final class JournalWriter {
   private final int growthBytes;
   private final Deque<FileName> finished = new ArrayDeque<>();
   private @Nullable Current current;
-  private long compactedThrough;
+  private volatile long compactedThrough;
 
   JournalWriter(Disk disk, RandomGenerator random, int generationBytes) {
     this.disk = disk;
@@ -46,6 +46,13 @@ final class JournalWriter {
     }
     journal.file.sync();
     journal.end = end;
+  }
+
+  /** Whether a commit of that size needs neither a new file nor new space. Not during a commit. */
+  boolean hasRoomFor(long generation, int bytes) {
+    return current != null
+        && current.name.generation() == generation
+        && current.end + bytes <= current.allocated;
   }
 
   /** The journals through this generation are in segments, so their files may be reused. */

@@ -9,9 +9,47 @@ import org.junit.jupiter.api.Test;
 
 class DurabilityTest {
   @Test
-  void nobodyIsToldBeforeTheSyncAndAllAreToldInOrder() {
+  void nobodyIsToldBeforeASyncOnTheLoop() {
     StoreRig rig = new StoreRig(1, 1 << 20);
+    rig.machine.disk().syncTime(300, 300);
     rig.fill(1, 1, 5);
+    long heldUntilMicros = rig.world.nowMicros() + 1_000_000;
+    List<Long> toldMicros = new ArrayList<>();
+    rig.machine.disk().holdSyncs(1_000);
+    rig.store().append(Logs.batch(0, 6, 10));
+    rig.store().afterNextSync(() -> toldMicros.add(rig.world.nowMicros()));
+    rig.store().sync(() -> toldMicros.add(rig.world.nowMicros()));
+    rig.world.runFor(1100);
+
+    assertThat(toldMicros).hasSize(2).allMatch(micros -> micros > heldUntilMicros);
+  }
+
+  @Test
+  void aDiskThatHasTurnedSlowHoldsUpTheLoopOnlyOnce() {
+    StoreRig rig = new StoreRig(1, 1 << 20);
+    rig.machine.disk().syncTime(300, 300);
+    rig.fill(1, 1, 5);
+    rig.machine.disk().syncTime(500_000, 500_000);
+    List<Boolean> loopWaited = new ArrayList<>();
+    for (long seq = 6; seq <= 8; seq++) {
+      rig.store().append(Logs.batch(0, seq, seq));
+      rig.store().sync(() -> {});
+      boolean[] ran = {false};
+      rig.loop().schedule(1000, () -> ran[0] = true);
+      rig.world.runFor(100);
+      loopWaited.add(!ran[0]);
+      rig.world.runFor(500);
+    }
+
+    assertThat(loopWaited).containsExactly(true, false, false);
+  }
+
+  @Test
+  void nobodyIsToldBeforeASyncOnTheWorkerAndAllAreToldInOrder() {
+    StoreRig rig = new StoreRig(1, 1 << 20);
+    rig.machine.disk().syncTime(20_000, 20_000);
+    rig.fill(1, 1, 5);
+    rig.fill(2, 1, 5);
     long syncsBefore = rig.machine.disk().syncs();
     List<String> told = new ArrayList<>();
     rig.machine.disk().holdSyncs(1_000);

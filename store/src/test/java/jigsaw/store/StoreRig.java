@@ -11,6 +11,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
+import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class StoreRig {
   final Machine machine;
   final Map<Integer, RangeSet> reportedLost = new TreeMap<>();
   private @Nullable EvidenceStore store;
+  private @Nullable Loop loop;
 
   StoreRig(long seed, int generationBytes) {
     world = new World(seed);
@@ -31,13 +33,18 @@ final class StoreRig {
     StoreSettings settings = new StoreSettings(generationBytes, SCRUB_MS * 1000);
     machine.boot(
         host -> {
-          store = DiskStore.open(host, host.newLoop("stripe"), FOLDER, settings);
+          loop = host.newLoop("stripe");
+          store = DiskStore.open(host, loop, FOLDER, settings);
           store.onDamage((agent, events, windows) -> lost(agent).addAll(events));
         });
   }
 
   EvidenceStore store() {
     return Objects.requireNonNull(store);
+  }
+
+  Loop loop() {
+    return Objects.requireNonNull(loop);
   }
 
   RangeSet lost(int agent) {

@@ -8,7 +8,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.spec.Mission;
 import jigsaw.store.EncodedBatch;
 
 /** Consecutive entries of one of an agent's logs, decoded for comparison or repair. */
@@ -23,8 +22,6 @@ sealed interface Parcel {
   long first();
 
   long last();
-
-  long firstTimeMs(Mission mission);
 
   /** The entries with these numbers, which must lie within the parcel. */
   Parcel slice(long from, long through);
@@ -95,11 +92,6 @@ sealed interface Parcel {
     }
 
     @Override
-    public long firstTimeMs(Mission mission) {
-      return batch.first().timeMs();
-    }
-
-    @Override
     public Parcel slice(long from, long through) {
       return new OfEvents(batch.slice(from, through));
     }
@@ -139,11 +131,6 @@ sealed interface Parcel {
     @Override
     public long last() {
       return marker.window();
-    }
-
-    @Override
-    public long firstTimeMs(Mission mission) {
-      return mission.endOf(marker.window());
     }
 
     @Override

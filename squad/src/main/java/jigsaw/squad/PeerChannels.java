@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.wire.Timings;
 
 /**
  * Carries {@link PeerMessage}s between this stripe and its counterparts on other nodes. What one
@@ -24,9 +25,6 @@ final class PeerChannels {
 
   private static final int FORMAT = 2;
   private static final int DATAGRAM_BYTES = 32 << 10;
-
-  /** Two missed heartbeats. */
-  private static final long INTERRUPTION_MS = 110;
 
   private static final long WARY_MS = 1000;
 
@@ -113,7 +111,7 @@ final class PeerChannels {
   void tick() {
     long nowMs = stripe.nowMs();
     for (Channel channel : channels.values()) {
-      if (nowMs - channel.peer.lastHeardMs > INTERRUPTION_MS) {
+      if (nowMs - channel.peer.lastHeardMs > Timings.PEER_SILENCE_MS) {
         interruptedMs = nowMs;
       }
     }

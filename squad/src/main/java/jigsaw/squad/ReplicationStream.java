@@ -6,6 +6,7 @@ import java.util.List;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Loop;
 import jigsaw.store.EncodedBatch;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,7 @@ import org.jspecify.annotations.Nullable;
  * others are synced with the next tick and then sent together, which takes fewer messages.
  */
 final class ReplicationStream {
-  /** An urgent batch that is not durable by then goes to the other partner too. */
-  private static final long HEDGE_MICROS = 3_000;
-
-  /** A partner that has answered nothing for this long is not awaited for batches as old. */
-  private static final long PATIENCE_MS = 4000;
-
-  /** For a replay and a partner that is not heard. Its agent does not time it, and would stay. */
+  /** The patience of a replay with a partner that is not heard. Its agent would stay for ever. */
   private static final long CUT_OFF_PATIENCE_MS = 1000;
 
   /** A partner that is further behind is left to repair itself. */
@@ -124,7 +119,7 @@ final class ReplicationStream {
     long end = buffer.end();
     logs.store().sync(() -> onSynced(end));
     if (unfinishedUrgent > 0 && hedge == null) {
-      hedge = stripe.loop().schedule(HEDGE_MICROS, this::hedge);
+      hedge = stripe.loop().schedule(Timings.HEDGE_MS * 1000, this::hedge);
     }
   }
 
@@ -313,7 +308,7 @@ final class ReplicationStream {
     long nowMs = stripe.nowMs();
     for (StreamSender sender : senders) {
       boolean cutOff = priority != Priority.LIVE && !sender.peer.isHeard(nowMs);
-      long staleMs = nowMs - (cutOff ? CUT_OFF_PATIENCE_MS : PATIENCE_MS);
+      long staleMs = nowMs - (cutOff ? CUT_OFF_PATIENCE_MS : Timings.PARTNER_PATIENCE_MS);
       while (sender.answered < synced
           && (Math.max(sender.progressMs, buffer.at(sender.answered).syncedMs) <= staleMs
               || buffer.bytesBetween(sender.answered, buffer.end()) > RETAINED_BYTES)) {

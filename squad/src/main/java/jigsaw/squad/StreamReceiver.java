@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.RangeSet;
 import jigsaw.store.EncodedBatch;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledged. So a replica knows of all that may have been acknowledged on its word.
  */
 final class StreamReceiver {
-  /** A sender that awaits an answer is heard at least this often. */
-  static final long PROBE_MS = 50;
+  /** A replay's probes queue behind its blocks. */
+  private static final long REPLAY_SILENCE_MS = 1000;
 
   private static final class PendingBlock {
     final PeerMessage.Append append;
@@ -206,7 +207,8 @@ final class StreamReceiver {
                 }
               });
     }
-    if (stripe.nowMs() - heardMs > (priority == Priority.LIVE ? 3 : 20) * PROBE_MS) {
+    if (stripe.nowMs() - heardMs
+        > (priority == Priority.LIVE ? Timings.STREAM_SILENCE_MS : REPLAY_SILENCE_MS)) {
       unsynced.stream().filter(b -> b.append.through() > senderSynced).forEach(this::orphan);
     }
   }

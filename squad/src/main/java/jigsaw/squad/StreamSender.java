@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,7 @@ final class StreamSender {
   void probe(long synced, long nowMs) {
     sent = Math.max(sent, answered);
     if ((paused || answered < sent)
-        && nowMs - Math.max(progressMs, probedMs) >= StreamReceiver.PROBE_MS) {
+        && nowMs - Math.max(progressMs, probedMs) >= Timings.STREAM_PROBE_MS) {
       probedMs = nowMs;
       block.clear();
       append(sent, synced, true);

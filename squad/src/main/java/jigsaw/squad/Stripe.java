@@ -16,6 +16,7 @@ import jigsaw.host.Loop;
 import jigsaw.store.EvidenceStore;
 import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.report.FromShard;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Stripe implements PeerChannels.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);
-  private static final long TICK_MICROS = 25_000;
+  private static final long TICK_MICROS = Timings.STRIPE_TICK_MS * 1000;
   private static final int TICKS_PER_SUMMARY = 2;
 
   /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */

@@ -169,11 +169,6 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
-  public boolean isSynced(int agent) {
-    return commits.isSynced(holdings.get(agent).lastCommit);
-  }
-
-  @Override
   public long unsyncedBytes() {
     return source.unsyncedBytes();
   }
@@ -298,12 +293,12 @@ public final class DiskStore implements EvidenceStore {
   private void put(EncodedBatch batch, boolean supersedes) {
     RangeSet held = holdings.get(batch.agent()).of(batch.log());
     source.add(batch, supersedes, held.contains(batch.first() - 1));
-    changed(batch.agent());
+    changed();
     held.add(batch.first(), batch.last());
   }
 
-  private void changed(int agent) {
-    holdings.get(agent).lastCommit = commits.changed();
+  private void changed() {
+    commits.changed();
     if (source.unsyncedBytes() >= EAGER_COMMIT_BYTES) {
       commits.startSoon();
     }
@@ -325,7 +320,7 @@ public final class DiskStore implements EvidenceStore {
 
   private void keep(int agent, Conflict proof) {
     if (conflicts.add(agent, proof)) {
-      changed(agent);
+      changed();
     }
   }
 

@@ -51,9 +51,6 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** As {@link #sync}, but waits for a commit that someone else starts. */
   void afterNextSync(Runnable synced);
 
-  /** Whether everything appended for this agent is synced. */
-  boolean isSynced(int agent);
-
   /** Bytes appended and not yet synced. The caller bounds them by refusing input. */
   long unsyncedBytes();
 

@@ -48,14 +48,8 @@ final class GroupCommit {
     waryUntilNanos = loop.monotonicNanos();
   }
 
-  /** Notes a change, and returns the number of the commit that will carry it. */
-  long changed() {
+  void changed() {
     dirty = true;
-    return started + 1;
-  }
-
-  boolean isSynced(long commit) {
-    return commit <= synced;
   }
 
   long longestWaitMicros() {
@@ -100,7 +94,7 @@ final class GroupCommit {
   private void tellWaiters() {
     // Those who begin to wait inside a callback are called in a later task.
     for (int left = waiters.size(); left > 0 && !closed; left--) {
-      if (!isSynced(waiters.getFirst().commit)) {
+      if (waiters.getFirst().commit > synced) {
         return;
       }
       waiters.removeFirst().callback.run();

@@ -14,9 +14,6 @@ final class Holding {
   private RangeSet expiredEvents = new RangeSet();
   private RangeSet expiredWindows = new RangeSet();
 
-  /** The group commit that carries the agent's latest change. */
-  long lastCommit;
-
   RangeSet of(Log log) {
     return log == Log.EVENTS ? events : windows;
   }

@@ -61,13 +61,11 @@ class DurabilityTest {
     rig.world.runFor(400);
 
     assertThat(told).isEmpty();
-    assertThat(rig.store().isSynced(0)).isFalse();
     assertThat(rig.store().unsyncedBytes()).isPositive();
     assertThat(rig.store().read(0, 6, 10)).isEqualTo(Logs.batch(0, 6, 10));
 
     rig.world.runFor(200);
     assertThat(told).containsExactly("lazy", "urgent", "nothing new");
-    assertThat(rig.store().isSynced(0)).isTrue();
     assertThat(rig.store().unsyncedBytes()).isZero();
     assertThat(rig.machine.disk().syncs()).isEqualTo(syncsBefore + 1);
   }
@@ -80,9 +78,9 @@ class DurabilityTest {
     rig.store().afterNextSync(() -> told[0] = true);
 
     rig.world.runFor(1000);
-    assertThat(rig.store().isSynced(0) || told[0]).isFalse();
+    assertThat(rig.store().unsyncedBytes() == 0 || told[0]).isFalse();
     rig.sync();
-    assertThat(rig.store().isSynced(0) && told[0]).isTrue();
+    assertThat(rig.store().unsyncedBytes() == 0 && told[0]).isTrue();
   }
 
   @Test

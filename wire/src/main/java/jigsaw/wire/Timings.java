@@ -37,7 +37,7 @@ public final class Timings {
   /** A node whose live frames wait for longer is behind. */
   public static final long BEHIND_MS = 125;
 
-  /** A node names a peer to its agents when it has heard another for this much longer. */
+  /** Two missed heartbeats. A node then names the peer to its agents, and compares its logs. */
   public static final long PEER_SILENCE_MS = 110;
 
   /** It names the same peer again no sooner than this. */
@@ -64,7 +64,26 @@ public final class Timings {
   /** An agent that no replica answers asks another node every one to two times this. */
   public static final long SEARCH_PAUSE_MS = 2000;
 
+  /** A stripe's tick. A routine batch waits for one at its receiver, and one at each partner. */
+  public static final long STRIPE_TICK_MS = 25;
+
+  /** An urgent batch that is not durable by then goes to the second partner too. */
+  public static final long HEDGE_MS = 3;
+
+  /** A partner that owes a stream an answer is probed this often. */
+  public static final long STREAM_PROBE_MS = 50;
+
+  /** A live stream that is silent for this long may have lost its sender. */
+  public static final long STREAM_SILENCE_MS = 150;
+
+  /** A partner that has answered nothing for this long is not awaited for batches as old. */
+  public static final long PARTNER_PATIENCE_MS = 4000;
+
   static {
+    require(HEDGE_MS < URGENT_ACK_MS, "a node tries both partners before its agent gives up");
+    require(2 * STRIPE_TICK_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
+    require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");
+    require(PARTNER_PATIENCE_MS < STALL_MS, "a node refuses a link before its agent sees a stall");
     require(ACK_HOLD_MS + ROUTINE_ACK_MS + MOST_LAG_MS < STALL_MS, "late comes before stalled");
     require(URGENT_ACK_MS < PONG_MS && PONG_MS < LINK_SILENCE_MS, "suspect comes before failed");
     require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");

@@ -5,14 +5,15 @@ import java.util.RandomAccess;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
-/** Events that are known to be sound, and are decoded only if something looks at them. */
+/** Sound events with their bytes, which are passed on as a copy and decoded only if need be. */
 final class EncodedEvents extends AbstractList<Event> implements RandomAccess {
   private final long firstSeq;
   private final int count;
   private final byte[] encoded;
   private Event @Nullable [] events;
 
-  EncodedEvents(long firstSeq, int count, byte[] encoded) {
+  EncodedEvents(long firstSeq, int count, byte[] encoded, Event @Nullable [] decoded) {
+    this.events = decoded;
     this.firstSeq = firstSeq;
     this.count = count;
     this.encoded = encoded;

@@ -12,7 +12,7 @@ public record EventBatch(int agent, List<Event> events) {
 
   /** From sound bytes as {@link #write} gives them after the count. It is for one thread. */
   public static EventBatch ofEncoded(int agent, long firstSeq, int count, byte[] encoded) {
-    return new EventBatch(agent, new EncodedEvents(firstSeq, count, encoded));
+    return new EventBatch(agent, new EncodedEvents(firstSeq, count, encoded, null));
   }
 
   public Event first() {
@@ -43,29 +43,15 @@ public record EventBatch(int agent, List<Event> events) {
   /** Writes the events but not the agent, which the surrounding format gives. */
   public void write(ByteWriter out) {
     out.varint(firstSeq()).varint(events.size());
-    if (events instanceof DecodedEvents decoded) {
-      out.raw(decoded.encoded());
-    } else if (events instanceof EncodedEvents encoded) {
+    if (events instanceof EncodedEvents encoded) {
       out.raw(encoded.encoded());
-    } else {
-      writeRun(0, EventCodec.ORIGIN, Integer.MAX_VALUE, out);
+      return;
     }
-  }
-
-  /**
-   * Writes the event at the index, relative to {@code previous}, and then further ones while {@code
-   * out} is shorter than {@code untilBytes}. Returns the index of the first that is left out.
-   */
-  public int writeRun(int from, Event previous, int untilBytes, ByteWriter out) {
-    EventCodec.write(events.get(from), previous, out);
-    int next = from + 1;
-    if (events instanceof DecodedEvents decoded) {
-      return decoded.copyRun(next, untilBytes, out);
+    Event previous = EventCodec.ORIGIN;
+    for (Event event : events) {
+      EventCodec.write(event, previous, out);
+      previous = event;
     }
-    for (; next < events.size() && out.size() < untilBytes; next++) {
-      EventCodec.write(events.get(next), events.get(next - 1), out);
-    }
-    return next;
   }
 
   static void requireNumbers(long firstSeq, int count) {
@@ -80,13 +66,11 @@ public record EventBatch(int agent, List<Event> events) {
     requireNumbers(firstSeq, count);
     int start = in.position();
     Event[] events = new Event[count];
-    int[] ends = new int[count];
     Event previous = EventCodec.ORIGIN;
     for (int i = 0; i < count; i++) {
       previous = EventCodec.read(firstSeq + i, previous, in);
       events[i] = previous;
-      ends[i] = in.position() - start;
     }
-    return new EventBatch(agent, new DecodedEvents(events, in.readSince(start), ends));
+    return new EventBatch(agent, new EncodedEvents(firstSeq, count, in.readSince(start), events));
   }
 }

@@ -12,6 +12,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.EventRun;
 import jigsaw.core.log.RangeSet;
 import org.junit.jupiter.api.Test;
 
@@ -86,23 +87,27 @@ class EncodingTest {
   }
 
   @Test
-  void aRunIsTheSameWhetherItIsCopiedOrEncoded() {
+  void aRunThatIsJoinedFromBatchesAndCutAgainHasTheirEvents() {
     List<Event> events = new ArrayList<>();
     for (int seq = 1; seq <= 20; seq++) {
       events.add(Event.emit(0, random.nextInt(99_999), 7, seq % 3).stamped(seq, seq * 50L));
     }
-    EventBatch plain = new EventBatch(0, events);
-    ByteWriter frame = new ByteWriter();
-    plain.write(frame);
-    EventBatch decoded = EventBatch.read(0, new ByteReader(frame.toBytes()));
-    Event previous = Event.position(3, 4, 5);
-    for (int from = 0; from < events.size(); from++) {
-      for (int untilBytes = 0; untilBytes < frame.size(); untilBytes++) {
-        ByteWriter copied = new ByteWriter();
-        ByteWriter encoded = new ByteWriter();
-        assertThat(decoded.writeRun(from, previous, untilBytes, copied))
-            .isEqualTo(plain.writeRun(from, previous, untilBytes, encoded));
-        assertThat(copied.toBytes()).isEqualTo(encoded.toBytes());
+    EventBatch all = new EventBatch(0, events);
+    for (int split = 1; split < 20; split++) {
+      EventRun run = new EventRun();
+      for (EventBatch batch : List.of(all.slice(1, split), all.slice(split + 1, 20))) {
+        ByteWriter frame = new ByteWriter();
+        batch.write(frame);
+        EventRun.Source source = new EventRun.Source(frame.array(), 0, frame.size());
+        for (int left = batch.events().size(); left > 0; ) {
+          left -= run.take(source, run.rows().size() + split);
+        }
+      }
+      assertThat(List.of(run.minTimeMs(), run.maxTimeMs())).containsExactly(50L, 1000L);
+      for (int from = 1; from <= split; from++) {
+        ByteReader rows = new ByteReader(run.rows().toBytes());
+        assertThat(EventRun.cut(0, from, 20 - split, from - 1, rows))
+            .isEqualTo(all.slice(from, from + 19 - split));
       }
     }
   }

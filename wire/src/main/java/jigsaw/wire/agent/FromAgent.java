@@ -1,11 +1,9 @@
 package jigsaw.wire.agent;
 
-import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.Marker;
@@ -63,32 +61,6 @@ public sealed interface FromAgent {
     } catch (MalformedException e) {
       return 0;
     }
-  }
-
-  /** Reads frames of one lane, and joins the batches that continue each other. */
-  static List<FromAgent> decodeJoined(int agent, List<byte[]> frames) {
-    if (frames.size() == 1) {
-      return List.of(decode(agent, frames.getFirst()));
-    }
-    List<FromAgent> messages = new ArrayList<>();
-    List<Event> run = new ArrayList<>();
-    int runIndex = 0;
-    for (byte[] frame : frames) {
-      FromAgent message = decode(agent, frame);
-      if (message instanceof Events next) {
-        if (run.isEmpty() || next.batch.firstSeq() != run.getLast().seq() + 1) {
-          run = new ArrayList<>();
-          runIndex = messages.size();
-          messages.add(next);
-        }
-        run.addAll(next.batch.events());
-        boolean urgent = next.urgent || ((Events) messages.get(runIndex)).urgent;
-        messages.set(runIndex, new Events(next.lane, urgent, new EventBatch(agent, run)));
-      } else {
-        messages.add(message);
-      }
-    }
-    return messages;
   }
 
   /**

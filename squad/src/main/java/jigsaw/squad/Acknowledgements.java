@@ -1,10 +1,11 @@
 package jigsaw.squad;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.SequencedMap;
+import java.util.List;
 import java.util.Set;
-import jigsaw.host.Loop;
 import jigsaw.wire.Timings;
 
 /**
@@ -14,12 +15,12 @@ import jigsaw.wire.Timings;
 final class Acknowledgements {
   private static final long HINT_REVIEW_MS = 500;
 
+  private final StripeContext stripe;
   private final Reports reports;
-  private final Set<Session> soon = new LinkedHashSet<>();
-  private final Set<Session> later = new LinkedHashSet<>();
+  private final List<Session> soon = new ArrayList<>();
 
-  /** When each falls due, in that order. */
-  private final SequencedMap<Session, Long> held = new LinkedHashMap<>();
+  /** In the order in which they fall due. One that was sent early stays until then. */
+  private final Deque<Session> held = new ArrayDeque<>();
 
   /** A standby gets no acknowledgements, with which its hint would be reviewed. */
   private final Set<Session> hinted = new LinkedHashSet<>();
@@ -27,28 +28,30 @@ final class Acknowledgements {
   private final Coalesced sendSoon;
   private long hintsReviewedMs = Long.MIN_VALUE / 2;
 
-  Acknowledgements(Loop loop, Reports reports) {
+  Acknowledgements(StripeContext stripe, Reports reports) {
+    this.stripe = stripe;
     this.reports = reports;
-    this.sendSoon = new Coalesced(loop, this::sendSoon);
+    this.sendSoon = new Coalesced(stripe.loop(), this::sendSoon);
   }
 
-  /** Sends it when the present task ends, or else holds or sends it with the next tick. */
+  /** Sends it when the present task ends, or else holds it. */
   void queue(Session session, boolean atOnce) {
-    if (atOnce) {
-      later.remove(session);
+    session.ackOwed = true;
+    long nowMs = stripe.nowMs();
+    if (atOnce || !session.takesHeldAcks(nowMs)) {
       soon.add(session);
       sendSoon.request();
-    } else {
-      later.add(session);
+    } else if (session.ackHeldUntilMs == Session.NOT_HELD) {
+      session.ackHeldUntilMs = nowMs + Timings.ACK_HOLD_MS;
+      held.add(session);
     }
+    hint(session);
   }
 
   /** Sends what is held for the session, and holds nothing for a while. */
   void onPing(Session session) {
     session.bePrompt();
-    if (held.containsKey(session)) {
-      acknowledge(session);
-    }
+    session.acknowledgeIfOwed();
   }
 
   /** Tells the agent if the rules that are near their limit where it is have changed. */
@@ -66,30 +69,15 @@ final class Acknowledgements {
       hinted.forEach(session -> session.hint(reports.hotPlaces()));
       hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
     }
-    for (Session session : later) {
-      if (session.takesHeldAcks(nowMs)) {
-        held.putIfAbsent(session, nowMs + Timings.ACK_HOLD_MS);
-      } else {
-        acknowledge(session);
-      }
-      hint(session);
-    }
-    later.clear();
-    while (!held.isEmpty() && held.firstEntry().getValue() <= nowMs) {
-      acknowledge(held.firstEntry().getKey());
+    while (!held.isEmpty() && held.getFirst().ackHeldUntilMs <= nowMs) {
+      Session session = held.remove();
+      session.ackHeldUntilMs = Session.NOT_HELD;
+      session.acknowledgeIfOwed();
     }
   }
 
   private void sendSoon() {
-    for (Session session : soon) {
-      acknowledge(session);
-      hint(session);
-    }
+    soon.forEach(Session::acknowledgeIfOwed);
     soon.clear();
-  }
-
-  private void acknowledge(Session session) {
-    held.remove(session);
-    session.acknowledge();
   }
 }

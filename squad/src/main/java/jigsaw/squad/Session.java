@@ -17,9 +17,13 @@ final class Session {
   /** An agent that leaves this much unread has stopped reading. */
   private static final long UNREAD_BYTES = 256 << 10;
 
+  static final long NOT_HELD = Long.MIN_VALUE;
+
   final AgentReplica agent;
   final String key;
   long nextPageMs = Long.MIN_VALUE;
+  long ackHeldUntilMs = NOT_HELD;
+  boolean ackOwed;
   private final StripeContext stripe;
   private final HealthNotices notices;
   private final Link link;
@@ -190,7 +194,14 @@ final class Session {
     unacknowledged.of(log).add(first, last);
   }
 
-  void acknowledge() {
+  void acknowledgeIfOwed() {
+    if (ackOwed) {
+      acknowledge();
+    }
+  }
+
+  private void acknowledge() {
+    ackOwed = false;
     send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
     unacknowledged = Holdings.none();
     tellPace();

@@ -56,7 +56,7 @@ final class Sessions {
     this.logs = logs;
     this.replicas = replicas;
     this.signatures = signatures;
-    this.acknowledgements = new Acknowledgements(stripe.loop(), reports);
+    this.acknowledgements = new Acknowledgements(stripe, reports);
     this.live =
         new Intake(stripe, Lane.LIVE, logs, replicas, replication, signatures, acknowledgements);
     this.replay =

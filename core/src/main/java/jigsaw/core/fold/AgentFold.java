@@ -292,9 +292,10 @@ final class AgentFold {
     return read;
   }
 
-  /** Tells the shards what a blocker lacks now, if that has changed. */
-  void reportIfChanged() {
-    if (unreported) {
+  /** Tells the shards what it lacks now, if that has changed and it is not sealed through then. */
+  void reportIfOverdue(long dueMs) {
+    // An agent that has just come back on owes no marker for the time that it was off.
+    if (unreported && markedEndMs() < dueMs && coverage().sealedThroughMs() < dueMs) {
       reportCoverage();
     }
   }

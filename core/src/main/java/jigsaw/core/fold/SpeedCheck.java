@@ -1,6 +1,5 @@
 package jigsaw.core.fold;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -10,7 +9,6 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventView;
 import jigsaw.core.spec.Career;
 import jigsaw.core.spec.Fix;
@@ -27,8 +25,8 @@ final class SpeedCheck {
   static final long NONE_TOO_FAR = -1;
 
   /**
-   * Only an agent whose noise outruns its top speed needs more. They are thinned out in a
-   * checkpoint, and where comparing with them all would cost much for each new fix.
+   * Only an agent whose noise outruns its top speed needs more. More than these are thinned out in
+   * a checkpoint, or if comparing with them all would cost much for each new fix.
    */
   private static final int MANY_FIXES = 128;
 
@@ -45,11 +43,6 @@ final class SpeedCheck {
   /** The rest of the position error absorbs the error of the distances. */
   private static final double TRUSTED_SHARE = 0.9;
 
-  private static final int TIME = 0;
-  private static final int POSITION = 1;
-  private static final int SEQ = 2;
-  private static final int FIELDS = 3;
-
   private final Career career;
   private final double speedMpms;
 
@@ -58,14 +51,11 @@ final class SpeedCheck {
 
   private final double errorM;
 
-  /** Numbers and not events, so that the collector need not trace them. */
-  private long[] fixes = new long[32 * FIELDS];
-
-  private int end;
+  private final Fixes fixes = new Fixes();
   private int pivotLatE7;
   private int pivotLonE7;
   private long pivotMs;
-  private int endAtPivot;
+  private int countAtPivot;
 
   /** At least the metres in a unit of latitude, and of longitude, near the pivot. */
   private double northM;
@@ -82,29 +72,16 @@ final class SpeedCheck {
     this.errorM = errorM;
     Fix start = career.latest().start();
     if (start != null) {
-      add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
+      fixes.add(Event.position(start.timeMs(), start.latE7(), start.lonE7()));
     }
   }
 
   long prefetch() {
-    int last = fixes.length - 1;
-    return pivotMs
-        + fixes[Math.min(end, last)]
-        + fixes[Math.min(end + 8, last)]
-        + fixes[Math.min(end + 16, last)];
+    return pivotMs + fixes.prefetch();
   }
 
   List<Event> fixes() {
-    List<Event> events = new ArrayList<>();
-    for (int at = 0; at < end; at += FIELDS) {
-      events.add(fixAt(at));
-    }
-    return events;
-  }
-
-  private Event fixAt(int at) {
-    long timeMs = fixes[at + TIME];
-    return Event.position(timeMs, latE7(at), lonE7(at)).stamped(fixes[at + SEQ], timeMs);
+    return IntStream.range(0, fixes.count()).mapToObj(fixes::get).toList();
   }
 
   /**
@@ -126,8 +103,8 @@ final class SpeedCheck {
     int passed = 0;
     while (passed < run.size()) {
       if (!passes(run.get(passed), true)) {
-        // The last fix that passed is a nearer pivot, and the check by all is left to the caller.
-        if (end == endAtPivot) {
+        // The last fix that passed is a nearer pivot. If that fails too, this one is a suspect.
+        if (fixes.count() == countAtPivot) {
           break;
         }
         pivotOnLast();
@@ -142,20 +119,20 @@ final class SpeedCheck {
   private boolean passes(EventView fix, boolean keep) {
     double distanceM = fromPivotM(fix.latE7(), fix.lonE7());
     double legalM = speedMpms * (double) (fix.timeMs() - pivotMs);
-    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM
-        || (keep && end == fixes.length)) {
+    if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM || (keep && fixes.isFull())) {
       return false;
     }
     if (keep) {
       pivotExcessM = Math.max(pivotExcessM, distanceM + legalM);
-      add(fix);
+      fixes.add(fix);
     }
     return true;
   }
 
   private void pivotOnLast() {
-    end -= FIELDS;
-    pivotOn(fixAt(end));
+    Event last = fixes.get(fixes.count() - 1);
+    fixes.keep(0, fixes.count() - 1);
+    pivotOn(last);
   }
 
   /** At least the distance, and at most a little more. */
@@ -168,9 +145,9 @@ final class SpeedCheck {
   }
 
   private long latestTooFarFrom(EventView fix) {
-    for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
-      if (excessM(at, fix) > errorM) {
-        return fixes[at + SEQ];
+    for (int i = fixes.count() - 1; i >= 0; i--) {
+      if (excessM(i, fix) > errorM) {
+        return fixes.seq(i);
       }
     }
     return NONE_TOO_FAR;
@@ -184,77 +161,46 @@ final class SpeedCheck {
     pivotMs = fix.timeMs();
     northM = Geo.northM(Math.abs((double) pivotLatE7) + FLAT);
     eastM = Geo.eastM(Math.max(0, Math.abs((double) pivotLatE7) - FLAT));
-    int added = end - endAtPivot;
+    int count = fixes.count();
     int kept = 0;
-    for (int at = 0; at < end; at += FIELDS) {
-      double excessM = fromPivotM(latE7(at), lonE7(at)) - legalM(at, fix);
-      if (excessM > errorM && excessM(at, fix) > errorM) {
-        tooFar = fixes[at + SEQ];
+    for (int i = 0; i < count; i++) {
+      double excessM = fromPivotM(fixes.latE7(i), fixes.lonE7(i)) - legalM(i, fix);
+      if (excessM > errorM && excessM(i, fix) > errorM) {
+        tooFar = fixes.seq(i);
       }
-      long timeMs = fixes[at + TIME];
       // The bound assumes one top speed, and time that runs forwards.
-      if ((timeMs < amendedMs || timeMs > pivotMs) && excessM > 0) {
+      if ((fixes.timeMs(i) < amendedMs || fixes.timeMs(i) > pivotMs) && excessM > 0) {
         mostM = Double.POSITIVE_INFINITY;
       }
       mostM = Math.max(mostM, excessM);
-      // Noise decides which are kept, so a branch would often be mispredicted.
-      move(at, kept);
-      kept += FIELDS & (int) (Double.doubleToRawLongBits(0 - excessM) >> 63);
+      // It stays if its excess is positive. Noise decides that, so no branch could predict it.
+      fixes.copy(i, kept);
+      kept += (int) (Double.doubleToRawLongBits(0 - excessM) >>> 63);
     }
-    end = kept;
-    if (end
-        > Math.clamp(
-            MOST_KEPT_FOR_EACH_NEW * (long) added, MANY_FIXES * FIELDS, MOST_FIXES * FIELDS)) {
+    fixes.keep(0, kept);
+    long affordable = MOST_KEPT_FOR_EACH_NEW * (long) (count - countAtPivot);
+    if (kept > Math.clamp(affordable, MANY_FIXES, MOST_FIXES)) {
       keepOutermost(fix);
     }
-    if (2 * end > fixes.length) {
-      fixes = Arrays.copyOf(fixes, 2 * fixes.length);
-    }
+    fixes.makeRoomForAsMany();
+    fixes.add(fix);
     pivotExcessM = mostM;
-    add(fix);
-    endAtPivot = end;
+    countAtPivot = fixes.count();
     return tooFar;
   }
 
-  private double excessM(int at, EventView fix) {
-    return Geo.distanceM(latE7(at), lonE7(at), fix.latE7(), fix.lonE7()) - legalM(at, fix);
+  private double excessM(int kept, EventView fix) {
+    return Geo.distanceM(fixes.latE7(kept), fixes.lonE7(kept), fix.latE7(), fix.lonE7())
+        - legalM(kept, fix);
   }
 
-  private double legalM(int at, EventView fix) {
-    long fromMs = fixes[at + TIME];
+  private double legalM(int kept, EventView fix) {
+    long fromMs = fixes.timeMs(kept);
     double topMpms =
         fromMs >= amendedMs
             ? speedMpms
             : career.loosestDuring(fromMs, fix.timeMs()).maxSpeedMps() / 1000;
     return topMpms * (double) Math.abs(fix.timeMs() - fromMs);
-  }
-
-  /** Drops each fix from which some later one was reached with no use of the position error. */
-  private void dropImplied() {
-    int kept = end;
-    for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
-      int later = kept;
-      while (later < end && !implies(later, at)) {
-        later += FIELDS;
-      }
-      if (later == end) {
-        kept -= FIELDS;
-        move(at, kept);
-      }
-    }
-    System.arraycopy(fixes, kept, fixes, 0, end - kept);
-    end -= kept;
-    endAtPivot = end;
-  }
-
-  private boolean implies(int later, int at) {
-    double north = (double) latE7(later) - latE7(at);
-    double east = (double) lonE7(later) - lonE7(at);
-    double legalM = speedMpms * (double) (fixes[later + TIME] - fixes[at + TIME]);
-    return north * north * northM * northM + east * east * eastM * eastM <= legalM * legalM
-        && legalM >= 0
-        && fixes[at + TIME] >= amendedMs
-        && Math.abs((double) latE7(at) - pivotLatE7) + Math.abs(north) < FLAT;
   }
 
   /**
@@ -269,30 +215,58 @@ final class SpeedCheck {
     double northScaleM = Geo.northM(fix.latE7());
     double eastScaleM = Geo.eastM(fix.latE7());
     // Newest first, since few older ones then take the lead and the branch is predicted.
-    for (int at = end - FIELDS; at >= 0; at -= FIELDS) {
-      double toNorthM = northScaleM * ((double) latE7(at) - fix.latE7());
-      double toEastM = eastScaleM * Geo.wrapped((double) lonE7(at) - fix.lonE7());
-      double legalM = legalM(at, fix);
+    for (int i = fixes.count() - 1; i >= 0; i--) {
+      double toNorthM = northScaleM * ((double) fixes.latE7(i) - fix.latE7());
+      double toEastM = eastScaleM * Geo.wrapped((double) fixes.lonE7(i) - fix.lonE7());
+      double legalM = legalM(i, fix);
       for (int bearing = 0; bearing < BEARINGS; bearing++) {
         double aheadM = toNorthM * NORTHWARD[bearing] + toEastM * EASTWARD[bearing] - legalM;
         if (aheadM > mostM[bearing]) {
           mostM[bearing] = aheadM;
-          outermost[bearing] = at;
+          outermost[bearing] = i;
         }
       }
-      double excessM = excessM(at, fix);
+      double excessM = excessM(i, fix);
       if (excessM > mostM[BEARINGS]) {
         mostM[BEARINGS] = excessM;
-        outermost[BEARINGS] = at;
+        outermost[BEARINGS] = i;
       }
     }
     Arrays.sort(outermost);
-    end = 0;
+    int kept = 0;
     for (int i = 0; i < outermost.length; i++) {
       if (i == 0 || outermost[i] != outermost[i - 1]) {
-        end = move(outermost[i], end);
+        fixes.copy(outermost[i], kept++);
       }
     }
+    fixes.keep(0, kept);
+  }
+
+  /** Drops each fix from which some later one was reached with no use of the position error. */
+  private void dropImplied() {
+    int count = fixes.count();
+    int firstKept = count;
+    for (int i = count - 1; i >= 0; i--) {
+      int later = firstKept;
+      while (later < count && !implies(later, i)) {
+        later++;
+      }
+      if (later == count) {
+        fixes.copy(i, --firstKept);
+      }
+    }
+    fixes.keep(firstKept, count);
+    countAtPivot = fixes.count();
+  }
+
+  private boolean implies(int later, int earlier) {
+    double north = (double) fixes.latE7(later) - fixes.latE7(earlier);
+    double east = (double) fixes.lonE7(later) - fixes.lonE7(earlier);
+    double legalM = speedMpms * (double) (fixes.timeMs(later) - fixes.timeMs(earlier));
+    return north * north * northM * northM + east * east * eastM * eastM <= legalM * legalM
+        && legalM >= 0
+        && fixes.timeMs(earlier) >= amendedMs
+        && Math.abs((double) fixes.latE7(earlier) - pivotLatE7) + Math.abs(north) < FLAT;
   }
 
   private static double[] overBearings(DoubleUnaryOperator ofAngle) {
@@ -301,65 +275,18 @@ final class SpeedCheck {
         .toArray();
   }
 
-  /** Returns the position after the moved fix. */
-  private int move(int from, int to) {
-    fixes[to + TIME] = fixes[from + TIME];
-    fixes[to + POSITION] = fixes[from + POSITION];
-    fixes[to + SEQ] = fixes[from + SEQ];
-    return to + FIELDS;
-  }
-
-  private void add(EventView fix) {
-    if (end == fixes.length) {
-      fixes = Arrays.copyOf(fixes, 2 * end);
-    }
-    fixes[end + TIME] = fix.timeMs();
-    fixes[end + POSITION] = (long) fix.latE7() << 32 | Integer.toUnsignedLong(fix.lonE7());
-    fixes[end + SEQ] = fix.seq();
-    end += FIELDS;
-  }
-
-  private int latE7(int at) {
-    return (int) (fixes[at + POSITION] >> 32);
-  }
-
-  private int lonE7(int at) {
-    return (int) fixes[at + POSITION];
-  }
-
   void write(ByteWriter out) {
-    if (end > 0) {
+    if (fixes.count() > 0) {
       // Most kept fixes no longer constrain, and would treble a checkpoint.
-      endAtPivot = end;
+      countAtPivot = fixes.count();
       pivotOnLast();
       dropImplied();
     }
-    out.varint(end / FIELDS);
-    for (int at = 0; at < end; at += FIELDS) {
-      int before = at - FIELDS;
-      out.signed(fixes[at + SEQ] - (at == 0 ? 0 : fixes[before + SEQ]))
-          .signed(fixes[at + TIME] - (at == 0 ? 0 : fixes[before + TIME]))
-          .signed(latE7(at) - (at == 0 ? 0L : latE7(before)))
-          .signed(lonE7(at) - (at == 0 ? 0L : lonE7(before)));
-    }
+    fixes.write(out);
   }
 
   void restore(ByteReader in, int version) {
-    end = 0;
     pivotExcessM = Double.POSITIVE_INFINITY;
-    if (version < 3) {
-      in.list(StoredEvents::read).forEach(this::add);
-      return;
-    }
-    Event fix = EventCodec.ORIGIN;
-    for (int left = in.count(); left > 0; left--) {
-      long seq = fix.seq() + in.signed();
-      long timeMs = fix.timeMs() + in.signed();
-      fix =
-          Event.position(
-                  timeMs, (int) (fix.latE7() + in.signed()), (int) (fix.lonE7() + in.signed()))
-              .stamped(seq, timeMs);
-      add(fix);
-    }
+    fixes.restore(in, version);
   }
 }

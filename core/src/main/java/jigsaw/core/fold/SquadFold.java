@@ -182,10 +182,7 @@ public final class SquadFold {
       }
       AgentFold agent = agents[slot];
       markedMs[slot] = agent.markedEndMs();
-      // An agent that has just come back on owes no marker for the time that it was off.
-      if (agent.markedEndMs() < dueMs && agent.coverage().sealedThroughMs() < dueMs) {
-        agent.reportIfChanged();
-      }
+      agent.reportIfOverdue(dueMs);
       Service service = mission.service(roster.members(squad).get(slot));
       if (!service.lost() && !service.isOverBy(agent.markedEndMs())) {
         sealedMs = Math.min(sealedMs, agent.markedEndMs());

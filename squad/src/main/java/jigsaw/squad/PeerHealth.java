@@ -1,4 +1,5 @@
 package jigsaw.squad;
+import jigsaw.wire.Timings;
 
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * so is one whose trouble this stripe shares: taking over would add work and gain nothing.
  */
 final class PeerHealth {
+  static final long SLOW_SYNC_MS = 100;
+
+  /** However much this stripe is held up, a dead peer must be found out. */
+  private static final long MOST_ALLOWANCE_MS = 1000;
+
   /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
   private static final int SILENT_TICKS = 5;
 
@@ -29,8 +35,8 @@ final class PeerHealth {
     }
 
     /** A slow shard answers in turn, and soon answers the peer too. */
-    boolean isThePeersAlone(long nowMs) {
-      return nowMs > overtakenMs && nowMs - overtakenMs >= overtakenMs - heardMs;
+    boolean isThePeersAlone(long nowMs, long allowanceMs) {
+      return nowMs > overtakenMs && nowMs - overtakenMs >= overtakenMs - heardMs + allowanceMs;
     }
   }
 
@@ -38,7 +44,7 @@ final class PeerHealth {
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private PeerMessage.@Nullable Status status;
   private long seenHeardMs;
-  private int silentTicks = SILENT_TICKS - INTRODUCTION_TICKS;
+  private long silentTicks = SILENT_TICKS - INTRODUCTION_TICKS;
   private boolean healthy = true;
   private long unhealthyMs = Long.MIN_VALUE / 2;
 
@@ -58,14 +64,15 @@ final class PeerHealth {
   }
 
   /** Returns why the peer is unhealthy, if it has only now become so. */
-  @Nullable String tick(long nowMs, boolean ownDiskAils, List<ReportStream> streams) {
+  @Nullable String tick(long nowMs, long allowanceMs, List<ReportStream> streams) {
     boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
     seenHeardMs = peer.lastHeardMs;
-    silentTicks = inTouch ? 0 : Math.min(silentTicks + 1, SILENT_TICKS);
+    silentTicks = inTouch ? 0 : silentTicks + 1;
+    long cappedMs = Math.min(allowanceMs, MOST_ALLOWANCE_MS);
     String trouble = null;
-    if (silentTicks == SILENT_TICKS) {
+    if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
       trouble = "it is out of touch";
-    } else if (!ownDiskAils && status != null && status.diskAils()) {
+    } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";
     }
     for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
@@ -73,7 +80,7 @@ final class PeerHealth {
       if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
         stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
       }
-      if (trouble == null && stall.isThePeersAlone(nowMs)) {
+      if (trouble == null && stall.isThePeersAlone(nowMs, healthy ? cappedMs : 0)) {
         trouble = "a shard does not answer it";
       }
     }

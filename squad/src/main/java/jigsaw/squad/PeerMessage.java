@@ -28,7 +28,8 @@ sealed interface PeerMessage {
       case 6 ->
           new Roll(in.int64(), in.varint(), in.bool(), in.index(), in.list(Summary::readBody));
       case 8 ->
-          new Status(in.bool(), in.bool(), RangeSet.read(in), RangeSet.read(in), RangeSet.read(in));
+          new Status(
+              in.bool(), in.varint(), RangeSet.read(in), RangeSet.read(in), RangeSet.read(in));
       case 11 -> new SnapshotPart(in.int64(), in.index(), in.bool(), in.blob());
       case 9 -> new NewBase(Base.read(in));
       default -> new Proof(Parcel.read(in));
@@ -195,21 +196,21 @@ sealed interface PeerMessage {
   /**
    * What a standby needs to know of the sender.
    *
-   * @param diskAils its disk is full, or has been slow within the last second
+   * @param syncWaitMs the longest that its disk has lately kept it waiting. Huge if that is full
    * @param stalledShards those that have acknowledged none of its waiting reports for a while
    * @param active the squads that it folds and reports
    * @param incomplete the squads of which it may lack evidence
    */
   record Status(
       boolean hearsYou,
-      boolean diskAils,
+      long syncWaitMs,
       RangeSet stalledShards,
       RangeSet active,
       RangeSet incomplete)
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      stalledShards.write(out.u8(8).bool(hearsYou).bool(diskAils));
+      stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs));
       active.write(out);
       incomplete.write(out);
     }

@@ -1,4 +1,5 @@
 package jigsaw.squad;
+import jigsaw.wire.Timings;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,8 +25,9 @@ final class Roles {
   /** How long a peer must have been healthy before a squad is left to it again. */
   private static final long PROBATION_MS = 5000;
 
-  private static final long SLOW_SYNC_MS = 100;
-  private static final long SLOW_SYNC_MEMORY_MS = 1000;
+  /** A busy loop or disk is held up for this long, and that says nothing of the peers' machines. */
+  private static final long USUAL_DELAY_MS = 50;
+
   private static final long HEARD_WITHIN_MS = 125;
 
   private final StripeContext stripe;
@@ -35,8 +37,17 @@ final class Roles {
   private final Reports reports;
   private final PeerChannels channels;
   private final Map<Peer, PeerHealth> healths = new LinkedHashMap<>();
-  private long slowSyncMs = Long.MIN_VALUE / 2;
-  private boolean diskAils;
+  private final RecentPeak syncWaits = new RecentPeak(500);
+  private final RecentPeak ownDelays = new RecentPeak(4000);
+  private long tickedMs;
+  private long syncWaitMs;
+
+  /**
+   * Added to what a peer is allowed. Where this stripe is held up too, the cause is likely load,
+   * and takeovers would only add to it.
+   */
+  private long allowanceMs;
+
   private RangeSet stalledShards = new RangeSet();
   private boolean hasNews;
 
@@ -53,6 +64,7 @@ final class Roles {
     this.folds = folds;
     this.reports = reports;
     this.channels = channels;
+    this.tickedMs = stripe.nowMs();
   }
 
   /** Follows a change in the peers that the stripe has. */
@@ -76,7 +88,7 @@ final class Roles {
     examineSelf(nowMs);
     healths.forEach(
         (peer, health) -> {
-          String trouble = health.tick(nowMs, diskAils, reports.streams());
+          String trouble = health.tick(nowMs, allowanceMs, reports.streams());
           if (trouble != null) {
             LOG.info(
                 "{} is not relied on to report, as {}", stripe.peers().nameOf(peer.node), trouble);
@@ -95,13 +107,16 @@ final class Roles {
   }
 
   private void examineSelf(long nowMs) {
-    if (logs.syncWaitMs() > SLOW_SYNC_MS) {
-      slowSyncMs = nowMs;
-    }
-    boolean ails = logs.isFull() || nowMs - slowSyncMs < SLOW_SYNC_MEMORY_MS;
+    long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
+    tickedMs = nowMs;
+    long waitMs = logs.syncWaitMs();
+    allowanceMs = 2 * Math.max(0, ownDelays.add(nowMs, Math.max(lateMs, waitMs)) - USUAL_DELAY_MS);
+    // A sync may have ended while the loop was away.
+    long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
     RangeSet stalled = reports.stalledShards();
-    hasNews |= ails != diskAils || !stalled.equals(stalledShards);
-    diskAils = ails;
+    hasNews |=
+        peakMs > Math.max(syncWaitMs, PeerHealth.SLOW_SYNC_MS) || !stalled.equals(stalledShards);
+    syncWaitMs = peakMs;
     stalledShards = stalled;
   }
 
@@ -162,7 +177,7 @@ final class Roles {
           && healthOf(peer).isHealthySince(stripe.nowMs() - PROBATION_MS)) {
         leaveTo(peer, squad);
       }
-    } else if (squad.isPrimary() && squad.isWhole() && !diskAils) {
+    } else if (squad.isPrimary() && squad.isWhole() && syncWaitMs <= PeerHealth.SLOW_SYNC_MS) {
       activate(squad);
     }
   }
@@ -192,7 +207,7 @@ final class Roles {
       channels.send(
           peer,
           Priority.LIVE,
-          new PeerMessage.Status(heard, diskAils, stalledShards, active, incomplete));
+          new PeerMessage.Status(heard, syncWaitMs, stalledShards, active, incomplete));
     }
   }
 }

@@ -119,6 +119,19 @@ class TakeoverTest {
   }
 
   @Test
+  void nodesThatAreAllHeldUpInTurnTakeNothingOver() {
+    world.runFor(3000);
+    for (int turn = 1; turn <= 30; turn++) {
+      cluster.node(turn % 3).pause();
+      world.runFor(250);
+      cluster.node(turn % 3).resume();
+      world.runFor(300);
+    }
+
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

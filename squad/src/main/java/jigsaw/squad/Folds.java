@@ -29,8 +29,11 @@ final class Folds {
 
   private static final long OVERDUE_CHECK_MS = 250;
 
-  /** Live Violations wait for a takeover, so it gets far longer slices than other deferred work. */
-  private static final long SLICE_NANOS = 8_000_000;
+  /**
+   * Live Violations wait for a takeover, so it has long slices of its own. In the {@link Scheduler}
+   * it would wait behind the notices to the failed node's agents.
+   */
+  private static final long SLICE_NANOS = 20_000_000;
 
   private static final int SLICE_EVENTS = 32 * Parcel.STEP_EVENTS;
 
@@ -82,7 +85,7 @@ final class Folds {
       sliceQueued = true;
       startingSinceMs = stripe.nowMs();
       startingEvents = 0;
-      stripe.scheduler().defer(Priority.LIVE, this::startSome);
+      stripe.loop().schedule(1, this::startSome);
     }
   }
 
@@ -120,7 +123,7 @@ final class Folds {
     reports.sendBatch();
   }
 
-  private int startSome() {
+  private void startSome() {
     long startNanos = stripe.loop().monotonicNanos();
     int events = 0;
     while (!starting.isEmpty()
@@ -131,7 +134,7 @@ final class Folds {
     startingEvents += events;
     sliceQueued = !starting.isEmpty();
     if (sliceQueued) {
-      stripe.scheduler().defer(Priority.LIVE, this::startSome);
+      stripe.loop().schedule(1, this::startSome);
     } else {
       long tookMs = stripe.nowMs() - startingSinceMs;
       LOG.info(
@@ -140,7 +143,6 @@ final class Folds {
           tookMs,
           startingEvents);
     }
-    return events;
   }
 
   private int advance(SquadReplica squad) {

@@ -1,10 +1,10 @@
 package jigsaw.squad;
-import jigsaw.wire.Timings;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package jigsaw.squad;
-import jigsaw.wire.Timings;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Timings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -51,19 +51,12 @@ final class WatchCommand implements Callable<Integer> {
     Output out = new Output();
     Consumer<FeedRecord> print =
         record -> {
-          if (!filter.passes(record.verdict(), record.names())) {
-            return;
+          if (filter.passes(record.verdict(), record.names())) {
+            print(record, byVersion, out);
           }
-          if (json) {
-            out.data(record.json());
-          } else {
-            Mission mission = record.names().mission();
-            out.text(
-                byVersion
-                    .computeIfAbsent(mission.version(), _ -> new VerdictText(mission))
-                    .describe(record.verdict()));
+          if (!record.more()) {
+            out.flush();
           }
-          out.flush();
         };
     Cursor after = firstCursor(client);
     System.err.println("Following the feed from cursor " + after.text());
@@ -73,6 +66,18 @@ final class WatchCommand implements Callable<Integer> {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     return 0;
+  }
+
+  private void print(FeedRecord record, Map<Integer, VerdictText> byVersion, Output out) {
+    if (json) {
+      out.data(record.json());
+    } else {
+      Mission mission = record.names().mission();
+      out.text(
+          byVersion
+              .computeIfAbsent(mission.version(), _ -> new VerdictText(mission))
+              .describe(record.verdict()));
+    }
   }
 
   /** Always asks the cluster, so that one that is down is reported rather than waited for. */

@@ -9,8 +9,9 @@ import jigsaw.wire.Cursor;
  *
  * @param cursor resumes just after this record
  * @param names of the rules, places and agents that the verdict holds as numbers
+ * @param more whether the next record has arrived with this one, so that a flush can wait for it
  */
-public record FeedRecord(Verdict verdict, Cursor cursor, VerdictJson names) {
+public record FeedRecord(Verdict verdict, Cursor cursor, VerdictJson names, boolean more) {
   /** The record as one line, with its cursor. */
   public String json() {
     return names.write(verdict, cursor.text());

@@ -1,5 +1,8 @@
 package jigsaw.files;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The verdict record as users' programs see it. Thread-safe. */
 public final class VerdictJson {
@@ -25,6 +29,9 @@ public final class VerdictJson {
   /** A record, with its position in the feed if it came from there. */
   public record Line(Verdict verdict, @Nullable String cursor) {}
 
+  private static final int MOST_BLOCKER_TEXTS = 16_384;
+
+  private final Map<Missing, RawValue> blockerTexts = new ConcurrentHashMap<>();
   private final Mission mission;
   private final Names names;
 
@@ -47,10 +54,23 @@ public final class VerdictJson {
 
   /** The record as one line, without its line break. */
   public String write(Verdict verdict, @Nullable String cursor) {
-    return toJson(verdict, cursor).toString();
+    return toJson(verdict, cursor, (list, entry) -> list.addRawValue(textOf(entry))).toString();
   }
 
   public ObjectNode toJson(Verdict verdict, @Nullable String cursor) {
+    return toJson(verdict, cursor, (list, entry) -> list.add(toJson(entry)));
+  }
+
+  /** Neighbouring records name the same blockers, which are most of a feed's text. */
+  private RawValue textOf(Missing entry) {
+    if (blockerTexts.size() >= MOST_BLOCKER_TEXTS) {
+      blockerTexts.clear();
+    }
+    return blockerTexts.computeIfAbsent(entry, _ -> new RawValue(toJson(entry).toString()));
+  }
+
+  private ObjectNode toJson(
+      Verdict verdict, @Nullable String cursor, BiConsumer<ArrayNode, Missing> addMissing) {
     ObjectNode json = toJson(verdict.subject());
     json.put("answer", Json.word(verdict.answer())).put("evidence", Json.word(verdict.evidence()));
     if (verdict.rule() != Verdict.LIMITS) {
@@ -76,7 +96,7 @@ public final class VerdictJson {
           .put("last", range.last());
     }
     ArrayNode missing = json.putArray("missing");
-    verdict.missing().forEach(entry -> missing.add(toJson(entry)));
+    verdict.missing().forEach(entry -> addMissing.accept(missing, entry));
     if (!verdict.contradicts().isEmpty()) {
       ArrayNode contradicts = json.putArray("contradicts");
       verdict.contradicts().forEach(subject -> contradicts.add(toJson(subject)));

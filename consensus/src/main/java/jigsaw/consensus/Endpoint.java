@@ -1,7 +1,9 @@
 package jigsaw.consensus;
 
 import io.microraft.RaftEndpoint;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +21,14 @@ record Endpoint(int node) implements RaftEndpoint {
   }
 
   static List<Integer> nodesOf(Collection<RaftEndpoint> endpoints) {
-    return endpoints.stream()
-        .filter(e -> !e.equals(ABSENT))
-        .map(Endpoint::nodeOf)
-        .sorted()
-        .toList();
+    List<Integer> nodes = new ArrayList<>(endpoints.size());
+    for (RaftEndpoint endpoint : endpoints) {
+      if (!endpoint.equals(ABSENT)) {
+        nodes.add(nodeOf(endpoint));
+      }
+    }
+    nodes.sort(null);
+    return Collections.unmodifiableList(nodes);
   }
 
   static List<RaftEndpoint> of(List<Integer> nodes) {

@@ -16,4 +16,9 @@ public record GroupSettings(int heartbeatMs, int entriesPerSnapshot) {
       throw new IllegalArgumentException("heartbeatMs and entriesPerSnapshot must be positive");
     }
   }
+
+  /** For a group whose elections no verdict waits for. Heartbeats are nearly all that it costs. */
+  public GroupSettings unhurried() {
+    return new GroupSettings(Math.max(heartbeatMs, 50), entriesPerSnapshot);
+  }
 }

@@ -158,7 +158,8 @@ public final class FeedSubscription implements AutoCloseable {
         return;
       }
       Cursor after = delivered.with(packed.shard(), ++position);
-      listener.accept(new FeedRecord(verdict, after, json, position < packed.first() + packed.count()));
+      listener.accept(
+          new FeedRecord(verdict, after, json, position < packed.first() + packed.count()));
       delivered = after;
     }
   }

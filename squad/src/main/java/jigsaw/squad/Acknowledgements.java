@@ -57,7 +57,7 @@ final class Acknowledgements {
   /** Tells the agent if the rules that are near their limit where it is have changed. */
   void hint(Session session) {
     boolean wasHinted = session.isHinted();
-    session.hint(reports.hotPlaces());
+    session.hint(reports);
     if (session.isHinted() && !wasHinted) {
       hinted.add(session);
     }
@@ -66,7 +66,7 @@ final class Acknowledgements {
   void tick(long nowMs) {
     if (nowMs - hintsReviewedMs >= HINT_REVIEW_MS) {
       hintsReviewedMs = nowMs;
-      hinted.forEach(session -> session.hint(reports.hotPlaces()));
+      hinted.forEach(session -> session.hint(reports));
       hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
     }
     while (!held.isEmpty() && held.getFirst().ackHeldUntilMs <= nowMs) {

@@ -174,6 +174,9 @@ final class Intake implements StreamEntry.Outcome {
     if (!admits(session, batch, reader.timeMs() - firstMs, urgent)) {
       return batch.count();
     }
+    if (urgent) {
+      session.timeUrgent(wallMs - reader.timeMs());
+    }
     if (firstFuture == 0) {
       session.agent.squad.positions.note(
           batch.agent(), batch.last(), reader.latE7(), reader.lonE7());

@@ -38,12 +38,14 @@ final class Reports implements FoldSink {
 
   private final List<ReportStream> streams = new ArrayList<>();
   private final List<HotPlaces> hotByShard = new ArrayList<>();
+  private final List<HotPlaces> fullByShard = new ArrayList<>();
   private final List<RangeSet> nearByShard = new ArrayList<>();
   private final long[] hintedMs;
   private final boolean[] hinted;
   private final Coalesced sendUrgent;
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
+  private HotPlaces hotOrFull = HotPlaces.NONE;
 
   /** The squads of one takeover share theirs, and one copy is enough. */
   private @Nullable OpenReports inherited;
@@ -66,6 +68,7 @@ final class Reports implements FoldSink {
               placement.shardMembers().get(shard),
               MAX_WAITING_ITEMS / placement.shardCount()));
       hotByShard.add(HotPlaces.NONE);
+      fullByShard.add(HotPlaces.NONE);
       nearByShard.add(new RangeSet());
     }
   }
@@ -208,6 +211,20 @@ final class Reports implements FoldSink {
     return hot;
   }
 
+  HotPlaces hotOrFullPlaces() {
+    return hotOrFull;
+  }
+
+  /** Returns the places that have become full. */
+  HotPlaces setFullPlaces(int shard, HotPlaces places) {
+    HotPlaces before = fullByShard.set(shard, places);
+    if (before.equals(places)) {
+      return HotPlaces.NONE;
+    }
+    hotOrFull = fullByShard.stream().reduce(hot, HotPlaces::union);
+    return places.minus(before);
+  }
+
   /** Returns the places that have become hot, whose waiting facts now leave at once. */
   HotPlaces setHotPlaces(int shard, HotPlaces places) {
     hintedMs[shard] = stripe.nowMs();
@@ -216,6 +233,7 @@ final class Reports implements FoldSink {
       return HotPlaces.NONE;
     }
     hot = hotByShard.stream().reduce(HotPlaces.NONE, HotPlaces::union);
+    hotOrFull = fullByShard.stream().reduce(hot, HotPlaces::union);
     HotPlaces added = places.minus(before);
     streams.get(shard).lazy.moveFacts(added, this);
     sinks.forEach(sink -> sink.sendFactsOf(added));

@@ -18,6 +18,7 @@ final class Session {
   private static final long UNREAD_BYTES = 256 << 10;
 
   static final long NOT_HELD = Long.MIN_VALUE;
+  private static final long SLOW_LINK_MS = 12;
 
   final AgentReplica agent;
   final String key;
@@ -33,6 +34,7 @@ final class Session {
   private final long[] grantedBytes = new long[2];
   private Holdings unacknowledged = Holdings.none();
   private long hotRules;
+  private long leastDelayMs = Long.MAX_VALUE;
   private long lastFrameMs;
   private long lastRoutineMs = Long.MIN_VALUE / 2;
   private long promptUntilMs;
@@ -222,9 +224,18 @@ final class Session {
     return hotRules != 0;
   }
 
-  /** Tells the agent which rules are near their limit where it is. */
-  void hint(HotPlaces hot) {
+  /** Takes how old an urgent event was on arrival. A wrong clock makes the link seem slow. */
+  void timeUrgent(long ageMs) {
+    leastDelayMs = Math.min(leastDelayMs, Math.abs(ageMs));
+  }
+
+  /**
+   * Tells the agent which rules are near their limit where it is. In a full cell every event then
+   * travels alone, which pays only where a later hint would be long on its way.
+   */
+  void hint(Reports reports) {
     if (!agent.squad.dropped) {
+      HotPlaces hot = leastDelayMs > SLOW_LINK_MS ? reports.hotOrFullPlaces() : reports.hotPlaces();
       long rules = agent.squad.positions.hotRules(agent.index, hot);
       if (rules != hotRules) {
         hotRules = rules;

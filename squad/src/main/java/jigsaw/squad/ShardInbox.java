@@ -81,19 +81,20 @@ final class ShardInbox implements Peers.Receiver {
       }
       case FromShard.Hot hot -> {
         if (hot.missionVersion() <= version) {
-          HotPlaces places = HotPlaces.read(new ByteReader(hot.places()));
-          places
-              .keys()
-              .forEach(
-                  key ->
-                      stripe
-                          .rulebook()
-                          .requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key)));
-          becameHot.accept(reports.setHotPlaces(hot.shard(), places));
+          becameHot.accept(reports.setHotPlaces(hot.shard(), placesIn(hot.places())));
+          becameHot.accept(reports.setFullPlaces(hot.shard(), placesIn(hot.full())));
           reportAgentsOf(reports.setNearSquads(hot.shard(), hot.nearSquads()));
         }
       }
     }
+  }
+
+  private HotPlaces placesIn(byte[] bytes) {
+    HotPlaces places = HotPlaces.read(new ByteReader(bytes));
+    for (long key : places.keys()) {
+      stripe.rulebook().requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
+    }
+    return places;
   }
 
   private void reportAgentsOf(RangeSet squads) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.host.sim.World;
@@ -60,6 +62,21 @@ class ReportingTest {
       markFirstWindow(agent, List.of());
     }
     cluster.await(() -> shard.firstWindowAnswer() == Answer.CLEAR, 30);
+  }
+
+  @Test
+  void onlyAnAgentOnASlowLinkIsToldOfAFullPlace() {
+    TestLink quick = cluster.connect(0, 0);
+    TestLink slow = cluster.connect(1, 0);
+    EventBatch delayed = cluster.emission(1, 1, 1);
+    world.runFor(40);
+    slow.sendUrgent(delayed);
+    quick.sendUrgent(cluster.emission(0, 1, 1));
+    world.runFor(200);
+    shard.full = new HotPlaces(Set.of(HotPlaces.key(0, 0)));
+    cluster.await(() -> slow.hotRules == 1, 200);
+    world.runFor(600);
+    assertThat(quick.hotRules).isZero();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.Testimony;
@@ -34,6 +35,7 @@ final class StandInShard {
 
   Decider decider;
   final List<Verdict> feed = new ArrayList<>();
+  HotPlaces full = HotPlaces.NONE;
   final Set<Integer> nodesThatSentFacts = new TreeSet<>();
 
   /** For each stream that has been opened, its node. */
@@ -76,7 +78,9 @@ final class StandInShard {
 
   private void hint(Peers peers) {
     broadcast(
-        peers, new FromShard.Hot(0, 1, encode(decider.hotPlaces()::write), decider.nearSquads()));
+        peers,
+        new FromShard.Hot(
+            0, 1, encode(decider.hotPlaces()::write), encode(full::write), decider.nearSquads()));
   }
 
   /** Makes the member the leader, and tells nobody. */

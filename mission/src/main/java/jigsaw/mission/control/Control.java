@@ -323,7 +323,8 @@ public final class Control implements Administration {
   private synchronized void openMember() {
     if (member == null) {
       Group group =
-          Group.open(host, peers, NAME, first.placement().controlMembers(), settings.group().unhurried());
+          Group.open(
+              host, peers, NAME, first.placement().controlMembers(), settings.group().unhurried());
       Placement placement = current.placement();
       group.moveTo(placement.version(), placement.controlMembers(), NodeChanges.revoked(placement));
       ControlMachine started =

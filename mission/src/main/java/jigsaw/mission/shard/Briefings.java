@@ -27,6 +27,7 @@ final class Briefings {
 
   private boolean hasNews;
   private HotPlaces hot = HotPlaces.NONE;
+  private byte[] full = bytesOf(HotPlaces.NONE);
   private RangeSet nearSquads = new RangeSet();
   private Set<Source> everyStripe = Set.of();
   private Set<Source> nearStripes = Set.of();
@@ -61,7 +62,8 @@ final class Briefings {
       stripes.send(everyStripe, leader);
     }
     heated.removeIf(place -> !lookahead.hasUncommitted(place));
-    hot = state.decider().hotPlaces().union(state.decider().fullPlaces());
+    hot = state.decider().hotPlaces();
+    full = bytesOf(state.decider().fullPlaces());
     sendHot(everyStripe);
   }
 
@@ -79,10 +81,15 @@ final class Briefings {
   private void sendHot(Set<Source> to) {
     hasNews = false;
     hot = hot.union(new HotPlaces(heated));
-    ByteWriter out = new ByteWriter();
-    hot.write(out);
     int missionVersion = state.edition().rules().mission().version();
-    stripes.send(to, new FromShard.Hot(leader.shard(), missionVersion, out.toBytes(), nearSquads));
+    stripes.send(
+        to, new FromShard.Hot(leader.shard(), missionVersion, bytesOf(hot), full, nearSquads));
+  }
+
+  private static byte[] bytesOf(HotPlaces places) {
+    ByteWriter out = new ByteWriter();
+    places.write(out);
+    return out.toBytes();
   }
 
   /** In a large fleet that takes too long to do for each message. */

@@ -55,9 +55,10 @@ public sealed interface FromShard {
    * and to all ten times a second.
    *
    * @param places the bytes of core's HotPlaces
+   * @param full the same for places that one more agent would break
    * @param nearSquads those of which it needs each agent's coverage, and not only an outline
    */
-  record Hot(int shard, int missionVersion, byte[] places, RangeSet nearSquads)
+  record Hot(int shard, int missionVersion, byte[] places, byte[] full, RangeSet nearSquads)
       implements FromShard {}
 
   default byte[] toBytes() {
@@ -68,7 +69,8 @@ public sealed interface FromShard {
       case Forgotten m -> m.claimed.write(out.u8(5));
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.inquiry);
-      case Hot m -> m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places));
+      case Hot m ->
+          m.nearSquads.write(out.u8(4).varint(m.missionVersion).blob(m.places).blob(m.full));
     }
     return out.toBytes();
   }
@@ -83,7 +85,7 @@ public sealed interface FromShard {
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
-      default -> new Hot(shard, in.index(), in.blob(), RangeSet.read(in));
+      default -> new Hot(shard, in.index(), in.blob(), in.blob(), RangeSet.read(in));
     };
   }
 }

@@ -50,15 +50,14 @@ final class LogSyncs {
       send.run();
       return;
     }
-    Runnable synced =
+    store.syncSoon(
         () -> {
           send.run();
           if (isCurrent(success.getTerm())) {
             syncedIndex = Math.max(syncedIndex, index);
             tasks.runNow(this::commitPaired);
           }
-        };
-    tasks.vital(() -> store.syncSoon(synced));
+        });
   }
 
   /** Takes {@link Pipeline#pairedIndex} from the leader of that term. */

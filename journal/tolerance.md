@@ -44,11 +44,16 @@ Only the chosen options were built. The others were weighed on paper.
   Seed 1000000010 of the changing missions got a false Clear from that.
 - A silence was measured up to the `until` of a sealed `off`, although the agent had broken it and was giving fixes. Seed
   2532 of `EnginePropertyTest` found it, one in 3,000.
+- An agent that came back from `off` at another fix was taken to have left earlier, even in windows that its markers had
+  sealed. Such a window was Clear if decided at once, and too close if a jam held it up. The leg now begins in the window of
+  its later fix, as every other does. Seeds 10 and 23 of `TruthPropertyTest`'s long jam found it.
 - The scenarios of `jigsaw init` had three drones starting inside a cell for two. Nothing had noticed, because the log put
   them nowhere before their first events.
 
 ## Left open
 
 - A Violation is still what the log shows, so a fast clock can make a false one. `explain` says how narrow it is.
+- A jam can turn a `no_fix` Unknown into Clear: reach from an earlier, sealed fix may exclude a place that the doubt's own
+  reach includes. Both bounds are sound. The long jam's seeds 73, 75 and 82 differ from `check` in this way.
 - An action stamped just before `starts` may have happened after it, and counts for nothing.
 - `at_risk` of an Unknown that awaits evidence asks only whether the log could come to break the rule.

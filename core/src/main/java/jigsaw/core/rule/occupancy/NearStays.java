@@ -171,18 +171,18 @@ final class NearStays {
     private void addLeg(EventView from, double fromLagMs, EventView to, double toLagMs) {
       long fromMs = from.timeMs();
       long toMs = to.timeMs();
+      long boundMs = Math.max(fromMs, windowStartMs(to));
       double leavesMs = to.hasFix() ? (double) (toMs + clockMs) - toLagMs : FAR;
       if (isOff(from)) {
         addTail(from, fromLagMs, toMs);
         long departureMs = departureMs(from, to, metresPerMs);
         add(
-            Math.max((double) fromMs, (double) (departureMs - clockMs) + fromLagMs),
+            Math.max((double) boundMs, (double) (departureMs - clockMs) + fromLagMs),
             Math.min((double) toMs, leavesMs),
             false);
       } else if (toMs - fromMs > tolerance.silenceMs()) {
         addTail(from, fromLagMs, toMs);
       } else {
-        long boundMs = Math.max(fromMs, windowStartMs(to));
         addTail(from, fromLagMs, to.hasFix() ? boundMs : toMs);
         double arrivesMs = from.hasFix() ? (double) (fromMs - clockMs) + fromLagMs : 0;
         if (from.hasFix() || to.hasFix()) {

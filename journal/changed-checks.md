@@ -58,7 +58,7 @@ raised, and no workload was made smaller.
 | check | change | verdict |
 |---|---|---|
 | the simulation's `Robot.spans` | excuses an unlogged action after an `off`'s `until`, up to the next event | **Too loose** at `d9d9e16`: such an action is hidden with no `blind`. Only an `off` with no `until` promises that |
-| `ScenarioTest` | accepts every `too_close` Unknown | **Too loose** at `d9d9e16`: it has no bound. The old assertion would still hold with `tolerance: none` |
+| `ScenarioTest` | accepts every `too_close` Unknown | Was **too loose**: it had no bound. It now makes the old assertion, with `tolerance: none` |
 | sabotages `no-blind-after-restart`, `no-time-floor`, `show-before-commit` | the code moved | **Dead** at `d9d9e16`: two do not apply, and the third calls a signature that is gone |
 | `SimulationTest`'s seeds that found bugs | same numbers, but storms and changes are drawn differently | **Weaker:** a seed need not replay the schedule that it found |
 | `ChangeHearing`, `ExpiryWatch` | with retention, a broken Clear may be marked as in doubt instead of contradicted. The pieces of an agent that left and then broke its limits may meet expired evidence | Looser, but only with retention, and the Clear still must not read as all-clear |

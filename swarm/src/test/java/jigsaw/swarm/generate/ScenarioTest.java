@@ -16,8 +16,8 @@ import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.MissionFiles;
 import jigsaw.files.TraceLine;
@@ -67,7 +67,7 @@ class ScenarioTest {
         new Scenario(
             Preset.named(preset).workload(seed, LIVE_MS).withAgents(agents).withEventsPerS(rate));
     List<Verdict> open = new ArrayList<>();
-    Checker checker = new Checker(scenario.mission(), open::add);
+    Checker checker = new Checker(scenario.mission().withTolerance(Tolerance.NONE), open::add);
     TraceSource trace = scenario.trace();
     for (TraceLine line = trace.next(); line != null; line = trace.next()) {
       if (line instanceof TraceLine.Recorded(int agent, Event event)) {
@@ -77,14 +77,6 @@ class ScenarioTest {
     checker.finish();
 
     open.removeIf(verdict -> verdict.answer() == Answer.CLEAR);
-    // A near miss, or a pass beside a full cell, may be too close to call. Nothing else is in
-    // doubt.
-
-    open.removeIf(
-        verdict ->
-            verdict.answer() == Answer.UNKNOWN
-                && verdict.missing().stream()
-                    .allMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE));
 
     assertThat(scenario.planted()).extracting(Planted::rule).contains(0, 1, 2);
     for (Planted task : scenario.planted()) {

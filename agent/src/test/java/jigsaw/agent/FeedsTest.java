@@ -14,6 +14,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -220,6 +221,7 @@ class FeedsTest {
 
   /** The feed keeps its last lines, and sends them again after each boot. */
   @Test
+  @Tag("slow")
   void aDayOfPausesRebootsAndBatterySwapsLosesNothing() {
     LineRig day = new LineRig(Long.getLong("seed", 1), 120_000, -60_000);
     RandomGenerator random = day.world.random();

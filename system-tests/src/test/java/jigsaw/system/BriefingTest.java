@@ -16,6 +16,7 @@ import jigsaw.host.sim.World;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.query.Selection;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Real agents that were started on the first mission, while that changes. */
@@ -31,6 +32,7 @@ class BriefingTest {
   }
 
   @Test
+  @Tag("slow")
   void agentsLearnOfPlacesAndTheirOwnLimitsOverManyPagesAndTwoChanges() {
     Mission first = cluster.mission;
     List<AgentSpec> roster = new ArrayList<>(first.agents());

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +71,7 @@ class ClusterCommandsTest {
   }
 
   @Test
+  @Tag("slow")
   void aNodeComesBackFromAnEmptiedDiskAndRefusesAnothersData() throws Exception {
     Path trace =
         Files.writeString(

@@ -27,6 +27,7 @@ import jigsaw.core.spec.Roster;
 import jigsaw.files.Json;
 import jigsaw.files.MissionFiles;
 import jigsaw.wire.keys.SigningKey;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -48,6 +49,7 @@ class MissionChangeTest {
   @TempDir private Path temp;
 
   @Test
+  @Tag("slow")
   void aSiteIsAddedAnAgentMovesAndAnotherIsLostFoundAndEnrolledAgain() throws Exception {
     Path file = write(ROSTER, site("quay", 1) + "," + site("pier", 2));
     Path dir = temp.resolve("c");

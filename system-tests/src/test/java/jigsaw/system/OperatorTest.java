@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,6 +165,7 @@ class OperatorTest {
   /** The row "Duplicate pages" of the field faults. */
   @Test
   @Order(4)
+  @Tag("slow")
   void duplicatePagesAreDeliveredAtLeastOnceWithOneId() throws Exception {
     await(
         () ->

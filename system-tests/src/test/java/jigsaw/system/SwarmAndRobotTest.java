@@ -20,6 +20,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.files.AckLine;
 import jigsaw.files.Json;
 import jigsaw.wire.keys.SigningKey;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,7 @@ class SwarmAndRobotTest {
   @TempDir private Path temp;
 
   @Test
+  @Tag("slow")
   void pastLinksCarryWhatTheyCouldAndOnlyTheSameTraceMayBePlayedAgain() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission())) {
       cluster.up();

@@ -22,6 +22,7 @@ import jigsaw.core.spec.Tolerance;
 import jigsaw.files.Json;
 import jigsaw.files.MissionFiles;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -70,6 +71,7 @@ class SwissSkyTest {
   }
 
   @Test
+  @Tag("slow")
   void anAircraftJammedToTheEndKeepsItsReachUnknown() throws Exception {
     List<String> trace = new ArrayList<>(readTrace());
     int cut = trace.size() / 2;

@@ -42,7 +42,8 @@ import org.locationtech.jts.geom.Geometry;
 class EnginePropertyTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   static final int SEEDS = Integer.getInteger("seeds", 150);
-  private static final List<Integer> SEEDS_THAT_FOUND_BUGS = List.of(10, 23, 300, 360, 1141, 2532, 6702);
+  private static final List<Integer> SEEDS_THAT_FOUND_BUGS =
+      List.of(10, 23, 300, 360, 1141, 2532, 6702);
 
   @Test
   void honestAgentsGetRightVerdictsUnderAnyOrderRepeatsAndLoss() {

@@ -33,6 +33,7 @@ class OrderCostTest {
   private int orders;
 
   @Test
+  @Tag("slow")
   void theFourteenthRotationCostsWhatTheFirstDidAndEveryNodeCanStillCatchUp() {
     start(6000, 8);
     long firstBytes = cost(KeyChanges.rotate(newKeys(6000), 1000));

@@ -31,7 +31,6 @@ final class SnapshotShipping {
   private final StripeContext stripe;
   private final Replicas replicas;
   private final PeerChannels channels;
-  private final SnapshotCheck check;
   private final BiConsumer<Peer, Snapshot> received;
   private final Map<Peer, Transfer> outgoing = new LinkedHashMap<>();
   private final Map<Integer, Transfer> incoming = new LinkedHashMap<>();
@@ -40,12 +39,10 @@ final class SnapshotShipping {
       StripeContext stripe,
       Replicas replicas,
       PeerChannels channels,
-      Loop worker,
       BiConsumer<Peer, Snapshot> received) {
     this.stripe = stripe;
     this.replicas = replicas;
     this.channels = channels;
-    this.check = new SnapshotCheck(stripe, worker);
     this.received = received;
   }
 
@@ -94,7 +91,6 @@ final class SnapshotShipping {
       List<Snapshot> shipment = Snapshots.read(new ByteReader(bytes.array(), 0, bytes.size()));
       shipment.removeIf(snapshot -> !shares(peer, snapshot));
       shipment.forEach(snapshot -> received.accept(peer, snapshot));
-      check.sample(shipment);
     }
   }
 }

@@ -74,7 +74,7 @@ final class Stripe implements PeerChannels.Listener {
     replicas = new Replicas(context, logs, reports, folds);
     roles = new Roles(context, logs, replicas, folds, reports, channels);
     shipping =
-        new SnapshotShipping(context, replicas, channels, checkpointWorker, roles::onSnapshot);
+        new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
     replication = new Replication(context, logs, replicas, channels);
     reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
     repair = new Repair(context, logs, replicas, replication.copy, channels);

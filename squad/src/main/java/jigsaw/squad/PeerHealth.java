@@ -18,7 +18,7 @@ final class PeerHealth {
   private static final long MOST_ALLOWANCE_MS = 1000;
 
   /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
-  private static final int SILENT_TICKS = 5;
+  private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
 
   /** How long a peer may take to make itself heard after this stripe has learned of it. */
   private static final int INTRODUCTION_TICKS = 40;

@@ -15,6 +15,7 @@ import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /** Routes what the folds find to the shards' streams, and decides what may not wait for a batch. */
@@ -27,9 +28,6 @@ final class Reports implements FoldSink {
 
   /** Input that is older than this when it is folded is no live traffic. */
   static final long LIVE_AGE_MS = 3000;
-
-  /** With no newer word of what is hot, a continuation could be a violation's last piece. */
-  private static final long HINT_LIFE_MS = 220;
 
   private final StripeContext stripe;
 
@@ -56,7 +54,7 @@ final class Reports implements FoldSink {
   Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
     this.hintedMs = new long[placement.shardCount()];
-    Arrays.fill(hintedMs, stripe.nowMs() - HINT_LIFE_MS);
+    Arrays.fill(hintedMs, stripe.nowMs() - Timings.HOT_LIFE_MS);
     this.hinted = new boolean[placement.shardCount()];
     this.placement = placement;
     this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
@@ -190,7 +188,7 @@ final class Reports implements FoldSink {
   void tick() {
     for (int shard = 0; shard < hinted.length; shard++) {
       boolean wasHinted = hinted[shard];
-      hinted[shard] = stripe.nowMs() - hintedMs[shard] < HINT_LIFE_MS;
+      hinted[shard] = stripe.nowMs() - hintedMs[shard] < Timings.HOT_LIFE_MS;
       if (wasHinted && !hinted[shard]) {
         sinks.forEach(SquadReports::release);
         streams.get(shard).sendBatch();

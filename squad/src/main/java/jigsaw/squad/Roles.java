@@ -28,8 +28,6 @@ final class Roles {
   /** A busy loop or disk is held up for this long, and that says nothing of the peers' machines. */
   private static final long USUAL_DELAY_MS = 50;
 
-  private static final long HEARD_WITHIN_MS = 125;
-
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Replicas replicas;
@@ -203,7 +201,7 @@ final class Roles {
       }
     }
     for (Peer peer : healths.keySet()) {
-      boolean heard = nowMs - peer.lastHeardMs < HEARD_WITHIN_MS;
+      boolean heard = nowMs - peer.lastHeardMs < Timings.TAKEOVER_SILENCE_MS;
       channels.send(
           peer,
           Priority.LIVE,

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.host.Loop;
 
 /**
  * Carries snapshots to a squad's other replicas, a part in each tick so that evidence is not stuck

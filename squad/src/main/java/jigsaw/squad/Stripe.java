@@ -28,11 +28,8 @@ import org.slf4j.LoggerFactory;
 final class Stripe implements PeerChannels.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);
   private static final long TICK_MICROS = Timings.STRIPE_TICK_MS * 1000;
-  private static final int TICKS_PER_SUMMARY = 2;
-
-  /** With two lazy syncs before it, a batch of reports keeps the bound of 250 ms for this tier. */
-  private static final int TICKS_PER_REPORT = 7;
-
+  private static final long TICKS_PER_SUMMARY = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
+  private static final long TICKS_PER_REPORT = Timings.REPORT_BATCH_MS / Timings.STRIPE_TICK_MS;
   private static final int TICKS_PER_SWEEP = 160;
 
   private final StripeContext context;
@@ -73,8 +70,7 @@ final class Stripe implements PeerChannels.Listener {
     folds = new Folds(context, logs, reports, signatures);
     replicas = new Replicas(context, logs, reports, folds);
     roles = new Roles(context, logs, replicas, folds, reports, channels);
-    shipping =
-        new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
+    shipping = new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
     replication = new Replication(context, logs, replicas, channels);
     reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
     repair = new Repair(context, logs, replicas, replication.copy, channels);

@@ -79,7 +79,29 @@ public final class Timings {
   /** A partner that has answered nothing for this long is not awaited for batches as old. */
   public static final long PARTNER_PATIENCE_MS = 4000;
 
+  /** How often a stripe sends its peers a heartbeat, with its status. */
+  public static final long PEER_HEARTBEAT_MS = 2 * STRIPE_TICK_MS;
+
+  /** A standby takes over from a peer that is out of touch for this long. */
+  public static final long TAKEOVER_SILENCE_MS = 5 * STRIPE_TICK_MS;
+
+  /** How long routine facts gather before they are reported. */
+  public static final long REPORT_BATCH_MS = 7 * STRIPE_TICK_MS;
+
+  /** How often a shard's leader says what is hot, if nothing changes. */
+  public static final long HOT_REFRESH_MS = 90;
+
+  /** With no newer word of what is hot, a fact that is held back could complete a Violation. */
+  public static final long HOT_LIFE_MS = 220;
+
+  /** Whatever could complete a Violation leaves each tier within this. */
+  private static final long TIER_BOUND_MS = 250;
+
   static {
+    require(2 * PEER_HEARTBEAT_MS < TAKEOVER_SILENCE_MS, "one lost heartbeat is no takeover");
+    require(2 * STRIPE_TICK_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
+    require(2 * HOT_REFRESH_MS < HOT_LIFE_MS, "one word of what is hot may be lost");
+    require(HOT_LIFE_MS + STRIPE_TICK_MS < TIER_BOUND_MS, "a fact held back leaves in time");
     require(HEDGE_MS < URGENT_ACK_MS, "a node tries both partners before its agent gives up");
     require(2 * STRIPE_TICK_MS + STREAM_PROBE_MS < ROUTINE_ACK_MS, "a lost block is no failure");
     require(2 * STREAM_PROBE_MS + STRIPE_TICK_MS < STREAM_SILENCE_MS, "one probe may be lost");

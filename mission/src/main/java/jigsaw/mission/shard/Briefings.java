@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
 import jigsaw.wire.report.FromShard;
 
 /** What a leader tells the squads unasked: that it leads, and its hot places. */
@@ -14,7 +15,7 @@ final class Briefings {
   private static final long REFRESH_NANOS = 1_000_000_000;
 
   /** Squads hold back continuations only while they hear, at each wake, what is hot. */
-  private static final long HINT_REFRESH_NANOS = 90_000_000;
+  private static final long HINT_REFRESH_NANOS = Timings.HOT_REFRESH_MS * 1_000_000;
 
   private final FromShard.Leader leader;
 

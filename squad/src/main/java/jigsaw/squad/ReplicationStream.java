@@ -21,6 +21,9 @@ final class ReplicationStream {
   /** The patience of a replay with a partner that is not heard. Its agent would stay for ever. */
   private static final long CUT_OFF_PATIENCE_MS = 1000;
 
+  /** While it replies to probes it has the batch queued, and the agent would only send it again. */
+  private static final long BUSY_PATIENCE_MS = 20_000;
+
   /** A partner that is further behind is left to repair itself. */
   private static final long RETAINED_BYTES = 16 << 20;
 
@@ -307,16 +310,24 @@ final class ReplicationStream {
     }
     long nowMs = stripe.nowMs();
     for (StreamSender sender : senders) {
-      boolean cutOff = priority != Priority.LIVE && !sender.peer.isHeard(nowMs);
-      long staleMs = nowMs - (cutOff ? CUT_OFF_PATIENCE_MS : Timings.PARTNER_PATIENCE_MS);
-      while (sender.answered < synced
-          && (Math.max(sender.progressMs, buffer.at(sender.answered).syncedMs) <= staleMs
-              || buffer.bytesBetween(sender.answered, buffer.end()) > RETAINED_BYTES)) {
+      while (sender.answered < synced && isTooFarBehind(sender, nowMs)) {
         leaveBehind(sender);
       }
       sender.probe(synced, nowMs);
     }
     send();
+  }
+
+  private boolean isTooFarBehind(StreamSender sender, long nowMs) {
+    StreamEntry oldest = buffer.at(sender.answered);
+    long patienceMs = Timings.PARTNER_PATIENCE_MS;
+    if (priority != Priority.LIVE && !sender.peer.isHeard(nowMs)) {
+      patienceMs = CUT_OFF_PATIENCE_MS;
+    } else if (oldest.awaited > 0 && nowMs - sender.repliedMs < Timings.PARTNER_PATIENCE_MS) {
+      patienceMs = BUSY_PATIENCE_MS;
+    }
+    return nowMs - Math.max(sender.progressMs, oldest.syncedMs) >= patienceMs
+        || buffer.bytesBetween(sender.answered, buffer.end()) > RETAINED_BYTES;
   }
 
   private void leaveBehind(StreamSender sender) {

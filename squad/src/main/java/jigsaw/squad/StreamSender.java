@@ -25,6 +25,9 @@ final class StreamSender {
   /** When it last acknowledged anything new. */
   long progressMs = Long.MIN_VALUE / 2;
 
+  /** When it last sent any acknowledgement. */
+  long repliedMs = Long.MIN_VALUE / 2;
+
   private final StripeContext stripe;
   private final PeerChannels channels;
   private final Priority priority;
@@ -109,6 +112,7 @@ final class StreamSender {
   }
 
   void onAck(PeerMessage.Ack next) {
+    repliedMs = stripe.nowMs();
     paused &= !next.idle();
     if (next.through() > (ack == null ? answered : Math.max(answered, ack.through()))) {
       ack = next;

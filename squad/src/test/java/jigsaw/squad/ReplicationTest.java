@@ -79,6 +79,26 @@ class ReplicationTest {
   }
 
   @Test
+  void aLinkIsKeptWhileBothPartnersHaveItsReplayQueued() {
+    for (int node = 1; node < 3; node++) {
+      cluster.node(node).disk().syncTime(20_000, 20_001);
+    }
+    // The second commit shows that their disks are slow, so the hold will not stop their loops.
+    for (long seq = 1; seq <= 2; seq++) {
+      cluster.store(0, positions(0, seq, seq));
+      world.runFor(100);
+    }
+    cluster.node(1).disk().holdSyncs(10_000);
+    cluster.node(2).disk().holdSyncs(10_000);
+    TestLink link = cluster.connect(0, 0);
+    EventBatch backlog = positions(0, 3, 2000);
+    link.replay(backlog);
+
+    cluster.await(() -> link.hasAck(backlog), 11_000);
+    assertThat(link.closed).isFalse();
+  }
+
+  @Test
   void aSlowPartnerIsSentNothingTwice() {
     long healthyBytes = bytesToPeersForAReplay(cluster);
     TestCluster slowed = new TestCluster(4);

@@ -75,6 +75,7 @@ final class ReportStream {
   private long resentThrough;
   private boolean batchDue;
   private boolean hurried;
+  private long lastBatchNumber;
   private final int maxWaitingItems;
   private StreamPosition committed = StreamPosition.NONE;
   private long claimAtMs = Long.MIN_VALUE;
@@ -141,7 +142,7 @@ final class ReportStream {
     return overflowed || hasWaited(LATE_MS);
   }
 
-  /** Brings the next batch forward to the first tick at which the shard has committed all. */
+  /** Brings the next batch forward to the first tick at which the last one is committed. */
   void hurryBatch() {
     hurried = true;
   }
@@ -160,6 +161,7 @@ final class ReportStream {
       if (!urgent.isEmpty() || probeDue) {
         sendNext(urgent, true);
       } else if (batchDue && !lazy.isEmpty()) {
+        lastBatchNumber = nextNumber;
         sendNext(lazy, false);
       } else {
         batchDue = false;
@@ -283,6 +285,7 @@ final class ReportStream {
     replaces = nextNumber > 1 ? stream : replaces;
     stream = newStream();
     nextNumber = 1;
+    lastBatchNumber = 0;
     missedThrough = 0;
     resentThrough = 0;
   }
@@ -331,7 +334,8 @@ final class ReportStream {
   }
 
   void tick() {
-    if (hurried && unacknowledged.isEmpty()) {
+    if (hurried
+        && (unacknowledged.isEmpty() || unacknowledged.getFirst().number() > lastBatchNumber)) {
       sendBatch();
     }
     overflowed |= urgent.size() + lazy.size() > maxWaitingItems && hasWaited(STALLED_MS);

@@ -79,6 +79,18 @@ class ReportingTest {
     assertThat(quick.hotRules).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+    world.network().cut(4, 0);
+    cluster.connect(1, 0).sendUrgent(cluster.emission(1, 1, 1));
+    world.runFor(5);
+    cluster.connect(0, 0).replay(piece);
+    cluster.await(() -> shard.decider.inquiries().size() == 1, 50);
+  }
+
   @Test
   void anAgentInAZoneNearItsBudgetIsTold() {
     TestLink link = cluster.connect(0, 0);

@@ -1,5 +1,7 @@
 # Replicating evidence without a leader
 
+This is the design of 0.2.0. Its offers and receipts have since become [a stream](stream-replication.md).
+
 ## The problem
 
 An event may be acknowledged and folded only when the same content is synced on two machines. Any

@@ -27,3 +27,7 @@ work area, and each that includes an emission leaves the zones in reach Unknown 
 - One late wait was 12.1 s in two runs of a seed. A reboot had caught a piece, and the stopwatch timed it from the end of
   another agent's pause. It now looks for the later jam first.
 - The first two runs on a busy machine failed with Violations up to 110 s late: the live part began before the fleet had connected.
+
+**Five minutes on a real cluster,** seed 5, at `c390cd8`, with `--quick`. Three nodes and the generator shared eight cores, so the
+waits say little. The judge passed it. Of 8,017 windows that the robots really broke, 7,971 were Violations, 46 Unknown and none
+Clear. 93.9% of the verdicts that an ideal monitor could decide came within 2 s.

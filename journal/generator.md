@@ -63,3 +63,53 @@ taskset -c 0-15 ./jigsaw bench --agents 2400 --rate 1000 --duration 30s --proces
 Clears were late in both passing runs: 37% and 25% came within 2 s, and the replay took 17 and 28 s. At 1.8 million the six
 stripe threads were 90% busy, over half of that in the fold, and the nodes' collectors took 1.3 cores. Four stripes a node
 did not hold 3 million, in a run that shared the machine with another.
+
+## A cheaper and more punctual generator
+
+**Problem.** A live wait's target is 12 ms, and the generator's own lateness counts in it. On eight cores the generator also
+took so much that the standard load collapsed before it had begun.
+
+**Method.** The generator played into a throwaway sink that acknowledges at once, on six cores of an idle eight-core AMD EPYC
+virtual machine, for 30 s. These runs have no judge, and say nothing of the cluster. Each figure is one run.
+
+| standard load | cores, once compiled | CPU before the live part, s | lines late, p99; worst, ms | urgent event at the socket, median; p90, ms |
+|---|---|---|---|---|
+| before | 3.4 | 94 | 3.5; 54 | 1.3; 2.9 |
+| after, eight threads | 2.3 | 48 | 0.9; 13 | 0.9; 1.5 |
+| after, four threads | 1.9 | 46 | 0.5; 7.5 | 0.85; 1.2 |
+
+| change | its own gain |
+|---|---|
+| TLS records reach the proxy in memory, not by a Unix socket | not measured alone: both tries met an overloaded machine. It removes two of three system calls and open files, which lets one process hold the fleet |
+| one process in place of three | the compiler took 13 s before the live part in place of 34, and 0.20 cores at first in place of 0.54 |
+| timers ring together once a millisecond | 6% of the agents' threads, side by side. The heap of timers fell from 3.8% of their samples to 1.6% |
+| four threads in place of eight, on few cores | 2.2 cores to 1.9, though the first run was being profiled. With 16 cores it keeps eight, which should queue less after a fault |
+| the heap is touched at the start; a slice of the trace scans an array of times | each had been 5 s of the lead-in's profile |
+| a chunk is copied without being read | it had been 17% of a dense replay's samples, and is 1% of a dense run's |
+| bursts are generated on the thread that plays them | at 6 million events a second, 4.6 cores (profiled) to 3.5; lines late at p99 by 3.2 s, then 0.47 s |
+| short turns: four routine batches at a time, and a window's end 16 agents at a time | not measured alone |
+| an urgent event takes along the batch that awaits its sync | not measured. About 1% of urgent events overtook one, by the timers' arithmetic |
+| an agent that is behind batches for 230 ms, not 50 | a generator that was behind had sent 35,000 frames a second in place of 14,000, which kept it behind |
+
+**The floor,** estimated from the counts and unit costs, is about 1.1 cores at the standard load:
+
+| work each second | cores |
+|---|---|
+| 14,400 sends on loopback at 20 µs, and 7,700 receives at 5 | 0.33 |
+| 120,000 events, each of another agent, at about 12 cache misses | 0.3 |
+| 8,000 wake-ups at 15 µs, and 650 syncs at 150 µs with two hand-offs | 0.26 |
+| TLS, signatures and generating | 0.15 |
+
+The rest is more cache misses. An event takes 0.4 µs to record in a burst and 3 µs in time order, and Netty's pipeline and the
+uplink are as cold for each frame. Real robots have none of that cost, and a flat array of agents would not be their library.
+
+At 6 million events a second the generator takes 3.5 to 4.1 cores, in three runs. Recording is 0.4 µs an event and generating
+0.07, so its floor on this path is about 3.
+
+**What did not help.**
+
+- Fewer objects on the recording path: 3.3 µs an event before and 3.2 after, over three runs that differ by more. A bit mask that
+  deferred the uplink's flags was taken out again.
+- Shenandoah with huge pages and compact headers: the same CPU. The parallel collector saved 8%, and made lines 61 ms late at worst.
+- Growing the spool's log in larger steps. A sync takes 0.5 ms, 1.2 ms with 128 KiB of growth, and 32 ms with 6 MiB.
+- A shorter lead for `bench --quick`. On eight cores the fleet needs 25 s to connect, and runs that began sooner collapsed.

@@ -64,11 +64,6 @@ final class Batcher {
 
   private int count;
 
-  /**
-   * Bit {@code i} is for a piece, {@code i} events before the last, that the uplink has not had.
-   */
-  private long pieces;
-
   /** The urgency for which the alarm is set, so that further such events need no clock. */
   private @Nullable Urgency timedFor;
 
@@ -86,15 +81,10 @@ final class Batcher {
   }
 
   void add(Event event, Urgency urgency) {
-    if (pieces < 0 || urgency == Urgency.NOW) {
-      flagPieces();
-    }
+
     firstSeq = event.seq() - count++;
-    pieces = pieces << 1 | (urgency == Urgency.SOON ? 1 : 0);
     newestMs = Math.max(newestMs, event.timeMs());
-    if (urgency == Urgency.NOW) {
-      uplink.flag(event.seq(), urgency);
-    }
+    uplink.flag(event.seq(), urgency);
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }
@@ -143,16 +133,8 @@ final class Batcher {
     alarm.stop();
   }
 
-  /** Told of each piece by itself, the uplink's state would be fetched for every other event. */
-  private void flagPieces() {
-    for (; pieces != 0; pieces ^= Long.highestOneBit(pieces)) {
-      uplink.flag(firstSeq + count - Long.SIZE + Long.numberOfLeadingZeros(pieces), Urgency.SOON);
-    }
-  }
-
   private Items takeGathered() {
     alarm.clear();
-    flagPieces();
     RangeSet events = count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1);
     Items items = new Items(events, windows);
     count = 0;

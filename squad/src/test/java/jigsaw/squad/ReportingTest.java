@@ -84,11 +84,13 @@ class ReportingTest {
   void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd(int phaseMs) {
     EventBatch piece = cluster.emission(0, 1, 100);
     world.runFor(5000 + phaseMs);
-    world.network().cut(4, 0);
+    TestLink link = cluster.connect(0, 0);
+    cluster.node(4).pause();
     cluster.connect(1, 0).sendUrgent(cluster.emission(1, 1, 1));
     world.runFor(5);
-    cluster.connect(0, 0).replay(piece);
-    cluster.await(() -> shard.decider.inquiries().size() == 1, 50);
+    link.replay(piece);
+    world.runFor(50);
+    assertThat(cluster.counter(0, Counters.Name.FACTS_REPORTED)).isEqualTo(2);
   }
 
   @Test

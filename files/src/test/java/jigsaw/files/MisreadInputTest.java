@@ -66,6 +66,17 @@ class MisreadInputTest {
         .hasMessageContainingAll("trace:1", "would count only as a position");
   }
 
+  @Test
+  void alsoAfterHarmlessLinesOfThatType() {
+    String trace =
+        LINE.formatted("\"type\":\"radio\"")
+            + "\n"
+            + LINE.formatted("\"type\":\"radio\",\"amount\":2");
+
+    assertThatThrownBy(() -> events(bytes(trace)))
+        .hasMessageContaining("would count only as a position");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

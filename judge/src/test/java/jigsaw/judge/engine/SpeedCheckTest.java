@@ -5,9 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.fold.AgentMonitor;
+import jigsaw.core.fold.SquadFold;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Outbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.judge.sample.Field;
@@ -23,13 +32,22 @@ class SpeedCheckTest {
 
   @Test
   void theFirstFixThatIsTooFarFromAnyEarlierOneIsTheFirstBreach() {
+    compareWithEveryPair(this::firstBreach);
+  }
+
+  @Test
+  void soItIsInFramesOfAnySizeAndAcrossSnapshots() {
+    compareWithEveryPair(this::firstBreachInFrames);
+  }
+
+  private void compareWithEveryPair(ToIntFunction<List<Event>> firstBreach) {
     int breached = 0;
     for (int seed = 0; seed < 300; seed++) {
       List<Event> walk = walk(new Random(seed));
       int expected = firstTooFar(walk, 1);
       // Only a log with over 128 fixes that still constrain may be judged 0.5% short.
       int latest = expected <= 128 ? expected : firstTooFar(walk, 0.995);
-      assertThat(firstBreach(walk)).as("seed %d", seed).isBetween(expected, latest);
+      assertThat(firstBreach.applyAsInt(walk)).as("seed %d", seed).isBetween(expected, latest);
       breached += expected < FIXES ? 1 : 0;
     }
     assertThat(breached).isBetween(60, 240);
@@ -64,6 +82,37 @@ class SpeedCheckTest {
       }
     }
     return FIXES;
+  }
+
+  private int firstBreachInFrames(List<Event> walk) {
+    Random random = new Random(walk.getLast().latE7());
+    Outbox outbox = new Outbox();
+    EventSource stored = new Stored(walk);
+    SquadFold fold = new SquadFold(rulebook, 0, stored, outbox);
+    for (int from = 0, to; from < FIXES; from = to) {
+      to = Math.min(FIXES, from + 1 + random.nextInt(100));
+      fold.fold(new EventBatch(0, walk.subList(from, to)));
+      if (random.nextInt(3) == 0) {
+        ByteWriter snapshot = new ByteWriter();
+        fold.write(snapshot);
+        fold = new SquadFold(rulebook, 0, stored, outbox);
+        fold.restore(new ByteReader(snapshot.toBytes()));
+      }
+    }
+    List<Breach> breaches = outbox.take(Integer.MAX_VALUE).breaches();
+    return breaches.isEmpty() ? FIXES : (int) breaches.getFirst().events().getLast().last() - 1;
+  }
+
+  private record Stored(List<Event> log) implements EventSource {
+    @Override
+    public EventBatch read(int agent, long fromSeq, long throughSeq) {
+      return new EventBatch(agent, log.subList((int) fromSeq - 1, (int) throughSeq));
+    }
+
+    @Override
+    public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+      batches.accept(new EventBatch(agent, log));
+    }
   }
 
   private int firstTooFar(List<Event> walk, double share) {

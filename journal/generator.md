@@ -104,7 +104,7 @@ The rest is more cache misses. An event takes 0.4 µs to record in a burst and 3
 uplink are as cold for each frame. Real robots have none of that cost, and a flat array of agents would not be their library.
 
 At 6 million events a second the generator takes 3.5 to 4.1 cores, in three runs. Recording is 0.4 µs an event and generating
-0.07, so its floor on this path is about 3.
+0.07, so its floor on this path is about 3. The judge took 153 s on eight cores for such a run of 203 million events, with `--quick`.
 
 **What did not help.**
 

@@ -128,9 +128,16 @@ final class ChangeHearing {
     } else if (verdict.answer() == Answer.CLEAR
         && isBroken(cell, Reference::oracle)
         && !last.contradicted()
+        && !isBrokenOnlyInAWipedSpoolBeyondLimits(cell)
         && !(expiring && !last.isAllClear())) {
       stage.referee().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
     }
+  }
+
+  /** A Clear may rest on limits, and an event that breaks them contradicts it only if it arrives. */
+  private boolean isBrokenOnlyInAWipedSpoolBeyondLimits(Cell cell) {
+    return wiped.stream().anyMatch(a -> keptFirstLimitsUntilMs(a) < mission.endOf(cell.window))
+        && !isBroken(cell, Reference::delivered);
   }
 
   private boolean isBroken(Cell cell, Function<Reference, Oracle> by) {

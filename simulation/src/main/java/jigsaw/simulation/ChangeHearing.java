@@ -134,7 +134,9 @@ final class ChangeHearing {
     }
   }
 
-  /** A Clear may rest on limits, and an event that breaks them contradicts it only if it arrives. */
+  /**
+   * A Clear may rest on limits, and an event that breaks them contradicts it only if it arrives.
+   */
   private boolean isBrokenOnlyInAWipedSpoolBeyondLimits(Cell cell) {
     return wiped.stream().anyMatch(a -> keptFirstLimitsUntilMs(a) < mission.endOf(cell.window))
         && !isBroken(cell, Reference::delivered);

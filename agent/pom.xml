@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-files</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-simhost</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -20,6 +20,9 @@ import jigsaw.net.NettyHost;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Placement;
+import java.util.Set;
+import jigsaw.files.ActionLookalikes;
+import jigsaw.files.Names;
 import jigsaw.wire.keys.SigningKey;
 
 /**
@@ -43,6 +46,7 @@ public final class RobotAgent implements AutoCloseable {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final String name;
+  private final Set<String> kinds;
   private final SpoolLock lock;
   private final RobotClock clock;
   private final NettyHost host;
@@ -90,6 +94,7 @@ public final class RobotAgent implements AutoCloseable {
       long stopsMs)
       throws IOException {
     name = enrolment.name();
+    kinds = Names.kindsOf(enrolment.mission());
     Rulebook rulebook = new Rulebook(enrolment.mission());
     if (index < 0) {
       throw new IllegalArgumentException("the roster has no agent named " + name);
@@ -216,6 +221,13 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   private Receipt take(Line line) {
+    try {
+      ActionLookalikes.refuse(line.event(), kinds);
+    } catch (IllegalArgumentException e) {
+      // It may have told of an action, so no later marker may say that the log is whole.
+      take(Line.of(Line.Kind.LOST, 0).onArrival());
+      return Receipt.refused(String.valueOf(e.getMessage()));
+    }
     return ask(() -> agent.take(line));
   }
 

@@ -3,10 +3,14 @@ package jigsaw.files;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.JsonNode;
 
 /** Finds lines of another type that tell of an action, which would count only as a position. */
-final class ActionLookalikes {
+public final class ActionLookalikes {
   /** A built-in type, the field that it needs, and the stems of words that people use for it. */
   private record Action(String type, String field, Pattern words) {}
 
@@ -20,6 +24,21 @@ final class ActionLookalikes {
           new Action("off", "until", Pattern.compile("^off|off$")));
 
   private ActionLookalikes() {}
+
+  /** Refuses such an event that came from no file, as {@link #refuse(String, JsonNode, Set)}. */
+  public static void refuse(Event event, Set<String> kinds) {
+    if (event.type() == EventType.OTHER) {
+      refuse(event.label(), fieldsOf(event), kinds);
+    }
+  }
+
+  static JsonNode fieldsOf(Event event) {
+    try {
+      return event.extra().isEmpty() ? MissingNode.getInstance() : Json.MAPPER.readTree(event.extra());
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("its other fields are not JSON: " + Json.cause(e), e);
+    }
+  }
 
   /** All of the fields that can tell of an action: the kind, and the type of an amount or until. */
   static List<Object> telltales(JsonNode fields) {

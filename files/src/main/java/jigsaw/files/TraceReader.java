@@ -173,11 +173,7 @@ public final class TraceReader implements TraceSource {
     } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER) {
-      vetOtherType(
-          label,
-          event.extra().isEmpty()
-              ? MissingNode.getInstance()
-              : Json.MAPPER.readTree(event.extra()));
+      vetOtherType(label, ActionLookalikes.fieldsOf(event));
     }
   }
 

@@ -38,7 +38,7 @@ class ArchitectureTest {
       consensus: core host
       squad:     core host wire store
       mission:   core host wire consensus
-      agent:     core host wire net
+      agent:     core host wire net files
       client:    core host wire net files consensus mission
       operator:  core host wire files mission client
       robot:     core host wire net files agent client

@@ -17,6 +17,11 @@ import jigsaw.files.ExpiredLine;
 import jigsaw.files.Json;
 import jigsaw.files.LogLines;
 import jigsaw.files.TraceWriter;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.VerdictScan;
 import jigsaw.squad.EvidencePage;
 
 /** One agent's durable events, as trace lines. */
@@ -27,6 +32,7 @@ final class EvidenceEndpoint {
 
   private final Mission mission;
   private final Selections selections;
+  private final MissionQueries queries;
   private final NodeServices.EvidencePages pages;
   private final NodeServices.MarkerPages markerPages;
   private final IntFunction<CompletableFuture<Optional<Base>>> bases;
@@ -34,6 +40,7 @@ final class EvidenceEndpoint {
   EvidenceEndpoint(Mission mission, Selections selections, NodeServices services) {
     this.mission = mission;
     this.selections = selections;
+    this.queries = services.queries();
     this.pages = services.evidence();
     this.markerPages = services.markers();
     this.bases = services.bases();
@@ -58,7 +65,9 @@ final class EvidenceEndpoint {
       throw ApiException.badRequest("'to' must be later than 'from'");
     }
     long records = 0;
-    EvidencePage page = page(agent, seek(agent, fromSeq, toSeq, fromMs, reply), toSeq, reply);
+    boolean inOrder = (fromMs > 0 || toMs < Mission.NO_END) && keptItsLimits(agent, reply);
+    long firstSeq = inOrder ? seek(agent, fromSeq, toSeq, fromMs, reply) : fromSeq;
+    EvidencePage page = page(agent, firstSeq, toSeq, reply);
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     while (!page.equals(NO_MORE)) {
       long lastSeq = toSeq;
@@ -74,7 +83,7 @@ final class EvidenceEndpoint {
           }
         }
         trace.flush();
-        lastSeq = events.getFirst().timeMs() >= toMs ? toSeq : events.getLast().seq();
+        lastSeq = inOrder && events.getFirst().timeMs() >= toMs ? toSeq : events.getLast().seq();
       }
       page = lastSeq == toSeq ? NO_MORE : page(agent, lastSeq + 1, toSeq, reply);
     }
@@ -130,6 +139,24 @@ final class EvidenceEndpoint {
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  /**
+   * Whether its log is known to be in time order. A clock that ran backwards breaks its limits, but
+   * the Violation names only the first limit broken in its window, so any one counts.
+   */
+  private boolean keptItsLimits(int agent, Reply reply) throws IOException {
+    String name = mission.agents().get(agent).name();
+    VerdictScan scan = queries.verdicts(new Selection(Verdict.LIMITS, name, 0, Mission.NO_END));
+    VerdictScan.Page page;
+    do {
+      page = reply.await(scan.next());
+      if (!page.unavailable().isEmpty()
+          || page.verdicts().stream().anyMatch(one -> one.answer() == Answer.VIOLATION)) {
+        return false;
+      }
+    } while (!page.last());
+    return true;
   }
 
   /**

@@ -27,6 +27,11 @@ import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Verdict;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The API as any HTTP client sees it. */
@@ -78,6 +83,22 @@ class HttpApiTest {
       assertThat(send(cluster, "GET", "verdicts", token).body().lines())
           .noneMatch(ControlLine.END::matches)
           .endsWith("{\"error\":{\"status\":503,\"message\":\"shard 1 cannot be reached\"}}");
+    }
+  }
+
+  @Test
+  void aPeriodHasTheEventsOfAClockThatRanBackwards(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      ScriptedNode node = cluster.nodes.getFirst();
+      for (long seq = 1; seq <= 4000; seq++) {
+        node.events.add(Event.position(0, 1, 1).stamped(seq, (seq - 1) % 2000 * 10));
+      }
+      node.verdicts.add(Verdict.limits(0, 0, 10_000, Limit.SPEED, List.of(), List.of()));
+      String name = ScriptedCluster.MISSION.agents().getFirst().name();
+      String period = "evidence?agent=" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "&from=15000&to=15010";
+
+      assertThat(send(cluster, "GET", period, cluster.folder.readToken()).body())
+          .contains("\"seq\":1501", "\"seq\":3501", "{\"end\":{\"records\":2}}");
     }
   }
 

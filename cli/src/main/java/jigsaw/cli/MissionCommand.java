@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
       MissionCheckCommand.class,
       MissionTestCommand.class,
       MissionExportCommand.class,
-      MissionApplyCommand.class
+      MissionApplyCommand.class,
+      MissionFingerprintCommand.class
     })
 final class MissionCommand {}

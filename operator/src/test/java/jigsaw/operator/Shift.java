@@ -32,7 +32,7 @@ public final class Shift {
   private static final List<PlaceSpec> PLACES =
       List.of(new PlaceSpec("p", POINT, 3), new PlaceSpec("q", POINT, 3));
 
-  /** Agents a0 and a1 are in squad-0, a2 and a3 in squad-1. */
+  /** Agents a0 and a1 are in squad-0, a2 and a3 in squad-1. Only a3 is in the south. */
   public static final Mission MISSION =
       new Mission(
           "m",
@@ -113,6 +113,6 @@ public final class Shift {
   }
 
   private static AgentSpec agent(int i) {
-    return new AgentSpec("a" + i, "squad-" + i / 2, "north", null, 1, List.of(), 0, 1, -1, "");
+    return new AgentSpec("a" + i, "squad-" + i / 2, i < 3 ? "north" : "south", null, 1, List.of(), 0, 1, -1, "");
   }
 }

@@ -24,6 +24,9 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
 
   private static final int MISSED_HEARTBEATS = 3;
 
+  /** Only for Alertmanager: an incident gains regions, but a label must not change. */
+  private static final String REGION_LABEL = "region";
+
   /** Receivers drop an id that they have seen, so each episode of an incident has its own. */
   static String idOf(Incident incident, int episode) {
     return episode == 1 ? incident.id() : incident.id() + "-" + episode;
@@ -38,7 +41,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   }
 
   private static ObjectNode contentOf(Incident incident, int episode) {
-    return incident.toJson().put("id", idOf(incident, episode)).put("incident", incident.id());
+    return incident.toJson().put("id", idOf(incident, episode)).put("incident", incident.id()).put(REGION_LABEL, String.join(",", incident.firstRegions()));
   }
 
   static Alert nodeDown(String id, String node, long sinceMs) {
@@ -78,6 +81,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   ObjectNode forWebhook(String mission, String console) {
     return content
         .deepCopy()
+        .without(REGION_LABEL)
         .put("version", 1)
         .put("state", state())
         .put("mission", mission)
@@ -97,7 +101,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
           .forEach(label -> labels.set(label, content.get(label)));
     }
     if (content.has("incident")) {
-      labels.put("region", joined("regions"));
+      labels.set(REGION_LABEL, content.get(REGION_LABEL));
       annotations.put("agents", joined("agents"));
     }
     long toldEndMs =

@@ -8,6 +8,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -16,13 +17,15 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param rule empty where the matter is a squad's
  * @param place the place, the agent or the squad
- * @param regions those of the agents in its first record
+ * @param firstRegions those of the agents in its first record, which never change
+ * @param regions those of the agents in all its records
  */
 public record Incident(
     String id,
     Kind kind,
     String rule,
     String place,
+    List<String> firstRegions,
     List<String> regions,
     long fromMs,
     long toMs,
@@ -81,7 +84,7 @@ public record Incident(
     String id =
         UUID.nameUUIDFromBytes(identity).toString().replace("-", "").substring(0, ID_DIGITS);
     Course course = new Course(foundMs, 0, 0, 0, 0, "");
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, course);
+    return new Incident(id, kind, rule, place, regions,regions, fromMs, toMs, grounds, course);
   }
 
   public static ObjectNode countByKind(List<Incident> incidents) {
@@ -123,16 +126,17 @@ public record Incident(
   }
 
   Incident over(long newFromMs, long newToMs) {
-    return new Incident(id, kind, rule, place, regions, newFromMs, newToMs, grounds, course);
+    return new Incident(id, kind, rule, place, firstRegions, regions, newFromMs, newToMs, grounds, course);
   }
 
   Incident including(Incident other) {
-    return over(Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs))
-        .on(grounds.plus(other.grounds));
+    return new Incident(id, kind, rule, place, firstRegions,
+        Stream.concat(regions.stream(), other.regions.stream()).distinct().sorted().toList(),
+        Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs), grounds.plus(other.grounds), course);
   }
 
   Incident on(Grounds newGrounds) {
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, newGrounds, course);
+    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, newGrounds, course);
   }
 
   Incident resolvedAt(long timeMs) {
@@ -157,7 +161,7 @@ public record Incident(
   private Incident with(
       long resolvedMs, long waitedMs, int reopenings, long renewedMs, String mergedInto) {
     Course next = new Course(foundMs(), resolvedMs, waitedMs, reopenings, renewedMs, mergedInto);
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, next);
+    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, next);
   }
 
   /** One line for a person. */
@@ -211,6 +215,7 @@ public record Incident(
     out.text(id).choice(kind).text(rule).text(place).list(regions, (region, to) -> to.text(region));
     out.varint(fromMs).varint(toMs).varint(foundMs()).varint(resolvedMs()).varint(waitedMs());
     grounds.write(out.varint(course.reopenings).varint(course.renewedMs).text(course.mergedInto));
+    out.list(firstRegions, (region, to) -> to.text(region));
   }
 
   static Incident read(ByteReader in, int version) {
@@ -227,6 +232,7 @@ public record Incident(
             : new Course(in.varint(), in.varint(), in.varint(), 0, 0, "");
     Grounds grounds =
         version > 1 ? Grounds.read(in) : new Grounds(rule, place, fromMs, List.of(), List.of());
-    return new Incident(id, kind, rule, place, regions, fromMs, toMs, grounds, course);
+    List<String> firstRegions = version > 1 ? in.list(ByteReader::text) : regions;
+    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, course);
   }
 }

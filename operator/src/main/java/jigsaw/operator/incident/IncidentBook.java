@@ -122,7 +122,7 @@ public final class IncidentBook {
                   unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED,
                   "",
                   squad,
-                  List.of(mission.agents().get(missing.getFirst().agent()).region()),
+                  regionsOf(mission, missing.stream().mapToInt(Missing::agent)),
                   unknown.fromMs(),
                   unknown.toMs(),
                   Grounds.ofGaps(names, unknown, missing),
@@ -181,7 +181,11 @@ public final class IncidentBook {
   private static List<String> regionsOf(Mission mission, Verdict record) {
     IntStream offender =
         record.rule() == Verdict.LIMITS ? IntStream.of(record.place()) : IntStream.empty();
-    return IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent))
+    return regionsOf(mission, IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
+  }
+
+  private static List<String> regionsOf(Mission mission, IntStream agents) {
+    return agents
         .mapToObj(agent -> mission.agents().get(agent).region())
         .distinct()
         .sorted()

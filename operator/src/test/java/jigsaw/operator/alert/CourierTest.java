@@ -24,6 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What a receiver on loopback is sent. The tests move the clock. */
@@ -78,6 +81,25 @@ class CourierTest {
     assertThat(accepted)
         .map(alert -> alert.path("labels"))
         .containsOnly(accepted.getFirst().path("labels"));
+  }
+
+  @Test
+  void aRegionHearsOfABreachThatItsAgentJoinsAndNoLabelChanges() {
+    ObjectNode order = Json.MAPPER.createObjectNode().put("name", "south").put("url", url(""));
+    order.putArray("regions").add("south");
+    Route route = Route.in(Route.adding(order).applyTo(configuration, 1).next()).getFirst();
+    Courier south = new Courier(route, deliveries, "m", "https://n1/");
+    shift.hear(crowded(0, 1));
+    round(south, 0);
+    assertThat(accepted).isEmpty();
+    JsonNode labels = labels();
+
+    List<EventRange> southern = List.of(new EventRange(3, 1, 1));
+    shift.hear(Verdict.violation(Shift.window(Shift.CELLS, 0, 2), Evidence.COMPLETE, southern, List.of()));
+    round(south, 0);
+
+    assertThat(told()).containsExactly(shift.only().id() + " firing");
+    assertThat(labels()).isEqualTo(labels);
   }
 
   @Test
@@ -208,6 +230,10 @@ class CourierTest {
     long nowMs = shift.nowMs += afterMs;
     courier.deliver(
         new News(shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs));
+  }
+
+  private JsonNode labels() {
+    return Alert.firing(shift.only(), 1).forAlertmanager("m", "https://n1/", 0).path("labels");
   }
 
   private List<String> told() {

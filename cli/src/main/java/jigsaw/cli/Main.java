@@ -11,6 +11,7 @@ import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
+import java.util.List;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code jigsaw} command. Data goes to standard output, all else to standard error. */
@@ -19,9 +20,10 @@ import picocli.CommandLine.ScopeType;
     description = "Finds rules that a fleet breaks together, though no agent breaks them alone.",
     version = "jigsaw 0.2.0",
     mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      // One to a line, in the order that help lists them.
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** In the order that help lists them. */
+  private static final List<Class<?>> COMMANDS = List.of(
       DemoCommand.class,
       InitCommand.class,
       ImportCommand.class,
@@ -46,11 +48,11 @@ import picocli.CommandLine.ScopeType;
       AgentCommand.class,
       KeyCommand.class,
       AuditCommand.class,
-      RetentionCommand.class,
-      AutoComplete.GenerateCompletion.class,
-      CommandLine.HelpCommand.class,
-    })
-public final class Main {
+      RetentionCommand.class);
+
+  /** These describe the others. */
+  private static final List<Class<?>> GUIDES = List.of(AutoComplete.GenerateCompletion.class, CommandLine.HelpCommand.class);
+
   private static final int BAD_INPUT = 2;
   private static final int UNREACHABLE = 4;
 
@@ -68,11 +70,18 @@ public final class Main {
               + "; set LC_ALL to an installed UTF-8 locale, such as C.UTF-8");
       System.exit(BAD_INPUT);
     }
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
   }
 
-  static CommandLine commandLine() {
+  /** Building every command is slow, so one that is named is built alone. */
+  private static CommandLine commandLine(String firstArgument) {
     CommandLine command = new CommandLine(new Main());
+    COMMANDS.stream()
+        .filter(one -> one.getAnnotation(Command.class).name().equals(firstArgument))
+        .findFirst()
+        .map(Stream::<Class<?>>of)
+        .orElseGet(() -> Stream.concat(COMMANDS.stream(), GUIDES.stream()))
+        .forEach(command::addSubcommand);
     // Their TIME may be -1h.
     Stream.of("explain", "prove")
         .map(command.getSubcommands()::get)

@@ -1,0 +1,20 @@
+# shellcheck shell=bash
+# Sourced by the launchers. A class-data archive shortens the start of a command.
+
+# run_with_archive ARCHIVE COMMAND JAVA ARGS...: runs Java with the archive, and does not return.
+# The first `status` that succeeds makes it, since that loads what every query needs: TLS, HTTP
+# and JSON. Java ignores an archive that other jars made.
+run_with_archive() {
+  local archive=$1 command=$2 java=$3 status=0
+  shift 3
+  if [ -f "$archive" ] && [ "$command" != node ]; then
+    exec "$java" -XX:SharedArchiveFile="$archive" "$@"
+  elif [ "$command" != status ] || ! mkdir -p "${archive%/*}" 2>/dev/null || [ ! -w "${archive%/*}" ]; then
+    exec "$java" "$@"
+  fi
+  # Under its own name until it is whole, since another command may start meanwhile.
+  "$java" -XX:ArchiveClassesAtExit="$archive.$$" "$@" || status=$?
+  if [ $status = 0 ] && [ -f "$archive.$$" ]; then mv -f "$archive.$$" "$archive"; fi
+  rm -f "$archive.$$"
+  exit $status
+}

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,6 +14,8 @@ import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
+import jigsaw.files.ActionLookalikes;
+import jigsaw.files.Names;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
@@ -20,9 +23,6 @@ import jigsaw.net.NettyHost;
 import jigsaw.net.SpoolLock;
 import jigsaw.net.TlsDialer;
 import jigsaw.wire.Placement;
-import java.util.Set;
-import jigsaw.files.ActionLookalikes;
-import jigsaw.files.Names;
 import jigsaw.wire.keys.SigningKey;
 
 /**

@@ -2,6 +2,7 @@ package jigsaw.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.client.RefusedException;
@@ -11,7 +12,6 @@ import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
-import java.util.List;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code jigsaw} command. Data goes to standard output, all else to standard error. */
@@ -23,35 +23,37 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT)
 public final class Main {
   /** In the order that help lists them. */
-  private static final List<Class<?>> COMMANDS = List.of(
-      DemoCommand.class,
-      InitCommand.class,
-      ImportCommand.class,
-      CheckCommand.class,
-      GenerateCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      BenchCommand.class,
-      SwarmCommand.class,
-      WatchCommand.class,
-      VerdictsCommand.class,
-      EvidenceCommand.class,
-      StatusCommand.class,
-      ExplainCommand.class,
-      ReportCommand.class,
-      IncidentsCommand.class,
-      AcknowledgeCommand.class,
-      AlertsCommand.class,
-      ProveCommand.class,
-      VerifyCommand.class,
-      MissionCommand.class,
-      AgentCommand.class,
-      KeyCommand.class,
-      AuditCommand.class,
-      RetentionCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          InitCommand.class,
+          ImportCommand.class,
+          CheckCommand.class,
+          GenerateCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          BenchCommand.class,
+          SwarmCommand.class,
+          WatchCommand.class,
+          VerdictsCommand.class,
+          EvidenceCommand.class,
+          StatusCommand.class,
+          ExplainCommand.class,
+          ReportCommand.class,
+          IncidentsCommand.class,
+          AcknowledgeCommand.class,
+          AlertsCommand.class,
+          ProveCommand.class,
+          VerifyCommand.class,
+          MissionCommand.class,
+          AgentCommand.class,
+          KeyCommand.class,
+          AuditCommand.class,
+          RetentionCommand.class);
 
   /** These describe the others. */
-  private static final List<Class<?>> GUIDES = List.of(AutoComplete.GenerateCompletion.class, CommandLine.HelpCommand.class);
+  private static final List<Class<?>> GUIDES =
+      List.of(AutoComplete.GenerateCompletion.class, CommandLine.HelpCommand.class);
 
   private static final int BAD_INPUT = 2;
   private static final int UNREACHABLE = 4;

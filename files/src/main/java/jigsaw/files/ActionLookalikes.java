@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Finds lines of another type that tell of an action, which would count only as a position. */
 public final class ActionLookalikes {
@@ -34,7 +34,9 @@ public final class ActionLookalikes {
 
   static JsonNode fieldsOf(Event event) {
     try {
-      return event.extra().isEmpty() ? MissingNode.getInstance() : Json.MAPPER.readTree(event.extra());
+      return event.extra().isEmpty()
+          ? MissingNode.getInstance()
+          : Json.MAPPER.readTree(event.extra());
     } catch (JacksonException e) {
       throw new IllegalArgumentException("its other fields are not JSON: " + Json.cause(e), e);
     }

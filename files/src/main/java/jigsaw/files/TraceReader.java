@@ -17,7 +17,6 @@ import jigsaw.files.LineFields.Field;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /**
  * Streams a trace, plain or gzipped. At the first bad line it reads on to gather further problems,

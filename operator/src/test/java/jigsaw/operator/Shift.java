@@ -113,6 +113,7 @@ public final class Shift {
   }
 
   private static AgentSpec agent(int i) {
-    return new AgentSpec("a" + i, "squad-" + i / 2, i < 3 ? "north" : "south", null, 1, List.of(), 0, 1, -1, "");
+    return new AgentSpec(
+        "a" + i, "squad-" + i / 2, i < 3 ? "north" : "south", null, 1, List.of(), 0, 1, -1, "");
   }
 }

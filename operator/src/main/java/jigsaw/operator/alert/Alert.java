@@ -41,7 +41,11 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   }
 
   private static ObjectNode contentOf(Incident incident, int episode) {
-    return incident.toJson().put("id", idOf(incident, episode)).put("incident", incident.id()).put(REGION_LABEL, String.join(",", incident.firstRegions()));
+    return incident
+        .toJson()
+        .put("id", idOf(incident, episode))
+        .put("incident", incident.id())
+        .put(REGION_LABEL, String.join(",", incident.firstRegions()));
   }
 
   static Alert nodeDown(String id, String node, long sinceMs) {

@@ -4,11 +4,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
-import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -84,7 +84,7 @@ public record Incident(
     String id =
         UUID.nameUUIDFromBytes(identity).toString().replace("-", "").substring(0, ID_DIGITS);
     Course course = new Course(foundMs, 0, 0, 0, 0, "");
-    return new Incident(id, kind, rule, place, regions,regions, fromMs, toMs, grounds, course);
+    return new Incident(id, kind, rule, place, regions, regions, fromMs, toMs, grounds, course);
   }
 
   public static ObjectNode countByKind(List<Incident> incidents) {
@@ -126,17 +126,27 @@ public record Incident(
   }
 
   Incident over(long newFromMs, long newToMs) {
-    return new Incident(id, kind, rule, place, firstRegions, regions, newFromMs, newToMs, grounds, course);
+    return new Incident(
+        id, kind, rule, place, firstRegions, regions, newFromMs, newToMs, grounds, course);
   }
 
   Incident including(Incident other) {
-    return new Incident(id, kind, rule, place, firstRegions,
+    return new Incident(
+        id,
+        kind,
+        rule,
+        place,
+        firstRegions,
         Stream.concat(regions.stream(), other.regions.stream()).distinct().sorted().toList(),
-        Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs), grounds.plus(other.grounds), course);
+        Math.min(fromMs, other.fromMs),
+        Math.max(toMs, other.toMs),
+        grounds.plus(other.grounds),
+        course);
   }
 
   Incident on(Grounds newGrounds) {
-    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, newGrounds, course);
+    return new Incident(
+        id, kind, rule, place, firstRegions, regions, fromMs, toMs, newGrounds, course);
   }
 
   Incident resolvedAt(long timeMs) {
@@ -233,6 +243,7 @@ public record Incident(
     Grounds grounds =
         version > 1 ? Grounds.read(in) : new Grounds(rule, place, fromMs, List.of(), List.of());
     List<String> firstRegions = version > 1 ? in.list(ByteReader::text) : regions;
-    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, course);
+    return new Incident(
+        id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, course);
   }
 }

@@ -181,7 +181,8 @@ public final class IncidentBook {
   private static List<String> regionsOf(Mission mission, Verdict record) {
     IntStream offender =
         record.rule() == Verdict.LIMITS ? IntStream.of(record.place()) : IntStream.empty();
-    return regionsOf(mission, IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
+    return regionsOf(
+        mission, IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
   }
 
   private static List<String> regionsOf(Mission mission, IntStream agents) {

@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Json;
 import jigsaw.files.Times;
 import jigsaw.mission.control.Configuration;
@@ -24,9 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.core.verdict.Evidence;
-import jigsaw.core.verdict.Verdict;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What a receiver on loopback is sent. The tests move the clock. */
@@ -95,7 +95,8 @@ class CourierTest {
     JsonNode labels = labels();
 
     List<EventRange> southern = List.of(new EventRange(3, 1, 1));
-    shift.hear(Verdict.violation(Shift.window(Shift.CELLS, 0, 2), Evidence.COMPLETE, southern, List.of()));
+    shift.hear(
+        Verdict.violation(Shift.window(Shift.CELLS, 0, 2), Evidence.COMPLETE, southern, List.of()));
     round(south, 0);
 
     assertThat(told()).containsExactly(shift.only().id() + " firing");

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import jigsaw.client.FeedSubscription;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.RefusedException;
 import jigsaw.consensus.GroupStatus;
+import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
 import jigsaw.squad.AgentStatus;
@@ -27,11 +32,6 @@ import jigsaw.squad.TierStatus;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
-import jigsaw.core.log.Event;
-import jigsaw.core.verdict.Limit;
-import jigsaw.core.verdict.Verdict;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The API as any HTTP client sees it. */
@@ -95,7 +95,10 @@ class HttpApiTest {
       }
       node.verdicts.add(Verdict.limits(0, 0, 10_000, Limit.SPEED, List.of(), List.of()));
       String name = ScriptedCluster.MISSION.agents().getFirst().name();
-      String period = "evidence?agent=" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "&from=15000&to=15010";
+      String period =
+          "evidence?agent="
+              + URLEncoder.encode(name, StandardCharsets.UTF_8)
+              + "&from=15000&to=15010";
 
       assertThat(send(cluster, "GET", period, cluster.folder.readToken()).body())
           .contains("\"seq\":1501", "\"seq\":3501", "{\"end\":{\"records\":2}}");

@@ -2,6 +2,7 @@ package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.agent.FakeSquad.Arrival;
 import jigsaw.core.log.Event;
@@ -76,7 +77,7 @@ class FailoverTest {
     rig.work(6000);
     IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
     rig.work(10_000);
-    squad.welcomeDelayMs = 9000;
+    squad.welcomeDelayMs = 5000;
     int hellosBefore = squad.hellos;
     rig.world.machine(0).restart();
     rig.idle(1600);
@@ -85,6 +86,20 @@ class FailoverTest {
 
     assertThat(rig.agent().linkCount()).isOne();
     assertThat(squad.hellos - hellosBefore).isOne();
+  }
+
+  @Test
+  void nodesThatHangAsTheyReturnDoNotKeepAnAgentFromTheOneThatWorks() {
+    rig.work(6000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.work(10_000);
+    squad.hanging.addAll(List.of(0, 1));
+    IntStream.range(0, 2).forEach(node -> rig.world.machine(node).restart());
+    rig.idle(1600);
+    rig.world.machine(2).restart();
+    rig.idle(14_000);
+
+    assertThat(rig.agent().linkCount()).isOne();
   }
 
   @Test

@@ -39,6 +39,7 @@ final class FakeSquad {
   final Map<Long, Long> markerArrivalsMs = new HashMap<>();
   final List<Arrival> arrivals = new ArrayList<>();
   final Set<Integer> withholding = new HashSet<>();
+  final Set<Integer> hanging = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
   long welcomeDelayMs;
@@ -121,6 +122,7 @@ final class FakeSquad {
     @Override
     public void onFrame(byte[] frame) {
       switch (FromAgent.decode(0, frame)) {
+        case FromAgent.Hello _ when hanging.contains(node) -> {}
         case FromAgent.Hello hello -> {
           hellos++;
           assertThat(key.signed(hello, link.binding())).isTrue();

@@ -14,8 +14,11 @@ final class Redialer {
   /** Some calls wait longer, or a link with a longer round trip could never be opened. */
   private static final long PATIENT_UNANSWERED_MS = 1500;
 
-  /** Giving up a handshake sooner would add to the storm that delays it. */
-  private static final long HANDSHAKE_MS = 30_000;
+  /**
+   * Giving up a handshake sooner would add to the storm that delays it. But a node that lost power
+   * after taking the call never ends it.
+   */
+  private static final long HANDSHAKE_MS = 16_000;
 
   /**
    * The rest after a refusal doubles each time. It stays shorter for home, so that when all nodes
@@ -65,7 +68,7 @@ final class Redialer {
     }
     // Two nodes that were both down have the whole fleet queued at their doors.
     boolean restart = restMs > REST_MS && other.restMs > REST_MS;
-    return call.dialledMs + (restart ? Timings.HOLD_DOWN_MS : Timings.NEXT_HANDSHAKE_MS);
+    return call.dialledMs + (restart ? 2 : 1) * Timings.NEXT_HANDSHAKE_MS;
   }
 
   void dial(ReplicaLink link, Dialer dialer) {

@@ -49,7 +49,7 @@ final class Leadership {
   private boolean choresInFlight;
   private long proposedTimeMs;
 
-  /** It falls at once and rises slowly, so that a busy moment does not lengthen the slices. */
+  /** A moving mean, over the entries without routine work. */
   private long commitNanos;
 
   private boolean pressed;
@@ -216,7 +216,7 @@ final class Leadership {
       choresInFlight = false;
     } else {
       long tookNanos = loop.monotonicNanos() - proposal.atNanos;
-      commitNanos = Math.min(tookNanos, commitNanos + (tookNanos - commitNanos) / 16);
+      commitNanos += (tookNanos - commitNanos) / 8;
     }
     proposal.entry.reports().forEach(report -> lookahead.committed(report.report()));
     proposal.entry.testimonies().forEach(inquiries::committed);

@@ -4,18 +4,21 @@ import jigsaw.core.spec.Mission;
 
 /**
  * How much routine work the leader puts into an entry. A Violation may have to wait for one such
- * slice, and each slice costs a commit, so a slice takes about half as long as a commit. The amount
- * is written in the entry, so none of this is part of the log's format.
+ * slice, and each slice costs a commit, so a slice takes about as long as a commit. The amount is
+ * written in the entry, so none of this is part of the log's format.
  */
 final class Pace {
-  private static final long LEAST_SLICE_NANOS = 500_000;
-  private static final long MOST_SLICE_NANOS = 30_000_000;
+  private static final long LEAST_SLICE_NANOS = 1_000_000;
+  private static final long MOST_SLICE_NANOS = 15_000_000;
 
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
 
   private static final double COLD_UNIT_NANOS = 10_000;
   private static final double LEAST_UNIT_NANOS = 1000;
+
+  /** With less, an entry's own cost would outweigh its work, and being behind would add to it. */
+  private static final long LEAST_EFFORT = 200;
 
   private double unitNanos = COLD_UNIT_NANOS;
 
@@ -24,18 +27,15 @@ final class Pace {
     return mission.startOf(mission.windowOf(nowMs)) + QUIET_MS;
   }
 
-  /** In the units of {@link Decider#doChores}, given how long the quickest commits take. */
+  /** In the units of {@link Decider#doChores}, given how long a commit takes. */
   long effort(long commitNanos) {
-    long sliceNanos = Math.clamp(commitNanos / 2, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
-    return Math.max(1, (long) ((double) sliceNanos / unitNanos));
+    long sliceNanos = Math.clamp(commitNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
+    return Math.max(LEAST_EFFORT, (long) ((double) sliceNanos / unitNanos));
   }
 
-  /**
-   * Learns from a slice that used all its effort. Cheap places and dear ones come in runs, so it
-   * believes a slow slice at once and a quick one slowly.
-   */
+  /** Learns from a slice that used all its effort. One that lost its core counts for little. */
   void measured(long effort, long nanos) {
     double latest = Math.clamp((double) nanos / (double) effort, LEAST_UNIT_NANOS, 2 * unitNanos);
-    unitNanos = Math.max(latest, unitNanos + (latest - unitNanos) / 4);
+    unitNanos += (latest - unitNanos) / 4;
   }
 }

@@ -91,6 +91,21 @@ class ExpiryTest {
   }
 
   @Test
+  void damageThatTheCutterMeetsIsRepairedAndThenExpires() {
+    round(new Needs());
+    world.runFor(KEEP_MS);
+    // Past the segment's header, and so in the block of the agent's events.
+    cluster.node(0).host().disk("stripe-0").list().stream()
+        .filter(name -> name.startsWith("segment-"))
+        .forEach(name -> cluster.node(0).disk().flipBit("stripe-0", name, 30));
+    round(new Needs());
+    assertThat(cluster.counter(0, Counters.Name.EVENTS_REPAIRED)).isPositive();
+
+    expire(new Needs());
+    assertThat(cluster.page(0, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
+  }
+
+  @Test
   void aCounterThatRestartsIsRefusedThoughItsNumbersHaveExpired() {
     expire(new Needs());
 

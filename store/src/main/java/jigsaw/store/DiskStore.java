@@ -275,6 +275,10 @@ public final class DiskStore implements EvidenceStore {
     return batch.lastSeq();
   }
 
+  void audit(int agent, StoredBlock damaged) {
+    reader.audit(agent, damaged);
+  }
+
   /** Lets go of segments that are about to be deleted. */
   void readFrom(List<IndexFile> indexes, Set<Integer> damagedAgents) {
     catalog.readFrom(indexes);

@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -97,20 +98,28 @@ public final class Expiry {
     upkeep.call(() -> generationBefore(timeMs), found);
   }
 
-  /** Runs the reader on the background worker, and gives the loop its result. */
+  /**
+   * Runs the reader on the background worker, and gives the loop its result. Damage that it meets
+   * is reported, or the log would expire no further until the scrub came by.
+   */
   public <T> void study(
       int agent, long agedGeneration, Function<AgedLog, T> reader, Consumer<T> result) {
     Base base = bases.of(agent);
+    Set<StoredBlock> damaged = new LinkedHashSet<>();
     upkeep.call(
         () -> {
           SegmentReader segments = new SegmentReader(disk);
           T read =
               reader.apply(
-                  new SegmentLog(agent, base, compactor.indexes(), segments, agedGeneration));
+                  new SegmentLog(
+                      agent, base, compactor.indexes(), segments, agedGeneration, damaged::add));
           segments.close();
           return read;
         },
-        result);
+        read -> {
+          damaged.forEach(block -> store.audit(agent, block));
+          result.accept(read);
+        });
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
@@ -20,6 +21,7 @@ final class SegmentLog implements AgedLog {
   private final int agent;
   private final SegmentReader segments;
   private final long agedGeneration;
+  private final Consumer<StoredBlock> damaged;
   private final long baseSeq;
 
   /** By their first number, the runs of entries for which a block is the newest account. */
@@ -37,7 +39,9 @@ final class SegmentLog implements AgedLog {
       @Nullable Base base,
       List<IndexFile> indexes,
       SegmentReader segments,
-      long agedGeneration) {
+      long agedGeneration,
+      Consumer<StoredBlock> damaged) {
+    this.damaged = damaged;
     this.agent = agent;
     this.segments = segments;
     this.agedGeneration = agedGeneration;
@@ -64,6 +68,14 @@ final class SegmentLog implements AgedLog {
     wanted.remove(block.first(), block.last());
   }
 
+  private @Nullable ByteReader payload(StoredBlock block) {
+    ByteReader in = segments.payload(agent, block);
+    if (in == null) {
+      damaged.accept(block);
+    }
+    return in;
+  }
+
   @Override
   public long agedThroughSeq() {
     long seq = baseSeq;
@@ -81,7 +93,7 @@ final class SegmentLog implements AgedLog {
     Map.Entry<Long, Run> next = markerRuns.firstEntry();
     if (markers.isEmpty() && next != null && next.getValue().block.generation() <= agedGeneration) {
       Run run = next.getValue();
-      ByteReader in = segments.payload(agent, run.block);
+      ByteReader in = payload(run.block);
       // A marker that cannot be read may be needed for a proof, so the log ends here until it is
       // repaired.
       if (in != null) {
@@ -100,7 +112,7 @@ final class SegmentLog implements AgedLog {
     if (batch == null || seq < batch.firstSeq() || seq > batch.lastSeq()) {
       Map.Entry<Long, Run> entry = events.floorEntry(seq);
       Run run = entry == null || entry.getValue().last < seq ? null : entry.getValue();
-      ByteReader in = run == null ? null : segments.payload(agent, run.block);
+      ByteReader in = run == null ? null : payload(run.block);
       if (run == null || in == null) {
         return null;
       }

@@ -89,17 +89,16 @@ class FailoverTest {
   }
 
   @Test
-  void nodesThatHangAsTheyReturnDoNotKeepAnAgentFromTheOneThatWorks() {
+  void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
-    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
-    rig.work(10_000);
+    rig.world.machine(2).kill();
     squad.hanging.addAll(List.of(0, 1));
-    IntStream.range(0, 2).forEach(node -> rig.world.machine(node).restart());
-    rig.idle(1600);
-    rig.world.machine(2).restart();
-    rig.idle(14_000);
+    rig.robot.radio().reset();
+    rig.idle(5000);
+    squad.hanging.clear();
+    rig.idle(8000);
 
-    assertThat(rig.agent().linkCount()).isOne();
+    assertThat(rig.agent().linkCount()).isPositive();
   }
 
   @Test

@@ -18,7 +18,7 @@ final class Redialer {
    * Giving up a handshake sooner would add to the storm that delays it. But a node that lost power
    * after taking the call never ends it.
    */
-  private static final long HANDSHAKE_MS = 16_000;
+  private static final long HANDSHAKE_MS = 12_000;
 
   /**
    * The rest after a refusal doubles each time. It stays shorter for home, so that when all nodes

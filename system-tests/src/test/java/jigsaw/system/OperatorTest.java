@@ -182,6 +182,7 @@ class OperatorTest {
   @Test
   @Order(5)
   void theConsoleLeadsFromAnAlertToItsEventsAndFromAnUnknownToItsBlocker() throws Exception {
+    await(() -> !idsOf(webhook.accepted, "breach").isEmpty());
     try (Chromium chromium = new Chromium()) {
       Page page = chromium.newPage(1280, 720);
       List<String> requested = new ArrayList<>();

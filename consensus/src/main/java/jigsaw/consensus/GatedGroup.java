@@ -69,6 +69,8 @@ final class GatedGroup implements Group {
   @Override
   public void start(StateMachine started) {
     loop.execute(() -> recover(started));
+    // Not on the loop, where a closed member could take the topic back from its successor.
+    parts.channel().listen();
   }
 
   @Override
@@ -178,7 +180,6 @@ final class GatedGroup implements Group {
     gate.alsoAsk(founders);
     gate.start();
     witness.start();
-    parts.channel().listen();
     tick();
   }
 

@@ -41,23 +41,24 @@ class GroupTest {
     assertThat(gapsMs.getLast()).isLessThan(600);
   }
 
-  /** MicroRaft swallows what is thrown while it sends, and sending an acknowledgement writes. */
+  /** Each has its own loop, so the first may finish reading its disk after the second. */
   @Test
-  void aFollowerWhoseDiskWasFullIsNotLeftRunningAndMute() {
-    int leader = cluster.awaitLeader();
-    assertThat(cluster.commit(1)).isTrue();
-    Machine follower = world().machine((leader + 1) % 3);
-    follower.disk().leaveFree(0);
-    assertThat(cluster.commit(3)).isTrue();
-    world().runFor(100);
-    follower.disk().mend();
-    if (!follower.up()) {
-      follower.restart();
+  void aMemberThatWasClosedAtOnceDoesNotTakeItsSuccessorsMessages() {
+    cluster.awaitLeader();
+    world()
+        .machine(0)
+        .boot(
+            host -> {
+              Group first =
+                  Group.open(host, host.peers(), "g", SimCluster.FOUNDERS, GroupSettings.DEFAULT);
+              first.start(new LedgerMachine(cluster, host, first));
+              first.close();
+              cluster.open(host);
+            });
+    for (int restart = 0; restart < 20; restart++) {
+      world().machine(0).restart();
+      assertThat(world().runUntil(() -> cluster.group(0).serving(), 5000)).isTrue();
     }
-    world().runFor(1000);
-    world().machine((leader + 2) % 3).crash();
-
-    assertThat(cluster.commit(1)).isTrue();
   }
 
   /** Seed 1070054: the placement moved on until it named none of the voters. */

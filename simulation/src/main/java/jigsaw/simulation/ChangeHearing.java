@@ -138,7 +138,8 @@ final class ChangeHearing {
    * A Clear may rest on limits, and an event that breaks them contradicts it only if it arrives.
    */
   private boolean isBrokenOnlyInAWipedSpoolBeyondLimits(Cell cell) {
-    return wiped.stream().anyMatch(a -> keptFirstLimitsUntilMs(a) < mission.endOf(cell.window))
+    return !wiped.isEmpty()
+        && wiped.stream().allMatch(a -> keptFirstLimitsUntilMs(a) < mission.endOf(cell.window))
         && !isBroken(cell, Reference::delivered);
   }
 

@@ -54,6 +54,18 @@ So the largest replay still holds up live events. It keeps all eight cores and t
 `StoreBenchmark` went from 624 and 538 ns an event to 389 and 336, with the same 3.1 bytes on disk. That includes syncs on the
 loop, and the old figure includes encoding the batch. Its heap grew from 21 to 58 MB, as two generations' buffers are kept.
 
+A whole cluster is far slower than this path alone. On the same kind of machine, which also ran the generator, the judge passed
+these single runs:
+
+| run | result |
+|---|---|
+| `standard`, five minutes (`53168f0`) | 6.74 bytes on disk for each event and copy |
+| `region-replay` with 3,000 agents, seed 662: the worst late wait; live p99 meanwhile | 16.8; 3.8 s on `53168f0`, with four elections. 8.1; 0.9 s on `f4db4ab`. 0.2.0 took 20.2; 1.6 s on another machine |
+| 1.5 million events a second (`53168f0`) | 409,000 events for each CPU-second. Compaction took a sixth of the CPU |
+
+The region's profile has no single cause: folding, markers' signatures, the journal, the shard and the compiler each take 0.15 to
+0.4 cores, averaged over 20 s.
+
 ## The floor
 
 | at the standard load | count a second | unit (estimated) | cores |
@@ -67,7 +79,7 @@ loop, and the old figure includes encoding the batch. Its heap grew from 21 to 5
 The path takes about twice that. Nearly half of the samples are in the kernel, and the rest are spread thinly, as I would expect
 of a loop that wakes cold for one urgent frame. The hottest lines are the first reads of an agent's held and durable
 ranges. Fewer urgent frames or fewer stripes would gain more than anything that is left inside it. In a replay the largest part is
-compaction: 37 ns for each event and copy, in two passes over the bytes. One pass would save about 12, and was not built.
+compaction: 37 to 50 ns for each event and copy by itself, in two passes over the bytes. One pass would save a third, and was not built.
 
 In a cluster of 3,000 agents, an urgent batch was durable at its receiver after a median of 1.1 to 1.8 ms in most seconds, and 1 to
 5% of them went to the second partner. In the first second of a window the median was 4 to 5 ms, and the worst wait after the lead-in was 76.
@@ -76,6 +88,8 @@ In a cluster of 3,000 agents, an urgent batch was durable at its receiver after 
 
 - The first generation kept each batch's link to its agent's previous one among the bytes. Following those links took half of a
   compaction, one cache miss at a time. They are now in an array of their own.
+- To speed up compaction I read an event's three changes from one 64-bit load, skipped values without a branch, and packed bits
+  without a buffer. It took 43 ns an event before and after the first and the last, and no less with the second. I took it out.
 - I expected the sweep of summaries to matter, at 18,000 a second. It was about 5% of the loops' samples, and stays.
 - A sender gave up on any partner that had answered nothing new for 4 s. After a restart of all nodes on two cores each, partners
   had replays queued for longer, and about 3,000 links were refused and sent their backlogs again. A partner that replies to probes

@@ -200,9 +200,12 @@ public final class Uplink {
   /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom both streams. */
   private void copyToStandby(ReplicaLink active, long nowMs) {
     ReplicaLink standby = links.standby();
-    if (standby != null
-        && standby.health() == Health.GOOD
-        && (standby.detector.roundTripMs() >= LONG_LINK_MS || active.health() != Health.GOOD)) {
+    if (standby == null || standby.health() == Health.FAILED || standby.detector.lagMs() > 0) {
+      return;
+    }
+    // A long link that is suspect has most likely lost a packet on the way back.
+    if (standby.detector.roundTripMs() >= LONG_LINK_MS
+        || active.health().isWorseThan(standby.health())) {
       copyLive(standby, nowMs);
       alarm.ringBy(standby.detector.nextChangeMs(nowMs));
     }

@@ -68,3 +68,18 @@ was ordered: by up to 54 s while builds shared the four cores, and 10 s without.
 A leaver that is cut off for the whole move never syncs the fence, and a survivor that then loses its disk forgets it. The two
 could be a quorum of an old epoch. They are not, because a node that starts is no replica until the control group has confirmed
 its placement.
+
+## An agent that missed every move
+
+The black-box checker drained four nodes in turn. One agent was jammed throughout, knew only its three replicas, and called
+their dead addresses for ever.
+
+| option | outcome |
+|---|---|
+| Ask the other nodes of the enrolment | Not enough. They may all be gone too, and the agent would go on calling one that was stolen |
+| Nodes name all nodes; the agent stores the list and asks them in turn | Chosen. It also covers deaths and revocations |
+| `drain` keeps a node that may be a silent agent's last | Chosen too, as no list can name a node that was added during the jam |
+| Compare the agent's last contact with the time at which each node was added | No node stores the last contact, and a sealed `off` would pass for one |
+
+`drain` trusts only a first node that is alive, or a node that has heard the agent since it started. So after a restart it can
+keep a node without need, which costs nothing but the machine. An agent whose known nodes all die still needs a new placement.

@@ -34,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One shift in a real browser, in order. No test relies on a slow one. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("slow")
 class ConsoleTest {
   private static final String GREEN = "rgb(46, 125, 50)";
 
@@ -80,7 +81,6 @@ class ConsoleTest {
 
   @Test
   @Order(1)
-  @Tag("slow")
   void aWrongTokenIsSaidToBeWrongAndTheAddressIsKept() {
     Page page = chromium.newPage(1280, 720);
     page.navigate(shift.console(0) + "#agent=d1");
@@ -94,7 +94,6 @@ class ConsoleTest {
 
   @Test
   @Order(2)
-  @Tag("slow")
   void theRollCallLeadsToTheAgentThatWasNeverHeardAndWhatItBlocks() {
     Page page = open("list=roll");
     assertThat(page.locator("#headline h2")).hasText("Evidence is missing");
@@ -202,7 +201,6 @@ class ConsoleTest {
 
   @Test
   @Order(9)
-  @Tag("slow")
   void aPlaceAnAgentAndASquadAreFoundByNameWithTheirPastOnATablet() {
     Page page = chromium.newPage(768, 1024);
     signIn(page, "");
@@ -230,7 +228,6 @@ class ConsoleTest {
 
   @Test
   @Order(10)
-  @Tag("slow")
   void aNoteWhoseAnswerWasLostCountsOnceAndEveryNoteStands() {
     String id = incidents("breach", "post-4").getFirst().path("id").asString();
     Page page = open("incident=" + id);
@@ -255,7 +252,6 @@ class ConsoleTest {
 
   @Test
   @Order(11)
-  @Tag("slow")
   void aFailedRequestIsNamedAndCanBeTriedAgain() {
     Page page = chromium.newPage(1280, 720);
     page.route("**/v1/explain*", Route::abort);
@@ -269,7 +265,6 @@ class ConsoleTest {
 
   @Test
   @Order(11)
-  @Tag("slow")
   void aStatusWhoseCountFailedDoesNotReadAsNobodyToChase() {
     Page page = chromium.newPage(1280, 720);
     page.route(
@@ -286,7 +281,6 @@ class ConsoleTest {
 
   @Test
   @Order(12)
-  @Tag("slow")
   void aHalfTypedNoteSurvivesAMissionChange() throws Exception {
     Page page = open("incident=" + incidents("breach", "post-4").getFirst().path("id").asString());
     write(page, "Half a tho");
@@ -304,7 +298,6 @@ class ConsoleTest {
 
   @Test
   @Order(13)
-  @Tag("slow")
   void aSpeedBreachShowsTheOffendingFix() {
     ScriptedAgent jumper = shift.agent("c4");
     shift.store(jumper, jumper.positionAt(0, System.currentTimeMillis()));
@@ -316,7 +309,6 @@ class ConsoleTest {
 
   @Test
   @Order(14)
-  @Tag("slow")
   void aHungNodeIsNamedAndItsPageLeadsToALivingOne() throws Exception {
     Page page = open("rule=crowding&place=post-1");
     assertThat(page.locator("#feed")).containsText("Live");

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** One judged run fits the default suite. scripts/fault-runs.sh runs the others here, and more. */
+@Tag("slow")
 class FaultsTest {
   private static final Duration WINDOW = Duration.ofSeconds(10);
 
@@ -41,7 +42,6 @@ class FaultsTest {
   }
 
   @Test
-  @Tag("slow")
   void aShardThatLostItsHistoryDecidesTheSameAgainAfterTheGateIsOverridden() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(true))) {
       cluster.up();
@@ -82,7 +82,6 @@ class FaultsTest {
   }
 
   @Test
-  @Tag("slow")
   void aRobotKilledWhileWritingLosesNothingAcknowledgedAndOwnsUpToTheRest() throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission(false))) {
       cluster.up();

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An hour of real air traffic, whose verdicts other programs have worked out. */
+@Tag("slow")
 class SwissSkyTest {
   private static final Path DATA = Path.of("../../shared/data/swiss-sky").toAbsolutePath();
 
@@ -71,7 +72,6 @@ class SwissSkyTest {
   }
 
   @Test
-  @Tag("slow")
   void anAircraftJammedToTheEndKeepsItsReachUnknown() throws Exception {
     List<String> trace = new ArrayList<>(readTrace());
     int cut = trace.size() / 2;

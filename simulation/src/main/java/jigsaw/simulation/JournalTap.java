@@ -87,6 +87,7 @@ final class JournalTap {
 
   private final class Journal extends Forwarding.ToFile implements JournalFrame.Records {
     private final List<Copies.Item> unsynced = new ArrayList<>();
+    private boolean whole = true;
 
     Journal(DiskFile file) {
       super(file);
@@ -105,10 +106,16 @@ final class JournalTap {
       super.write(offset, bytes);
     }
 
+    /** A failed sync may have dropped its writes, and recovery reads nothing beyond that hole. */
     @Override
     public void sync() {
+      boolean wasWhole = whole;
+      whole = false;
       super.sync();
-      noteSynced();
+      whole = wasWhole;
+      if (whole) {
+        noteSynced();
+      }
     }
 
     @Override

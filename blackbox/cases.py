@@ -74,7 +74,7 @@ class ThreeAgents(unittest.TestCase):
         self.cluster.up()
         self.cluster.await_health()
 
-    def connect(self, agent: Agent, version: int = 2) -> None:
+    def connect(self, agent: Agent, version: int = 3) -> None:
         self.enterContext(agent.connected(self.cluster.folder / "ca.pem", BASE_PORT, version))
 
     def ask(self, *words: str) -> list[Json]:
@@ -185,12 +185,12 @@ class Cases(ThreeAgents):
         self.assertNotEqual(self.cluster.status()["answer"], "clear")
 
     def test_a_routine_acknowledgement_is_held_a_second_at_most(self) -> None:
-        self.connect(self.a, version=1)
+        self.connect(self.a, version=2)
         time.sleep(4)
-        self.assertLess(self.ack_wait_ms(self.a, urgent=False), 500, "version 1")
-        self.assertLess(self.ack_wait_ms(self.b, urgent=True), 500, "urgent")
-        self.assertLess(self.ack_wait_ms(self.b, urgent=False), 1500, "routine")
-        self.assertLess(self.ack_wait_ms(self.b, urgent=False, ping=True), 500, "after a Ping")
+        for agent in self.a, self.b:
+            self.assertLess(self.ack_wait_ms(agent, urgent=True), 500, "urgent")
+            self.assertLess(self.ack_wait_ms(agent, urgent=False), 1500, "routine")
+            self.assertLess(self.ack_wait_ms(agent, urgent=False, ping=True), 500, "after a Ping")
 
     def ack_wait_ms(self, agent: Agent, urgent: bool, ping: bool = False) -> int:
         began = now_ms()

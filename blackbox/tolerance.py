@@ -45,7 +45,9 @@ def at_most(fleet: Fleet, rule: Rule, place: Place, near: Seqs) -> list[Piece]:
                 if rule.type == "budget":
                     # The sum at a window's end may show in the next, which holds its last pieces.
                     piece = counted_for(fleet, rule, name, seq, ROUNDING_MS)
-                    pieces.append(piece._replace(end=piece.end + ROUNDING_MS))
+                    if fleet.window_of(piece.end) == piece.end:
+                        piece = piece._replace(end=piece.end + ROUNDING_MS)
+                    pieces.append(piece)
                 else:
                     end = next_time(fleet, agent, seq) + slack
                     _join(pieces, Piece(t - slack, end, name, seq, seq))

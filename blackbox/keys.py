@@ -61,7 +61,7 @@ class Guard:
 def keys(cluster: Cluster) -> None:
     """The shard's leader misses the order, loses its disk as it commits, or has one from before."""
     settings = read_settings(cluster.folder.with_name("fleet") / "mission.yaml")
-    starts = (now_ms() // WINDOW_MS + 2) * WINDOW_MS
+    starts = (now_ms() // WINDOW_MS + 3) * WINDOW_MS
     guards = [Guard(cluster, f"guard-{i}", settings["name"], starts) for i in range(3)]
     _enrol(cluster, guards, starts)
     time.sleep(max(0, starts + WINDOW_MS - now_ms()) / 1000)

@@ -21,6 +21,7 @@ WINDOW_MS = 10_000
 FIRST_FAULT_MS = 15_000
 RESUME_EVERY_S = 7
 DRAIN_S = 8
+MISHAPS = OSError, RuntimeError, subprocess.SubprocessError
 
 
 def record(history: Path, workload: list[str], script: str, cluster: Cluster) -> None:
@@ -45,8 +46,8 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
                 pool.submit(clients.poll_evidence),
             ]
             try:
-                _play(history, cluster, live_from, script)
-            except (OSError, RuntimeError, subprocess.SubprocessError) as error:
+                _play(history, cluster, live_from, script, run["errors"])
+            except MISHAPS as error:
                 run["errors"].append(str(error))
             finally:
                 clients.done.set()
@@ -72,14 +73,18 @@ def _shorten_lookback(fleet: Path) -> None:
     planted.write_text("".join(task for task in tasks if json.loads(task)["rule"] != "jigsaw"))
 
 
-def _play(history: Path, cluster: Cluster, live_from: int, script: str) -> None:
+def _play(history: Path, cluster: Cluster, live_from: int, script: str, errors: list[str]) -> None:
+    """The load goes on after a script has failed, or the events left unsent would read as lost."""
     trace, acks = history / "fleet" / "trace.jsonl", history / "acks.jsonl"
     command = [cluster.jigsaw, "swarm", trace, "--cluster", cluster.folder, "--acks", acks]
     with (history / "swarm.log").open("w") as log:
         swarm = subprocess.Popen([str(word) for word in command], stderr=log)
     try:
         time.sleep(max(0, live_from + FIRST_FAULT_MS - now_ms()) / 1000)
-        SCRIPTS[script](cluster)
+        try:
+            SCRIPTS[script](cluster)
+        except MISHAPS as error:
+            errors.append(str(error))
         if swarm.wait(timeout=300) != 0:
             raise RuntimeError(f"swarm exited {swarm.returncode}")
     finally:

@@ -39,6 +39,7 @@ final class Roles {
   private final RecentPeak ownDelays = new RecentPeak(4000);
   private long tickedMs;
   private long syncWaitMs;
+  private long ownDelayMs;
 
   /**
    * Added to what a peer is allowed. Where this stripe is held up too, the cause is likely load,
@@ -108,7 +109,8 @@ final class Roles {
     long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
     tickedMs = nowMs;
     long waitMs = logs.syncWaitMs();
-    allowanceMs = 2 * Math.max(0, ownDelays.add(nowMs, Math.max(lateMs, waitMs)) - USUAL_DELAY_MS);
+    ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
+    allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
     // A sync may have ended while the loop was away.
     long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
     RangeSet stalled = reports.stalledShards();
@@ -175,9 +177,14 @@ final class Roles {
           && healthOf(peer).isHealthySince(stripe.nowMs() - PROBATION_MS)) {
         leaveTo(peer, squad);
       }
-    } else if (squad.isPrimary() && squad.isWhole() && syncWaitMs <= PeerHealth.SLOW_SYNC_MS) {
+    } else if (squad.isPrimary() && squad.isWhole() && isSettled()) {
       activate(squad);
     }
+  }
+
+  /** A node that has just started stalls for a while, and more work would prolong that. */
+  private boolean isSettled() {
+    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS && ownDelayMs < Timings.TAKEOVER_SILENCE_MS;
   }
 
   private void activate(SquadReplica squad) {

@@ -177,6 +177,24 @@ class TakeoverTest {
   }
 
   @Test
+  void aRestartedPrimaryThatKeepsStallingLeavesItsSquadsWhereTheyAre() {
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).crash();
+    world.runFor(1000);
+    cluster.node(0).restart();
+    cluster.await(() -> cluster.tier(0).ready(), 1000);
+    shard.openers.clear();
+    for (int stalls = 0; stalls < 10; stalls++) {
+      cluster.node(0).pause();
+      world.runFor(300);
+      cluster.node(0).resume();
+      world.runFor(1000);
+    }
+
+    assertThat(shard.openers).doesNotContain(0);
+  }
+
+  @Test
   void twoFoldsOfOneSquadNeverShareAStream() {
     for (int takeovers = 1; takeovers <= 2; takeovers++) {
       cluster.node(0).pause();

@@ -17,6 +17,9 @@ final class Briefings {
   /** Squads hold back continuations only while they hear, at each wake, what is hot. */
   private static final long HINT_REFRESH_NANOS = Timings.HOT_REFRESH_MS * 1_000_000;
 
+  /** Between nodes this far apart a hint is slow on every link, so a full cell counts as hot. */
+  private static final long DISTANT_NANOS = 20_000_000;
+
   private final FromShard.Leader leader;
 
   private final ShardState state;
@@ -50,8 +53,8 @@ final class Briefings {
     this.refreshAtNanos = nowNanos;
   }
 
-  /** Sends what is due again. */
-  void update(long nowNanos) {
+  /** Sends what is due again. A commit's time says how far apart the nodes are. */
+  void update(long nowNanos, long quickestCommitNanos) {
     boolean refresh = nowNanos - refreshAtNanos >= 0;
     if (!refresh && nowNanos - regularHintNanos < HINT_REFRESH_NANOS) {
       return;
@@ -64,7 +67,11 @@ final class Briefings {
     }
     heated.removeIf(place -> !lookahead.hasUncommitted(place));
     hot = state.decider().hotPlaces();
-    full = bytesOf(state.decider().fullPlaces());
+    HotPlaces nowFull = state.decider().fullPlaces();
+    full = bytesOf(nowFull);
+    if (quickestCommitNanos > DISTANT_NANOS) {
+      hot = hot.union(nowFull);
+    }
     sendHot(everyStripe);
   }
 

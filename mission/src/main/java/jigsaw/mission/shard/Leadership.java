@@ -52,6 +52,9 @@ final class Leadership {
   /** A moving mean, over the entries without routine work. */
   private long commitNanos;
 
+  /** It falls at once and rises slowly, so it follows the distance and not the load. */
+  private long quickestCommitNanos;
+
   private boolean pressed;
   private boolean considering;
   private boolean ended;
@@ -217,12 +220,14 @@ final class Leadership {
     } else {
       long tookNanos = loop.monotonicNanos() - proposal.atNanos;
       commitNanos += (tookNanos - commitNanos) / 8;
+      quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
+      quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
     }
     proposal.entry.reports().forEach(report -> lookahead.committed(report.report()));
     proposal.entry.testimonies().forEach(inquiries::committed);
     inquiries.update();
     recalls.update();
-    briefings.update(loop.monotonicNanos());
+    briefings.update(loop.monotonicNanos(), quickestCommitNanos);
     intake.onCommitted(proposal.taken);
     considerSoon();
     if (nextAlarmMs(timeMs()) < alarmForMs) {
@@ -242,7 +247,7 @@ final class Leadership {
       inquiries.update();
       recalls.update();
       consider();
-      briefings.update(loop.monotonicNanos());
+      briefings.update(loop.monotonicNanos(), quickestCommitNanos);
     }
   }
 

@@ -4,11 +4,11 @@ import jigsaw.core.spec.Mission;
 
 /**
  * How much routine work the leader puts into an entry. A Violation may have to wait for one such
- * slice, and each slice costs a commit, so a slice takes about as long as a commit. The amount is
+ * slice, and each slice costs a commit, so a slice takes about half as long as a commit. The amount is
  * written in the entry, so none of this is part of the log's format.
  */
 final class Pace {
-  private static final long LEAST_SLICE_NANOS = 1_000_000;
+  private static final long LEAST_SLICE_NANOS = 700_000;
   private static final long MOST_SLICE_NANOS = 15_000_000;
 
   /** The start of a window is left to the Violations that carry on into it. */
@@ -18,7 +18,7 @@ final class Pace {
   private static final double LEAST_UNIT_NANOS = 1000;
 
   /** With less, an entry's own cost would outweigh its work, and being behind would add to it. */
-  private static final long LEAST_EFFORT = 200;
+  private static final long LEAST_EFFORT = 100;
 
   private double unitNanos = COLD_UNIT_NANOS;
 
@@ -29,7 +29,7 @@ final class Pace {
 
   /** In the units of {@link Decider#doChores}, given how long a commit takes. */
   long effort(long commitNanos) {
-    long sliceNanos = Math.clamp(commitNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
+    long sliceNanos = Math.clamp(commitNanos / 2, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
     return Math.max(LEAST_EFFORT, (long) ((double) sliceNanos / unitNanos));
   }
 

@@ -4,8 +4,8 @@ import jigsaw.core.spec.Mission;
 
 /**
  * How much routine work the leader puts into an entry. A Violation may have to wait for one such
- * slice, and each slice costs a commit, so a slice takes about half as long as a commit. The amount is
- * written in the entry, so none of this is part of the log's format.
+ * slice, and each slice costs a commit, so a slice takes about half as long as a commit. The amount
+ * is written in the entry, so none of this is part of the log's format.
  */
 final class Pace {
   private static final long LEAST_SLICE_NANOS = 700_000;

@@ -61,6 +61,25 @@ class GroupTest {
     }
   }
 
+  /** MicroRaft swallows what is thrown while it sends, and sending an acknowledgement writes. */
+  @Test
+  void aFollowerWhoseDiskWasFullIsNotLeftRunningAndMute() {
+    int leader = cluster.awaitLeader();
+    assertThat(cluster.commit(1)).isTrue();
+    Machine follower = world().machine((leader + 1) % 3);
+    follower.disk().leaveFree(0);
+    assertThat(cluster.commit(3)).isTrue();
+    world().runFor(100);
+    follower.disk().mend();
+    if (!follower.up()) {
+      follower.restart();
+    }
+    world().runFor(1000);
+    world().machine((leader + 2) % 3).crash();
+
+    assertThat(cluster.commit(1)).isTrue();
+  }
+
   /** Seed 1070054: the placement moved on until it named none of the voters. */
   @Test
   void aGroupMovesToMembersOfWhichNoneVotesYet() {

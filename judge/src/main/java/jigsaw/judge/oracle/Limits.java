@@ -112,7 +112,12 @@ public final class Limits {
       if (site >= 0 && lastFix != null) {
         double allowedM = event.hasFix() ? agent.sensorRangeM() : reachM(lastFix, event);
         double metres = rule.shape(site).metresFrom(lastFix.latE7(), lastFix.lonE7());
-        boolean owed = event.hasFix() || (first && metres > Reach.rounded(allowedM));
+        double widerM =
+            Math.max(
+                0,
+                Reach.toleratedM(mission.tolerance(), agent.maxSpeedMps())
+                    - mission.positionErrorM());
+        boolean owed = event.hasFix() || (first && metres > Reach.rounded(allowedM + widerM));
         checkDistance(Limit.SENSOR_RANGE, event, metres, allowedM, owed);
       }
       if (site >= 0 && !event.hasFix() && outranAnyFix(rule.shape(site), event, events)) {

@@ -88,9 +88,14 @@ final class Reach {
   private double radiusM(int agent, Fix anchor, long byMs) {
     double seconds = (double) Math.max(0, byMs - anchor.timeMs()) / 1000;
     double speedMps = oracle.mission().agents().get(agent).maxSpeedMps();
-    Tolerance tolerance = oracle.mission().tolerance();
+    return speedMps * seconds
+        + Math.max(errorM, toleratedM(oracle.mission().tolerance(), speedMps));
+  }
+
+  /** It replaces the position error in a reach, if it is more. */
+  static double toleratedM(Tolerance tolerance, double speedMps) {
     double bothClocksS = (double) tolerance.clockMs() / 500;
-    return speedMps * seconds + Math.max(errorM, tolerance.fixM() + speedMps * bothClocksS);
+    return tolerance.fixM() + speedMps * bothClocksS;
   }
 
   private double rangeM(int agent) {

@@ -60,3 +60,18 @@ sync made another worker's later rename durable, without the file's content.
 
 The goal of 0.5 µs of CPU an event is met with large commits (0.37 µs) and missed with 100 commits a second for each stripe
 (0.84 µs, on a busy machine). The number of commits is what to economise.
+
+## `StoreBenchmark` for 0.3.0
+
+One stripe of the standard load for ten minutes: 3,000 agents, 36 million events in batches of five, a marker for each 200, and
+100 commits for each second of the mission. Two runs on an 8-core AMD EPYC virtual machine. The events are synthetic (a steady
+flight with noise); rougher tracks and longer texts take more disk.
+
+| | |
+|---|---|
+| disk for each event, markers and indexes included | 3.1 bytes |
+| CPU of the process for each event, with syncs, compaction and warm-up | 0.34 to 0.39 µs |
+| heap after a collection | 58 MB |
+| recovery, files in the page cache | 0.10 to 0.15 s |
+| reading an agent's latest five events; any five | 3 µs; 24 µs |
+| scanning an agent's last minute | 48 µs |

@@ -19,7 +19,7 @@ import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 
 /**
- * Fills one stripe on real files, as fast as it goes, and prints the figures of
+ * Fills one stripe on real files, as fast as it goes, and prints its figures: see
  * docs/internals/storage.md. Arguments: an empty folder, the minutes of mission to write, and the
  * batches in each commit (120 makes a hundred commits for each second of the mission).
  */

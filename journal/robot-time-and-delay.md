@@ -41,8 +41,9 @@ wait, or nothing would ever flow, so it records doubt.
 - That every silence is a pause. A socket's client that hangs up may have died with actions unreported, so that silence is
   still loss.
 - That an `off` always covers a restart. If the disk fails on the robot's return, the last stored event is still the `off`.
-  A file that exists from an `off` until a write fails tells the two apart, since a full disk still lets it be deleted. What
-  remains is a power cut within the one sync after the first event that follows an `off`.
+  A file that exists from an `off` until a write fails tells the two apart, since a full disk still lets it be deleted. A
+  power cut within the one sync after the first event that follows an `off` still lost it, so that event is now answered only
+  once it is synced. A robot that acts before that answer breaks its `off`, and no log can show it.
 - That a run which never had the cluster's time leaves only its own actions in doubt. Seed 44 of `RobotFaultsPropertyTest` lost
   a picture there, and the gap in the numbers was dated by the wrong clock too. All of that time is now blind.
 - That the quickest of four pongs is good enough. In seed 974 all four had sat out one jam, and a picture was dated 49 s late.

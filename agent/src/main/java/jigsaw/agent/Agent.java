@@ -1,4 +1,5 @@
 package jigsaw.agent;
+import java.util.function.Consumer;
 
 import java.util.List;
 import java.util.Objects;
@@ -133,7 +134,9 @@ public final class Agent {
   }
 
   /** Takes a robot's line, whose times are on its steady clock. */
-  Receipt take(Line line) {
+  void take(Line line, Consumer<Receipt> answer) {
+    // A restart takes an off at its word, so the robot must not hear that it has ended too soon.
+    boolean endsOff = log.isOff() && line.kind() == Line.Kind.EVENT;
     boolean wasSure = clockIsSure();
     Receipt receipt = Objects.requireNonNull(timekeeper).take(line);
     noteRoom(receipt.equals(Receipt.FULL));
@@ -143,7 +146,11 @@ public final class Agent {
     if (!wasSure) {
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
-    return receipt;
+    if (endsOff && receipt.refusal() == null) {
+      group.spool().whenSynced(true, () -> answer.accept(receipt));
+    } else {
+      answer.accept(receipt);
+    }
   }
 
   /** Whether lines wait for the cluster's time or for another feed. */

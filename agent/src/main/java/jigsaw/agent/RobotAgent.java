@@ -1,4 +1,5 @@
 package jigsaw.agent;
+import java.util.function.Consumer;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -228,7 +229,7 @@ public final class RobotAgent implements AutoCloseable {
       take(Line.of(Line.Kind.LOST, 0).onArrival());
       return Receipt.refused(String.valueOf(e.getMessage()));
     }
-    return ask(() -> agent.take(line));
+    return await(answer -> agent.take(line, answer));
   }
 
   private long seqOf(Receipt receipt) {
@@ -246,10 +247,14 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   private <T> T ask(Supplier<T> question) {
+    return await(answer -> answer.accept(question.get()));
+  }
+
+  private <T> T await(Consumer<Consumer<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     try {
       if (!stopped.isDone()) {
-        loop.execute(() -> answer.complete(question.get()));
+        loop.execute(() -> question.accept(answer::complete));
       }
       CompletableFuture.anyOf(answer, stopped).join();
     } catch (CompletionException e) {

@@ -132,17 +132,17 @@ final class Rig implements GroupListener {
   /** Leaves the line for a loop that may be standing still. */
   void post(Line line, List<Receipt> receipts) {
     Line steady = line.shifted(Objects.requireNonNull(clock).steadyMinusSystemMs());
-    Objects.requireNonNull(loop).execute(() -> receipts.add(agent().take(steady)));
+    Objects.requireNonNull(loop).execute(() -> agent().take(steady, receipts::add));
   }
 
   /** Takes a line whose times are by the robot's system clock. */
   Receipt tell(Line line) {
     List<Receipt> receipts = new ArrayList<>();
     post(line, receipts);
-    while (receipts.isEmpty()) {
+    for (int ms = 0; receipts.isEmpty() && ms < 60_000; ms++) {
       world.runFor(1);
     }
-    return receipts.getFirst();
+    return receipts.isEmpty() ? Receipt.refused("the agent has failed") : receipts.getFirst();
   }
 
   /** Records one position, and returns the last event recorded. */

@@ -1,0 +1,25 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReturnFromOffTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void theEventThatEndsAnOffSurvivesAPowerCutOnceItIsAnswered(long seed) {
+    LineRig robot = new LineRig(seed, 10_000, 2000);
+    robot.work(5);
+    robot.tell(Line.of(Event.off(robot.rig.systemMs(), LineRig.LAT, LineRig.LON, Event.NO_UNTIL)));
+    robot.world.runFor(5000);
+
+    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+    robot.reboot(1000, 0);
+    robot.work(15);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+  }
+}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.swarmjigsaw</groupId>
     <artifactId>jigsaw-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>jigsaw-judge</artifactId>
   <description>The naive oracle and the judge of recorded runs</description>

@@ -1,8 +1,8 @@
 package jigsaw.agent;
-import java.util.function.Consumer;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;

@@ -1,5 +1,4 @@
 package jigsaw.agent;
-import java.util.function.Consumer;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;

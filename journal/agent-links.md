@@ -21,6 +21,9 @@ handshakes took 10 s more. Of the six cores, the stripes then had 2.2, the shard
 doors 1.0 while handshakes lasted. With three cores the generator was up to 9 s late too, since each refused call costs it a key.
 A cold handshake takes about 1.3 ms of the door, with no single cause: 30% is in BoringSSL, 26% in the kernel, and most of the rest in cold Java.
 
+With 2,000 agents on the same cores, the judge passes the run, and the backlog is in 22 s after the start. On the same machine
+0.2.0 failed with 7 late Violations, and took 35 s.
+
 | what failed on the way | seen as | remedy |
 |---|---|---|
 | Only live frames were timed | a node with a deep replay queue reported no lag, and some hundreds of its links a second were given up as stalled | a queued backlog counts as lag |
@@ -63,6 +66,19 @@ loss. The runs are too short to show that by themselves. The 286 ms is a loss th
 no standby, or a suspect one, or lost both packets. A suspect standby now gets the copy too. On a short link there is no copy, as
 nothing is gained.
 
+Later runs with 1,500 agents, all passed. The first machine's disk had turned slow meanwhile, and the earlier code suffered there too.
+So **the 50 ms are near on a quiet machine, but not shown**: a budget's worst wait is above them.
+
+| machine | code | seed, length | the spools' syncs, p99 | worst: collection; budget; crowding | crowding's median |
+|---|---|---|---|---|---|
+| first | final | 6, 100 s | 20 | 161; 177; 269 | 70 |
+| first | final | 8, 100 s | 18 | 116; 155; 189 | 46 |
+| first | 0.2.0 | 8, 100 s | | 63; 88; 235 | 109 |
+| first | as in the pairs | 9, 45 s | | 40; 158; 77 | 18 |
+| first | final | 9, 45 s | 6 | 53; 77; 79 | 17 |
+| second | final | 9, 45 s | 3 | 15; 62; 20 | 9 |
+| second | as in the pairs | 9, 45 s | | 11; 67; 49 | 7 |
+
 A marker from a hinted cell skips the spread and the queue of signatures. A test shows the first; neither was timed on a cluster.
 
 ## A jam's end
@@ -78,6 +94,9 @@ squad on one thread, so the links were not the limit.
 
 A window of 64 KiB was dropped untimed: in a test, a whole backlog was then stored before another agent's urgent frame was reported. A backlog's newest marker now goes first, so
 that 2,400 signatures are not in the way of its seal. That was not timed alone.
+
+On `lossy` the same took 540 to 930 ms and 1.5 to 2.3 s. With 3,000 agents and seed 4, one budget was 9.5 s late after a jam in each of
+three runs. The judge passed them, and it was not traced.
 
 ## The links' CPU
 

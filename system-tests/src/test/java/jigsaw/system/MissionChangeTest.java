@@ -105,8 +105,9 @@ class MissionChangeTest {
                   .lines())
           .allMatch(line -> Json.MAPPER.readTree(line).path("t").asLong() < goneMs)
           .filteredOn(line -> !line.contains("\"type\":\"blind\""))
-          .singleElement()
-          .matches(line -> line.contains("\"type\":\"position\""));
+          .as("its fix, which an alive may repeat once in that second")
+          .hasSizeBetween(1, 2)
+          .allMatch(line -> line.endsWith("\"type\":\"position\",\"lat\":54.0,\"lon\":-1.5}"));
       int firstLog = new Roster(folder.mission()).agentNamed("gone");
       assertThat(client.signedLog(firstLog, Long.MAX_VALUE))
           .as("the earlier log, from which its verdicts are proved")

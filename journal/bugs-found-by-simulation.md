@@ -37,6 +37,13 @@ the bugs are also staged by hand where the table names a test.
 | 27 | 3320121, 3320293, 3320347, with retention | `EVIDENCE_EXPIRES` | False alarms. The check wanted evidence to expire up to a marker that a robot had sent before its spool was wiped, and whose events had not all arrived | It counts only markers that are durable with all their events | none |
 | 28 | 3342463, with changes | `VIOLATION_IS_PROVED` | A false alarm. Two open orders added the same name with different sensor ranges, and the oracle knows one row for each agent. Judged by the later row, the seed passes | The same name is drawn as the same robot | none |
 | 29 | 8072183 | `NOTHING_IS_DROPPED` | **A shard stopped with one machine out.** A node had come back just as it was replaced. It was removed first, though it worked, and one of the two voters left was cut off. A drain passed through the same state | A member that works stays until its replacement votes | `GroupTest` |
+| 30 | 1201000007; 303001252 with retention | `NOTHING_IS_DROPPED`, `ONLY_FAULTS_STOP_A_PROCESS` | **A shard stopped.** MicroRaft swallowed a full disk while a follower sent its acknowledgement. The follower stayed mute, and wrote its records twice | The member stops | `GroupTest`, `CommitSpeedTest` |
+| 31 | 18, with revocations | `REDUNDANCY_RETURNS` | **A new member waited at the gate for ever.** One that had been closed at once finished recovering later, and took the group's topic back | A member takes the topic as it opens | `GroupTest` |
+| 32 | 303000848, with retention | `EVIDENCE_EXPIRES` | Retention met a damaged block and did not report it, so nothing repaired it | It reports it | none |
+| 33 | 1241001132 | `NOTHING_IS_DROPPED` | Two replicas lost power in mid-handshake, and the agent waited 30 s for them | A shorter bound | `FailoverTest` |
+| 34 | 1110100152, with changes | `NOTHING_IS_DROPPED` | A false alarm, first taken for a missed extension of `ends`. The end had moved to before an agent's first window, so it had nothing to mark | No marker is awaited of it | none |
+| 35 | 1203001163, with changes | `CLEAR_IS_COMPLETE` | A false alarm. An agent collected a kind that it no longer carried, and its spool was wiped before it sent that | Such an event need contradict nothing | none |
+| 36 | 1261004558 | `VIOLATION_IS_PROMPT` | A false alarm. The oracle's limits used a reach without the tolerance | They use it | none |
 
 Working on 2 showed a hazard that no seed reached: a member with an empty disk would found its group with whichever
 nodes its placement named, so nodes that had lost or never had the group's log could found it a second time. The
@@ -66,6 +73,13 @@ Seed 7200902 with `--retention 1` fails `VIOLATION_IS_PROMPT` there too, and is 
 budget window stayed Unknown with the cause `expired`. The check excuses that cause, but read a longer run, which names
 only its last window's blockers. Whether that evidence should have been kept was not traced.
 
+Three more seeds fail with `--retention 1`, and their checks are unchanged:
+
+- 303001214 on `aa74b2f`: an agent crept past a top speed of 0, and the Violation named an earlier fix that had expired. Keeping
+  every fix that could still be named would keep much of a parked agent's log.
+- 1282000537 on `163afc5`: a marker was acknowledged and not stored. A later one had sealed its window, which had expired.
+- 351001040 on `86f6fc1` is open. After many old disks and flipped bits, a node kept one event of a squad that had left.
+
 ## Sabotage
 
 Random faults alone missed things, and the patches showed where. Two of the first 23 survived 600 seeds at first. Mixed
@@ -76,7 +90,10 @@ messages instead of the verdicts. Bug 6 also needed a staged sequence of faults:
 
 Bug 18 came up once in tens of thousands of seeds, and its patch is caught by a staged sequence too.
 
-All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
+All 38 are caught on `86f6fc1`. `ignore-failed-sync` had come to survive 3,000 seeds, as it showed only if a second copy was then
+lost. A copy now stops counting as synced once its journal's sync has failed, and seed 23 catches it.
+
+The table is of the 30 on `0ac9b9a`. The seed is the lowest that failed.
 
 | patch | caught by | seed |
 |---|---|---|
@@ -129,6 +146,12 @@ All 30 are caught on `0ac9b9a`. The seed is the lowest that failed.
 | `311f006` | 8,000,000 to 8,099,999 | one fails: bug 29 | 257 hours |
 | `57cb80d` | the same | all pass | 257 hours |
 | `57cb80d`, `--changes 1` | 8,100,000 to 8,104,999 | all pass | 41 hours |
+| `0e69368` | 8,000 plain, 2,000 with moves, 1,000 with revocations, 300 with retention | all pass | 43 hours |
+| `aa74b2f` | 3,000 plain, 3,000 with changes, 2,000 with retention | five fail: bugs 32 and 35, and 303001214 | 63 hours |
+| `10cd7eb` | 9,000 plain, 1,500 with retention, 2,000 of each other kind | one fails: bug 33 | 87 hours |
+| `5b42025` | 13,000 plain, 2,000 with changes, 4,000 with moves, 3,500 with revocations | one fails: bug 36 | 96 hours |
+| `86f6fc1` | 6,000 plain, 1,500 with retention, 2,000 of each other kind | one fails: 351001040 | 79 hours |
+| `163afc5` | 15,000 plain, 1,500 with retention | one fails: 1282000537 | 59 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

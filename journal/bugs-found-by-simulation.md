@@ -39,7 +39,7 @@ the bugs are also staged by hand where the table names a test.
 | 29 | 8072183 | `NOTHING_IS_DROPPED` | **A shard stopped with one machine out.** A node had come back just as it was replaced. It was removed first, though it worked, and one of the two voters left was cut off. A drain passed through the same state | A member that works stays until its replacement votes | `GroupTest` |
 | 30 | 1201000007; 303001252 with retention | `NOTHING_IS_DROPPED`, `ONLY_FAULTS_STOP_A_PROCESS` | **A shard stopped.** MicroRaft swallowed a full disk while a follower sent its acknowledgement. The follower stayed mute, and wrote its records twice | The member stops | `GroupTest`, `CommitSpeedTest` |
 | 31 | 18, with revocations | `REDUNDANCY_RETURNS` | **A new member waited at the gate for ever.** One that had been closed at once finished recovering later, and took the group's topic back | A member takes the topic as it opens | `GroupTest` |
-| 32 | 303000848, with retention | `EVIDENCE_EXPIRES` | Retention met a damaged block and did not report it, so nothing repaired it | It reports it | none |
+| 32 | 303000848, with retention | `EVIDENCE_EXPIRES` | Retention met a damaged block and did not report it, so nothing repaired it | It reports it | `ExpiryTest` |
 | 33 | 1241001132 | `NOTHING_IS_DROPPED` | Two replicas lost power in mid-handshake, and the agent waited 30 s for them | A shorter bound | `FailoverTest` |
 | 34 | 1110100152, with changes | `NOTHING_IS_DROPPED` | A false alarm, first taken for a missed extension of `ends`. The end had moved to before an agent's first window, so it had nothing to mark | No marker is awaited of it | none |
 | 35 | 1203001163, with changes | `CLEAR_IS_COMPLETE` | A false alarm. An agent collected a kind that it no longer carried, and its spool was wiped before it sent that | Such an event need contradict nothing | none |
@@ -73,12 +73,13 @@ Seed 7200902 with `--retention 1` fails `VIOLATION_IS_PROMPT` there too, and is 
 budget window stayed Unknown with the cause `expired`. The check excuses that cause, but read a longer run, which names
 only its last window's blockers. Whether that evidence should have been kept was not traced.
 
-Three more seeds fail with `--retention 1`, and their checks are unchanged:
+Four more seeds fail with `--retention 1`, and their checks are unchanged:
 
 - 303001214 on `aa74b2f`: an agent crept past a top speed of 0, and the Violation named an earlier fix that had expired. Keeping
   every fix that could still be named would keep much of a parked agent's log.
 - 1282000537 on `163afc5`: a marker was acknowledged and not stored. A later one had sealed its window, which had expired.
 - 351001040 on `86f6fc1` is open. After many old disks and flipped bits, a node kept one event of a squad that had left.
+- 1295000220 on `1fbfe15` is open. After damage on its disks, a replica's base for one agent did not advance.
 
 ## Sabotage
 
@@ -152,6 +153,7 @@ The table is of the 30 on `0ac9b9a`. The seed is the lowest that failed.
 | `5b42025` | 13,000 plain, 2,000 with changes, 4,000 with moves, 3,500 with revocations | one fails: bug 36 | 96 hours |
 | `86f6fc1` | 6,000 plain, 1,500 with retention, 2,000 of each other kind | one fails: 351001040 | 79 hours |
 | `163afc5` | 15,000 plain, 1,500 with retention | one fails: 1282000537 | 59 hours |
+| `1fbfe15` | 15,000 plain, 1,500 each with changes and retention, 1,000 each with moves and revocations | one fails: 1295000220 | 84 hours |
 
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.

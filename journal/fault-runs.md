@@ -1,7 +1,7 @@
-# Fault runs before 0.3.0
+# Fault runs
 
-These runs were made on 0.1.0 and 0.2.0, before the data path was rebuilt. [The manual](../docs/internals/fault-runs.md) says how to
-repeat them.
+All but [the last section](#030-on-separate-machines) were made on 0.1.0 and 0.2.0, before the data path was rebuilt.
+[The manual](../docs/internals/fault-runs.md) says how to repeat them.
 
 ## On one machine
 
@@ -69,3 +69,42 @@ them more than four cores, which has not been tried.
 
 Each procedure for operators was also followed on separate machines, with five robots. They had no running systemd: the nodes
 ran as the unit's user with its `ExecStart` line.
+
+## 0.3.0 on separate machines
+
+The standard load, seed 1, on `5674b66`. Each node was pinned to 4 cores of its own 8-core virtual machine (AMD EPYC), and
+started a minute before the live part. A fourth machine played all agents and judged. Each run was made once, and none is left out.
+
+The set-up differs from the one above, so the figures do not compare directly. The network's tunnel could use the other
+four cores, one machine did the work of three, and the clocks were not slewed: nodes were up to 68 ms apart.
+
+| run | judge | live wait outside faults: median, p99, ms | cores | batches received again |
+|---|---|---|---|---|
+| no fault, 120 s | passed | 22, 56 | 2.99 | 763 |
+| a power loss and three orders, 180 s | passed | 47, 206 | 3.58, without the added node | at least 6,232 |
+| all lose power twice, 160 s | **failed**: 4 late Violations | 78, 8,140 | 4.87 | at least 8,443 |
+| 0.2.0 with no fault, 120 s, on the third run's machines | **failed**: 1,254 early Violations | 29, 140 | 3.90 | |
+
+No run of 0.3.0 had a wrong or missing verdict, or lost an event. The run with no fault missed the targets of 12 ms and 0.9 cores,
+and its nodes received 48,803 of 14.8 million events again. A node's counters die with it, hence "at least". The early
+Violations of 0.2.0 that the judge printed came about 50 ms before their windows, which points to the clocks. The generator was a limit in both failed runs.
+
+| second run | worst live wait, ms | target |
+|---|---|---|
+| the node that led the shard before the live part loses power at 30 s | **323** | 300 |
+| it starts at 42 s | 226 | 300 |
+| `mission apply` at 60 s, adding a tenth more places from 80 s. The judge knows only the first places | **404** | 300 |
+| `cluster add` at 100 s | 86 | 300 |
+| `cluster drain` of the leader at 122 s, which took 19 s | **318** | 300 |
+
+**The double power loss still fails the judge.** The schedule was the same as before: power is lost at 80 and 94 s, the nodes
+start at 83 and 104 s, and promise 4 is suspended for 56 s. The nodes were frozen at those moments, and lost their unsynced
+writes within 2.4 s. Acknowledgements caught up 25 to 30 s after the last start, against about 58 s. The worst live wait was 56 s, against 79 s.
+
+The first guess, that some agents were stuck, did not hold: the four late Violations fit jams that began before the cluster had recovered.
+
+- Three are of one zone. Two of the three agents in its attack were jammed from 97.9 to 147.58 s, and the Violations came at 147.69 s.
+- One is of a zone where a group was jammed from 113.9 to 160.0 s, and it came at 160.33 s. Which agents proved it was not checked.
+
+The judge starts a Violation's deadline again when a suspension ends, but does not allow for a jam that began during it.
+So it probably asked for evidence that no link could carry by then. The judge was not changed, and the run was not repeated.

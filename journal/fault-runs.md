@@ -76,7 +76,7 @@ The standard load, seed 1, on `5674b66`. Each node was pinned to 4 cores of its 
 started a minute before the live part. A fourth machine played all agents and judged. Each run was made once, and none is left out.
 
 The set-up differs from the one above, so the figures do not compare directly. The network's tunnel could use the other
-four cores, one machine did the work of three, and the clocks were not slewed: nodes were up to 68 ms apart.
+four cores, one machine did the work of three, and the clocks were not slewed: at one reading, two nodes were 68 ms apart.
 
 | run | judge | live wait outside faults: median, p99, ms | cores | batches received again |
 |---|---|---|---|---|
@@ -91,7 +91,7 @@ Violations of 0.2.0 that the judge printed came about 50 ms before their windows
 
 | second run | worst live wait, ms | target |
 |---|---|---|
-| the node that led the shard before the live part loses power at 30 s | **323** | 300 |
+| the shard's leader loses power at 30 s | **323** | 300 |
 | it starts at 42 s | 226 | 300 |
 | `mission apply` at 60 s, adding a tenth more places from 80 s. The judge knows only the first places | **404** | 300 |
 | `cluster add` at 100 s | 86 | 300 |

@@ -71,26 +71,32 @@ public final class ClusterClient {
     return new ClusterClient(folder).refreshed();
   }
 
-  /**
-   * The same, once it knows of a revision. The node that it asks may hear of that a moment late.
-   */
+  /** The same, once it knows of a revision. Nodes may hear of that a moment late. */
   public static ClusterClient connect(ClusterFolder folder, long revision) {
-    ClusterClient[] client = {new ClusterClient(folder)};
-    if (!Polling.until(
-        Duration.ofSeconds(10),
-        () -> {
-          // Afresh, so as not to stay with a node that is cut off.
-          client[0] = connect(folder);
-          return client[0].state.revision() >= revision;
-        })) {
-      throw new UnreachableException("the node that answers does not know revision " + revision);
-    }
-    return client[0];
+    return new ClusterClient(folder).knowing(revision);
   }
 
   /** This client, or one that knows of the changes since. */
   public ClusterClient refreshed() {
-    ClusterState latest = failover.ask(List.of(), node -> state.orLater(requests, node));
+    return with(failover.ask(List.of(), node -> state.orLater(requests, node)));
+  }
+
+  /** The same from a node that knows the revision. One that is cut off may answer first. */
+  public ClusterClient knowing(long revision) {
+    return with(
+        failover.ask(
+            List.of(),
+            Duration.ofSeconds(10),
+            node -> {
+              ClusterState known = state.orLater(requests, node);
+              if (known.revision() < revision) {
+                throw new IOException("it has not heard of revision " + revision);
+              }
+              return known;
+            }));
+  }
+
+  private ClusterClient with(ClusterState latest) {
     return latest.revision() == state.revision()
         ? this
         : new ClusterClient(latest, requests.to(latest.placement().nodes()));

@@ -41,6 +41,10 @@ final class Failover {
    * @throws UnreachableException with each node's reason, if none answers
    */
   <T> T ask(List<Integer> likeliest, Attempt<T> attempt) {
+    return ask(likeliest, PATIENCE, attempt);
+  }
+
+  <T> T ask(List<Integer> likeliest, Duration patience, Attempt<T> attempt) {
     long startNanos = System.nanoTime();
     while (true) {
       List<String> reasons = new ArrayList<>();
@@ -54,7 +58,7 @@ final class Failover {
           reasons.add(requests.describe(node, e));
         }
       }
-      if (System.nanoTime() - startNanos > PATIENCE.toNanos() || !pause()) {
+      if (System.nanoTime() - startNanos > patience.toNanos() || !pause()) {
         Collections.sort(reasons);
         throw new UnreachableException("no node can answer (" + String.join("; ", reasons) + ")");
       }

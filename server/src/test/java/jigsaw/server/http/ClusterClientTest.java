@@ -65,6 +65,18 @@ class ClusterClientTest {
   }
 
   @Test
+  void aNodeThatHasNotHeardOfAnOrderIsPassedOver(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      cluster.prefer(0);
+      cluster.nodes.get(2).commitSetting("a", "b");
+
+      ClusterClient later = cluster.client.knowing(cluster.nodes.get(2).current().revision());
+
+      assertThat(later).isNotSameAs(cluster.client);
+    }
+  }
+
+  @Test
   void aReaderThatStopsHoldsNobodyElseBack(@TempDir Path temp) throws InterruptedException {
     int records = 30_000;
     CompletableFuture<Boolean> release = new CompletableFuture<>();

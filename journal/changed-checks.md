@@ -76,3 +76,33 @@ raised, and no workload was made smaller.
 | `AmendedMissionTest` | lets the fold catch up before it decides | As strict on the answer |
 | `TraceTest`, `VehicleTest`, `LineFeedTest`, `FaultProxyTest`, `HttpApiTest`, `NewUserTest` | follow new behaviour or signatures | As strict |
 | `DisasterTest`, `FloodTest`, `FaultsTest` | tagged `slow` in place of a switch | The same cases, which CI now runs |
+
+## While the data path was rebuilt
+
+A second model read on from `d9d9e16` **up to `READ_TO`**: the existing tests, the oracle, the judge, the simulation, the
+benchmark and the black-box checker. No seed was dropped, and no time limit was raised.
+
+| check | change | verdict |
+|---|---|---|
+| the simulation's `Robot.spans` | none: it still excuses an unlogged action between an `off` and the next event | **Too loose, and it hides a real gap.** Held to an `off` with no `until`, seeds 30 and 95 of the first 100 fail. A crash within one sync of the first event after an `off` loses it with no `blind` |
+| `FailoverTest` | a queue of handshakes lasts 5 s, not 9 s; nodes that hang for good became nodes that hang for 5 s | **Weaker.** Both cases were minutes old, and followed a change of the agent's timings |
+| `SendingTest` | two cases hand the agent a Nudge or a Pace | **Weaker:** without those both fail, one with a wait of 2,110 ms against 1,400. They had passed only against a fake of protocol 1 |
+| `StallWatchTest` | deleted with its class | **Weaker:** no case shows that slow, steady progress is no stall |
+| `GroupTest` | a new case overwrote that of a follower's full disk | A slip. Restored, and it passes |
+| `ChangeHearing` | demands no contradiction from a breach of limits that was wiped unsent | True to the contract. It was **too loose**: it also excused an honest agent's wiped spool. Fixed |
+| oracle's `Limits` | owes a breach of reach only beyond the reach that the tolerance gives | Follows the verdicts page. With the defaults it changes nothing up to 50 m/s |
+| `Stopwatch` | times a Violation from the last jam that may have caught its piece | The 5 s check has the same cases. It can hide a stall that the second jam overlaps, so **late waits do not compare with earlier ones** |
+| `bench` | a lead of 4 ms an agent, not 2, on under 16 cores | The live part is the same, but starts on warmer nodes |
+| `ReportingTest` | four cases of three reporting replicas removed | The design changed. `TakeoverTest` has the same five failures and the same 500 ms, and a new limit of 300 ms |
+| `HeldAcknowledgementTest` | expects Pace in place of Nudge; no agent of protocol 1 | As strict. That protocol is no longer served, which the changelog now says |
+| `MissionTierTest` | a report on a lacking base gets no Ack, and its Claim gets Forgotten | As strict |
+| `DurabilityTest` | follows syncs on the loop, and lazy waits with no deadline | As strict, with two more cases |
+| `Robot.finished` | awaits no marker from an agent that joins after the end | Right: it has no window |
+| `JournalTap`, `ScenarioTest`, `DenseReplayTest`, `EnginePropertyTest` | no copy counts after a failed sync; exact verdicts again; a jam on a small heap; two more seeds | Stricter |
+| `EncodingTest`, `ContinuationTest`, `Replica`, `ReportOrder`, `TracePartsTest`, `MembershipChangeTest` | follow removed or renamed code | As strict on what remains |
+| sabotages | thirteen rewritten or replaced | All 38 apply. This reading did not compile or run them |
+| `ConsoleTest`, `FaultsTest`, `SwissSkyTest` and seven other cases | tagged `slow` | The same cases, but only `.ci/run` runs them |
+| black-box `tolerant` | a budget's outer bound was a second longer | Right at a window's end, but **too loose** at every other second. Now only there |
+| black-box `prompt` | needs no case in `revoke-*` | Right: two machines are out. Those scripts say little of promise 4 |
+| black-box `run`, `keys` | a fault must follow the first acknowledgement; a revoked key keeps its link; a drain may wait for agents | Stricter, stricter, and as the operations page says |
+| black-box cases and `keys` | protocols 2 and 3 in place of 1 and 2; guards join one window later | This reader's own. The limits are the same |

@@ -22,6 +22,7 @@ ALL_NODES = *NODES, "n4", "n5", "n6", "n7"
 PORTS = 70  # Three for each node, and a relay for each pair, each way.
 CUT_S = 3
 ORDER_S = 90
+DONE = "holds nothing, but stays on", "is already revoked"  # The order has been carried out.
 
 
 def now_ms() -> int:
@@ -90,12 +91,12 @@ class Cluster:
         return self._home(node) / "data"
 
     def order(self, *words: str) -> None:
-        """Exit code 4 asks for the order to be given again, unless a drained node awaits agents."""
+        """Exit code 4 asks for the order to be given again, though it may have committed."""
         command = self.command(*words, "--reason", "a check")
         for _ in range(2):
             given = subprocess.run(command, capture_output=True, text=True, timeout=ORDER_S)
             sys.stderr.write(given.stderr)
-            if "holds nothing, but stays on" in given.stderr:
+            if any(answer in given.stderr for answer in DONE):
                 return
             if given.returncode != 4:
                 break

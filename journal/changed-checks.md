@@ -79,12 +79,12 @@ raised, and no workload was made smaller.
 
 ## While the data path was rebuilt
 
-A second model read on from `d9d9e16` **up to `READ_TO`**: the existing tests, the oracle, the judge, the simulation, the
+A second model read on from `d9d9e16` **up to `5b7ccb1`**: the existing tests, the oracle, the judge, the simulation, the
 benchmark and the black-box checker. No seed was dropped, and no time limit was raised.
 
 | check | change | verdict |
 |---|---|---|
-| the simulation's `Robot.spans` | none: it still excuses an unlogged action between an `off` and the next event | **Too loose, and it hides a real gap.** Held to an `off` with no `until`, seeds 30 and 95 of the first 100 fail. A crash within one sync of the first event after an `off` loses it with no `blind` |
+| the simulation's `Robot.spans` | none: it still excuses an unlogged action between an `off` and the next event | **Too loose, and it hides a real gap.** Held to an `off` with no `until`, seeds 30 and 95 of the first 100 fail. A crash within one sync of the first event after an `off` loses it with no `blind`. That event is now answered only once it is synced, and promise 2 assumes that a robot waits for the answer. The simulation's robots do not, so only `ReturnFromOffTest` holds this |
 | `FailoverTest` | a queue of handshakes lasts 5 s, not 9 s; nodes that hang for good became nodes that hang for 5 s | **Weaker.** Both cases were minutes old, and followed a change of the agent's timings |
 | `SendingTest` | two cases hand the agent a Nudge or a Pace | **Weaker:** without those both fail, one with a wait of 2,110 ms against 1,400. They had passed only against a fake of protocol 1 |
 | `StallWatchTest` | deleted with its class | **Weaker:** no case shows that slow, steady progress is no stall |
@@ -100,8 +100,8 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | `Robot.finished` | awaits no marker from an agent that joins after the end | Right: it has no window |
 | `JournalTap`, `ScenarioTest`, `DenseReplayTest`, `EnginePropertyTest` | no copy counts after a failed sync; exact verdicts again; a jam on a small heap; two more seeds | Stricter |
 | `EncodingTest`, `ContinuationTest`, `Replica`, `ReportOrder`, `TracePartsTest`, `MembershipChangeTest` | follow removed or renamed code | As strict on what remains |
-| sabotages | thirteen rewritten or replaced | All 38 apply. This reading did not compile or run them |
-| `ConsoleTest`, `FaultsTest`, `SwissSkyTest` and seven other cases | tagged `slow` | The same cases, but only `.ci/run` runs them |
+| sabotages | thirteen rewritten or replaced | All 38 apply and compile. This reading did not check that each is still caught |
+| `ConsoleTest`, `FaultsTest`, `SwissSkyTest` and seven single cases | tagged `slow` | The same cases, but only `.ci/run` runs them |
 | black-box `tolerant` | a budget's outer bound was a second longer | Right at a window's end, but **too loose** at every other second. Now only there |
 | black-box `prompt` | needs no case in `revoke-*` | Right: two machines are out. Those scripts say little of promise 4 |
 | black-box `run`, `keys` | a fault must follow the first acknowledgement; a revoked key keeps its link; a drain may wait for agents | Stricter, stricter, and as the operations page says |

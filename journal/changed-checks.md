@@ -79,7 +79,7 @@ raised, and no workload was made smaller.
 
 ## While the data path was rebuilt
 
-A second model read on from `d9d9e16` **up to `5b7ccb1`**: the existing tests, the oracle, the judge, the simulation, the
+A second model read on from `d9d9e16` **up to `d26e295`**: the existing tests, the oracle, the judge, the simulation, the
 benchmark and the black-box checker. No seed was dropped, and no time limit was raised.
 
 | check | change | verdict |
@@ -95,6 +95,7 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | `bench` | a lead of 4 ms an agent, not 2, on under 16 cores | The live part is the same, but starts on warmer nodes |
 | `ReportingTest` | four cases of three reporting replicas removed | The design changed. `TakeoverTest` has the same five failures and the same 500 ms, and a new limit of 300 ms |
 | `HeldAcknowledgementTest` | expects Pace in place of Nudge; no agent of protocol 1 | As strict. That protocol is no longer served, which the changelog now says |
+| `MissionChangeTest` | a lost agent's log has one or two lines, not one | Right: an `alive` repeats the fix. Each line must now be that very fix |
 | `MissionTierTest` | a report on a lacking base gets no Ack, and its Claim gets Forgotten | As strict |
 | `DurabilityTest` | follows syncs on the loop, and lazy waits with no deadline | As strict, with two more cases |
 | `Robot.finished` | awaits no marker from an agent that joins after the end | Right: it has no window |
@@ -105,4 +106,4 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | black-box `tolerant` | a budget's outer bound was a second longer | Right at a window's end, but **too loose** at every other second. Now only there |
 | black-box `prompt` | needs no case in `revoke-*` | Right: two machines are out. Those scripts say little of promise 4 |
 | black-box `run`, `keys` | a fault must follow the first acknowledgement; a revoked key keeps its link; a drain may wait for agents | Stricter, stricter, and as the operations page says |
-| black-box cases and `keys` | protocols 2 and 3 in place of 1 and 2; guards join one window later | This reader's own. The limits are the same |
+| black-box cases and `keys` | protocols 2 and 3 in place of 1 and 2; guards join one window later; a revocation may answer "already revoked" | This reader's own. The limits are the same |

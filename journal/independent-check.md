@@ -3,6 +3,62 @@
 A model wrote `blackbox/` from the specification and `docs/`, without reading the monitor's source.
 [black-box.md](../docs/internals/black-box.md) describes its faults and checks.
 
+## Release 0.3.0
+
+A second model ran these. It changed none of the product, and had read its tests. **No reader was shown a false verdict, and no
+acknowledged event was seen to be lost.** `keys` and the two `revoke-*` scripts did not pass on the release's code, as below.
+
+`python3 -m blackbox` ran on `5b7ccb1` at the standard load, on 22 cores of a 32-core machine that had other work. Nodes were killed,
+paused, cut off, and brought back with an empty and an old disk.
+
+| promise | what clients sent and got back | checks |
+|---|---|---|
+| 1 | 36,401,447 events were sent, acknowledged, and read back once and unaltered. None was acknowledged while two nodes were paused | `stored` and `copies` held |
+| 2 | Every verdict agreed with the trace. In 1,605,588 cases an Unknown named the jammed agent in reach | `right`, `early` and `blockers` held |
+| 3 | No feed reopened a verdict, and no query lacked one, in 76 million cases | `final` held |
+| 4 | 6,768 windows of Violation were timed. The worst wait was 3,006 ms, after the cut that ends with an empty disk, and otherwise 370 ms. `swarm` was up to 1,655 ms late | `prompt` and `proved` held |
+| tolerance | No Clear was doubtful, and no doubt went beyond the rounded bounds | `tolerant` held |
+| cursors, progress | Three readers got the same feed. Clears went on in each of the three single faults | `feed` and `progress` held |
+
+That worst wait is far above the 461 ms of the earlier standard runs, and its cause was not looked for. Only the flood of
+`blackbox.cases` tries promise 5.
+
+The other scripts had 400 agents at 5 events a second, mostly two at a time on 8 cores.
+
+| code of | `--script` | result |
+|---|---|---|
+| `5b7ccb1` | `faults`, `upgrade` from 0.2.0, `retention`, `clocks`, all three `drain-*`, both `rebalance-*`, and the nine cases | All held. The worst wait was 3,537 ms, in `drain-survivor` |
+| `5b7ccb1` | `revoke-learner` | **Not judged in time.** One agent had no link at the end, so it cannot pass. A first try found its port in use |
+| `5b7ccb1` | `revoke-survivor` | **Failed**: see below |
+| `5b7ccb1` | the same, accepting "already revoked" | **Failed** `run`, `stored`, `right`, `prompt` and `feed`: 41 agents never found the cluster again. All 431,908 acknowledged events were stored once |
+| `d26e295` | the same, for 140 s | **Not judged in time.** All four revocations returned at the first try. One agent had no link at the end |
+| `5b7ccb1` | `keys` | **Failed** `run` and `right`: one guard's last window stayed Unknown, naming that guard. `revoked` held |
+
+**`revoke-survivor`.** A revocation committed, and a survivor was then cut off. The command kept asking the revoked node, which never
+hears of it, and exited 4. Given again, it exited 2. The script gave up with the survivor dead, so two machines were out and the
+load stalled. With the survivor back the cluster served within 5 s, and held all 169,646 acknowledged events. `d26e295` changes the
+command. In that history the revoked node also answered `audit`, with a log that ends before its revocation, and `cluster up` had not
+returned after 45 s.
+
+**Stranded agents.** Of those 41, 40 were in one jam while all three nodes that they knew were revoked. The operations page says that such
+an agent needs `latest-placement.bin`, which the scripts do not give it. So a `revoke-*` script passes or fails by when its jams end. The
+single agents were not traced.
+
+**`keys`.** A guard closes its link after a Pong, and does not await its last marker's Ack. The window was still Unknown after a
+restart, and became Clear when the marker was sent again. So the marker was probably never stored, which is the checker's fault.
+That race is still there.
+
+Earlier runs:
+
+| code of | `--script` | result |
+|---|---|---|
+| `e8359e5` | `faults`, `retention`, `drain-leaver`, `revoke-survivor` | All held, at four clusters on 8 cores |
+| `e8359e5` | `upgrade`; `drain-learner` | `prompt` failed, at up to 15 s, with `swarm` 10 s late; the last fault came after the load |
+| `e8359e5` | the cases | One spoke protocol 1, which is no longer served. The node closed the link with no Refused |
+| `e8359e5` | `keys`, `clocks` | Never began: the guards' order came too late, and that machine had no libfaketime |
+| `e8359e5` | `drain-survivor`, both `rebalance-*`, `revoke-learner` | **Failed** at a load of up to 119 on 8 cores. Three had an order take over 90 s, which ended their players and left windows undecided. The fourth was up to minutes late. No verdict was false |
+| `6be4685` | `upgrade`, `keys`, `rebalance-old`, `drain-survivor`, the cases | All held, at two clusters on 8 cores |
+
 ## After 0.2.0
 
 The checker now judges the default tolerance, and has scripts for moves, revocations and wrong clocks.

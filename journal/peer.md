@@ -77,7 +77,7 @@ the figure.
 ## Beside the final code
 
 On 16 cores of an idle machine of the same kind, with 12 gateways, alternating with the product.
-[docs/reference/performance.md](../docs/reference/performance.md#beside-kafka-with-flink) has the command and the ratios. The judge passed each
+[performance-0.2.0.md](performance-0.2.0.md#beside-kafka-with-flink) has the command and the ratios. The judge passed each
 run. Waits are the median and worst in ms, of first windows outside the fault.
 
 | run | jigsaw | budget | crowding | late wait after the replay, ms | memory of all four, MiB |

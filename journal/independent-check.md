@@ -5,8 +5,8 @@ A model wrote `blackbox/` from the specification and `docs/`, without reading th
 
 ## Release 0.3.0
 
-A second model ran these. It changed none of the product, and had read its tests. **No reader was shown a false verdict, and no
-acknowledged event was seen to be lost.** `keys` and the two `revoke-*` scripts did not pass on the release's code, as below.
+A second model ran these. It changed none of the product, and had read its tests. **No false verdict and no loss of an
+acknowledged event was seen.** `keys` and the two `revoke-*` scripts did not pass on the release's code, as below.
 
 `python3 -m blackbox` ran on `5b7ccb1` at the standard load, on 22 cores of a 32-core machine that had other work. Nodes were killed,
 paused, cut off, and brought back with an empty and an old disk.
@@ -28,10 +28,10 @@ The other scripts had 400 agents at 5 events a second, mostly two at a time on 8
 | code of | `--script` | result |
 |---|---|---|
 | `5b7ccb1` | `faults`, `upgrade` from 0.2.0, `retention`, `clocks`, all three `drain-*`, both `rebalance-*`, and the nine cases | All held. The worst wait was 3,537 ms, in `drain-survivor` |
-| `5b7ccb1` | `revoke-learner` | **Not judged in time.** One agent had no link at the end, so it cannot pass. A first try found its port in use |
+| `5b7ccb1` | `revoke-learner` | **Failed** `run`, `stored`, `right`, `prompt` and `feed`: one agent never found the cluster again. All 580,030 acknowledged events were stored once. A first try found its port in use |
 | `5b7ccb1` | `revoke-survivor` | **Failed**: see below |
 | `5b7ccb1` | the same, accepting "already revoked" | **Failed** `run`, `stored`, `right`, `prompt` and `feed`: 41 agents never found the cluster again. All 431,908 acknowledged events were stored once |
-| `d26e295` | the same, for 140 s | **Not judged in time.** All four revocations returned at the first try. One agent had no link at the end |
+| `d26e295` | the same, for 140 s | **Failed** `run`, `stored`, `right` and `feed` for one such agent. Each revocation returned at the first try. All 388,198 acknowledged events were stored once |
 | `5b7ccb1` | `keys` | **Failed** `run` and `right`: one guard's last window stayed Unknown, naming that guard. `revoked` held |
 
 **`revoke-survivor`.** A revocation committed, and a survivor was then cut off. The command kept asking the revoked node, which never
@@ -42,7 +42,8 @@ returned after 45 s.
 
 **Stranded agents.** Of those 41, 40 were in one jam while all three nodes that they knew were revoked. The operations page says that such
 an agent needs `latest-placement.bin`, which the scripts do not give it. So a `revoke-*` script passes or fails by when its jams end. The
-single agents were not traced.
+one on `d26e295` was also jammed through all revocations; the other two were not traced. In these three runs only the first
+failures of `right` were read, and were Unknowns.
 
 **`keys`.** A guard closes its link after a Pong, and does not await its last marker's Ack. The window was still Unknown after a
 restart, and became Clear when the marker was sent again. So the marker was probably never stored, which is the checker's fault.

@@ -12,7 +12,7 @@ a host may have cost both. No run was repeated.
   against at most 5.4 s in the other runs. Their output was lost.
 - **`baseline` (`bd65901`), seeds 911 to 913.** All three were cut off at 85 s, where 0.3.0 took about 60. They had a lead of 20 s and four cores for
   the generator. The two whose progress was seen had played under 2 million events by then. The cause was not traced; the lead
-  was probably too short for that generator. So 0.3.0 has no direct comparison with `baseline`.
+  was probably too short for that generator. With a lead of 25 s and 20 cores for the generator, seeds 921 to 923 all finished, and are on the performance page. The host took CPU during the baseline's second run.
 
 ## The runs of 20 s
 

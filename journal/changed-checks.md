@@ -85,7 +85,7 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | check | change | verdict |
 |---|---|---|
 | the simulation's `Robot.spans` | none: it still excuses an unlogged action between an `off` and the next event | **Too loose, and it hides a real gap.** Held to an `off` with no `until`, seeds 30 and 95 of the first 100 fail. A crash within one sync of the first event after an `off` loses it with no `blind`. That event is now answered only once it is synced, and promise 2 assumes that a robot waits for the answer. The simulation's robots do not, so only `ReturnFromOffTest` holds this |
-| `FailoverTest` | a queue of handshakes lasts 5 s, not 9 s; nodes that hang for good became nodes that hang for 5 s | **Weaker.** Both cases were minutes old, and followed a change of the agent's timings |
+| `FailoverTest` | a queue of handshakes lasts 5 s, not 9 s; nodes that hang for good became nodes that hang for 5 s | **Weaker.** Both cases were minutes old, and followed a change of the agent's timings. The case of nodes that hang for good is back, and passes. With 9 s the other fails: an agent makes three handshakes, not one. That is not fixed |
 | `SendingTest` | two cases hand the agent a Nudge or a Pace | **Weaker:** without those both fail, one with a wait of 2,110 ms against 1,400. They had passed only against a fake of protocol 1 |
 | `StallWatchTest` | deleted with its class | **Weaker:** no case shows that slow, steady progress is no stall |
 | `GroupTest` | a new case overwrote that of a follower's full disk | A slip. Restored, and it passes |

@@ -89,6 +89,20 @@ class FailoverTest {
   }
 
   @Test
+  void nodesThatHangAsTheyReturnDoNotKeepAnAgentFromTheOneThatWorks() {
+    rig.work(6000);
+    IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+    rig.work(10_000);
+    squad.hanging.addAll(List.of(0, 1));
+    IntStream.range(0, 2).forEach(node -> rig.world.machine(node).restart());
+    rig.idle(1600);
+    rig.world.machine(2).restart();
+    rig.idle(14_000);
+
+    assertThat(rig.agent().linkCount()).isOne();
+  }
+
+  @Test
   void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
     rig.world.machine(2).kill();

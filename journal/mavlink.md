@@ -48,6 +48,18 @@ A log's times never decrease, so a picture can keep its time only if later event
 A report later than that cannot undo a Clear of the window in which it was taken. Its doubt lasts as long as it was late,
 so that its reach covers the picture's place for the rest of the rule's lookback.
 
+## A camera that is never heard
+
+Release 0.3.0 watched a camera once it had heard it, so one whose link was dead from the start left its sites Clear. A camera
+wired to the autopilot is just as silent until its first picture, and nothing that the agent hears tells the two apart.
+
+| option | outcome |
+|---|---|
+| require `--camera` of every vehicle with kinds | stops agents that run today, and then their positions are missing too |
+| **doubt until a camera is heard or the autopilot reports a picture, and say so** | chosen. `--camera 1` states the wired case |
+
+A second kind on the roster row is the same fault: MAVLink never tells of it. It is now doubt about that kind alone.
+
 ## A wrong guess
 
 A running video stream was first a `collect` at each position. The real ArduSub log then had one at nearly all of its 792

@@ -108,7 +108,7 @@ final class AgentRunCommand implements Callable<Integer> {
       paramLabel = "ID",
       split = ",",
       description =
-          "The MAVLink components that report captures. By default, the autopilot and each camera heard.")
+          "The MAVLink components that report captures. By default, the autopilot and each camera heard, and one camera must be. Say 1 if it is wired to the autopilot.")
   private Set<Integer> cameras = new HashSet<>();
 
   @Option(
@@ -186,8 +186,15 @@ final class AgentRunCommand implements Callable<Integer> {
     if (kind != null && !known.contains(kind)) {
       throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
     }
-    boolean watched = !spec(mission).kinds().isEmpty() || !cameras.isEmpty();
-    return new LiveVehicle.Cameras(Objects.requireNonNullElse(kind, "imagery"), watched, cameras);
+    LiveVehicle.Cameras carried =
+        new LiveVehicle.Cameras(
+            Objects.requireNonNullElse(kind, "imagery"), Set.copyOf(spec(mission).kinds()), cameras);
+    if ((feed.udp != null || feed.tlog != null) && !carried.unreported().isEmpty()) {
+      say(
+          "MAVLink tells only of %s (see --kind), so what the roster also lets %s collect stays in doubt: %s"
+              .formatted(carried.kind(), name, String.join(", ", carried.unreported())));
+    }
+    return carried;
   }
 
   /** The robot must not wait for the cluster, so that is asked only if the folder cannot do. */

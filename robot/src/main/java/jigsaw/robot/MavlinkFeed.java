@@ -40,6 +40,7 @@ public final class MavlinkFeed {
   private final Map<Integer, LiveVehicle> vehicles = new HashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
   private int system;
+  private boolean toldOfNoCamera;
   private long recorded;
   private long refused;
 
@@ -132,6 +133,12 @@ public final class MavlinkFeed {
           List<Event> events = vehicle.release(nowMs);
           if (id == system) {
             events.forEach(this::record);
+            if (!toldOfNoCamera && vehicle.lacksCamera()) {
+              toldOfNoCamera = true;
+              notes.accept(
+                  "No camera is heard, so sites within reach are Unknown until one is."
+                      + " If it is wired to the autopilot, say --camera 1");
+            }
           }
         });
   }

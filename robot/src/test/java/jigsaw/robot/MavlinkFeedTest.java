@@ -32,7 +32,7 @@ class MavlinkFeedTest {
             events::add,
             InstantSource.system()::millis,
             MavlinkFeed.ANY_SYSTEM,
-            new LiveVehicle.Cameras("imagery", false, Set.of()),
+            new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
             notes::add);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     MavlinkConnection vehicle = MavlinkConnection.create(InputStream.nullInputStream(), out);

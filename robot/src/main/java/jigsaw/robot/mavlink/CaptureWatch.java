@@ -25,6 +25,11 @@ final class CaptureWatch {
 
   private static final int NO_SEQUENCE = -1;
 
+  /** Senders that are never heard, and so are always given up on. No component has these ids. */
+  private static final int EXPECTED_CAMERA = -1;
+
+  private static final int OTHER_SENSORS = -2;
+
   private record Held(Event event, long order) {}
 
   /** A component that may report captures: its last packet, and how far it is accounted for. */
@@ -37,6 +42,7 @@ final class CaptureWatch {
       new PriorityQueue<>(
           Comparator.comparingLong((Held each) -> each.event.timeMs())
               .thenComparingLong(Held::order));
+  private Concerns unreported = Concerns.COLLECT;
   private long count;
   private long releasedMs;
 
@@ -51,12 +57,33 @@ final class CaptureWatch {
     components.forEach(component -> senders.put(component, new Sender(NO_SEQUENCE, nowMs)));
   }
 
+  /** Until some camera shows itself, one may be at work with a dead link. */
+  void expectACamera() {
+    senders.put(EXPECTED_CAMERA, new Sender(NO_SEQUENCE, startedMs));
+  }
+
+  /** The vehicle can also collect this, and no message would tell of it. */
+  void doubtAlways(Concerns concerns) {
+    unreported = concerns;
+    senders.put(OTHER_SENSORS, new Sender(NO_SEQUENCE, startedMs));
+  }
+
+  boolean lacksCamera() {
+    return senders.containsKey(EXPECTED_CAMERA) && releasedMs - startedMs > MAX_HOLD_MS;
+  }
+
   boolean isWatching() {
     return watchesAny || !senders.isEmpty();
   }
 
   /** Takes each of the vehicle's frames, with the time at which it was sent. */
   void hear(Frame frame, long sentMs) {
+    if (frame.showsACamera()) {
+      Sender expected = senders.remove(EXPECTED_CAMERA);
+      if (expected != null && expected.accountedMs < sentMs) {
+        hold(Imagery.doubt(expected.accountedMs, sentMs));
+      }
+    }
     Sender last = senders.get(frame.component());
     if (last == null && (frame.isOfCamera() || (watchesAny && frame.couldReportCaptures()))) {
       last = new Sender(NO_SEQUENCE, releasedMs);
@@ -109,11 +136,12 @@ final class CaptureWatch {
 
   private void giveUpOnSendersBefore(long limitMs, long nowMs) {
     senders.replaceAll(
-        (_, sender) -> {
+        (component, sender) -> {
           if (sender.accountedMs >= limitMs) {
             return sender;
           }
-          hold(Imagery.doubt(sender.accountedMs, nowMs));
+          Concerns concerns = component == OTHER_SENSORS ? unreported : Concerns.COLLECT;
+          hold(Event.blind(sender.accountedMs, 0, 0, nowMs, concerns));
           return new Sender(NO_SEQUENCE, nowMs);
         });
   }

@@ -77,9 +77,21 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
 
   /** An autopilot reports for the cameras that are wired to it. */
   boolean couldReportCaptures() {
-    return component == AUTOPILOT
-        || (component >= FIRST_CAMERA && component <= LAST_CAMERA)
-        || message instanceof GlobalPositionInt;
+    return isOfAutopilot() || hasCameraId();
+  }
+
+  /** An autopilot may state a camera's status while that camera is out of its reach. */
+  boolean showsACamera() {
+    return hasCameraId()
+        || (isOfCamera() && !(isOfAutopilot() && message instanceof CameraCaptureStatus));
+  }
+
+  private boolean isOfAutopilot() {
+    return component == AUTOPILOT || message instanceof GlobalPositionInt;
+  }
+
+  private boolean hasCameraId() {
+    return component >= FIRST_CAMERA && component <= LAST_CAMERA;
   }
 
   boolean follows(int lastSequence) {

@@ -2,7 +2,9 @@ package jigsaw.robot.mavlink;
 
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
 /** One system as it is heard. It gives its events in time order, once none can come before them. */
@@ -22,10 +24,16 @@ public final class LiveVehicle {
   /**
    * What the vehicle collects.
    *
-   * @param watched whether a lost packet could hide a capture: not if the roster gives it no kinds
+   * @param kind what a capture collects
+   * @param carried the kinds that the roster gives it. With none, no lost packet hides a capture
    * @param components those that report captures, or none to watch each one that could
    */
-  public record Cameras(String kind, boolean watched, Set<Integer> components) {}
+  public record Cameras(String kind, Set<String> carried, Set<Integer> components) {
+    /** The kinds of which no message would tell. */
+    public List<String> unreported() {
+      return carried.stream().filter(each -> !Unicode.contains(List.of(kind), each)).sorted().toList();
+    }
+  }
 
   private final Timeline timeline = new Timeline(SETTLE_MS);
   private final Vehicle vehicle;
@@ -63,6 +71,11 @@ public final class LiveVehicle {
         Math.min(Math.floorDiv(horizonMs, stepMs) * stepMs, limitMs));
   }
 
+  /** Whether it has been heard for so long that its camera should have been, and that was not. */
+  public boolean lacksCamera() {
+    return watch != null && watch.lacksCamera();
+  }
+
   /** All that is still held when the feed ends. */
   public List<Event> finish(long nowMs) {
     timeline.finish().forEach(dated -> take(dated, nowMs));
@@ -75,11 +88,21 @@ public final class LiveVehicle {
 
   private void take(DatedFrame dated, long nowMs) {
     if (watch == null) {
-      watch = new CaptureWatch(cameras.components(), cameras.watched(), dated.timeMs());
+      watch = newWatch(dated.timeMs());
     }
     latestMs = Math.max(latestMs, dated.timeMs());
     latestTakenMs = nowMs;
     watch.hear(dated.frame(), dated.timeMs());
     vehicle.eventsOf(dated).forEach(watch::hold);
+  }
+
+  private CaptureWatch newWatch(long startMs) {
+    boolean collects = !cameras.carried().isEmpty();
+    CaptureWatch made = new CaptureWatch(cameras.components(), collects, startMs);
+    if (collects && cameras.components().isEmpty()) {
+      made.expectACamera();
+    }
+    cameras.unreported().stream().map(Concerns::collect).reduce(Concerns::and).ifPresent(made::doubtAlways);
+    return made;
   }
 }

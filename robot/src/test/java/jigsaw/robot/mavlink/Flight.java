@@ -87,10 +87,14 @@ final class Flight {
     return vehicle.track();
   }
 
+  /** Its camera is wired to the autopilot. */
   static List<Event> live(List<Packet> packets) {
+    return live(packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(AUTOPILOT)));
+  }
+
+  static List<Event> live(List<Packet> packets, LiveVehicle.Cameras cameras) {
     long nowMs = packets.getFirst().arrivalMs;
-    LiveVehicle vehicle =
-        new LiveVehicle(new LiveVehicle.Cameras("imagery", true, Set.of()), nowMs);
+    LiveVehicle vehicle = new LiveVehicle(cameras, nowMs);
     List<Event> events = new ArrayList<>();
     for (Packet packet : packets) {
       while (nowMs < packet.arrivalMs) {

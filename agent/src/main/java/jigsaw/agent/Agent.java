@@ -2,7 +2,6 @@ package jigsaw.agent;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;
@@ -134,23 +133,21 @@ public final class Agent {
   }
 
   /** Takes a robot's line, whose times are on its steady clock. */
-  void take(Line line, Consumer<Receipt> answer) {
-    // A restart takes an off at its word, so the robot must not hear that it has ended too soon.
-    boolean endsOff = log.isOff() && line.kind() == Line.Kind.EVENT;
+  Receipt take(Line line) {
     boolean wasSure = clockIsSure();
     Receipt receipt = Objects.requireNonNull(timekeeper).take(line);
-    noteRoom(receipt.equals(Receipt.FULL));
+    boolean full = receipt.equals(Receipt.FULL);
+    noteRoom(full);
+    if (full && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
+      log.doubtOff();
+    }
     if (!log.staging().isEmpty()) {
-      stagedAlarm.ringWithin(log.isOff() ? 0 : STAGED_SYNC_MS);
+      stagedAlarm.ringWithin(STAGED_SYNC_MS);
     }
     if (!wasSure) {
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
-    if (endsOff && receipt.refusal() == null) {
-      group.spool().whenSynced(true, () -> answer.accept(receipt));
-    } else {
-      answer.accept(receipt);
-    }
+    return receipt;
   }
 
   /** Whether lines wait for the cluster's time or for another feed. */

@@ -153,13 +153,14 @@ final class Feeds {
 
   private void hearFirst(boolean numbered, long timeMs) {
     heard = true;
+    log.trustOffBeyond(startMs);
     if (missedStart(numbered, timeMs)) {
       blindUntil(Math.min(Math.max(timeMs, startMs), clockMs.getAsLong()));
     }
     staging.setUnnumbered(!numbered);
   }
 
-  /** Only numbers, or an off, show that nothing happened while the library was not listening. */
+  /** Only numbers, or an off that surely stood, show that nothing was missed before this run. */
   private boolean missedStart(boolean numbered, long timeMs) {
     if (log.floorMs() == 0) {
       return !numbered && Math.max(startMs, timeMs - silenceMs) > countsFromMs;

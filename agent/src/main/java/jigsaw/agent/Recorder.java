@@ -82,6 +82,7 @@ final class Recorder {
     refusedMs = Math.max(refusedMs, timeMs);
     // An off that this would have broken vouches for nothing after it.
     log.retract(Math.max(timeMs, log.floorMs()));
+    log.doubtOff();
   }
 
   /**
@@ -127,7 +128,7 @@ final class Recorder {
     }
   }
 
-  /** The event that ends an off always fits, since a restart takes an off at its word. */
+  /** The event that ends an off always fits, so that a return loses nothing. */
   boolean hasRoomFor(Event event) {
     return hasRoom() || (spool.accepting() && log.isOff() && event.type() != EventType.OFF);
   }
@@ -179,8 +180,8 @@ final class Recorder {
     markThrough(timeMs);
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
-    boolean turns = event.type() == EventType.OFF || last.type() == EventType.OFF;
-    if (turns) {
+    if (event.type() == EventType.OFF) {
+      // The power may be about to go.
       spool.whenSynced(true, () -> {});
     }
     appended.accept(numbered, monitor.observe(numbered));

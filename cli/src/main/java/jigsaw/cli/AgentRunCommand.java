@@ -188,7 +188,9 @@ final class AgentRunCommand implements Callable<Integer> {
     }
     LiveVehicle.Cameras carried =
         new LiveVehicle.Cameras(
-            Objects.requireNonNullElse(kind, "imagery"), Set.copyOf(spec(mission).kinds()), cameras);
+            Objects.requireNonNullElse(kind, "imagery"),
+            Set.copyOf(spec(mission).kinds()),
+            cameras);
     if ((feed.udp != null || feed.tlog != null) && !carried.unreported().isEmpty()) {
       say(
           "MAVLink tells only of %s (see --kind), so what the roster also lets %s collect stays in doubt: %s"

@@ -66,8 +66,13 @@ public final class AgentLog {
   }
 
   /** The event that ended an off may have been lost. */
-  void doubtOff() {
+  public void doubtOff() {
     offInDoubt = last().type() == EventType.OFF;
+  }
+
+  /** An off whose until lies after that time has itself ruled out any loss before it. */
+  public void trustOffBeyond(long timeMs) {
+    offInDoubt &= last().value() <= timeMs;
   }
 
   boolean offInDoubt() {

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -54,7 +53,6 @@ public final class Spool {
   private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
   private boolean stopped;
-  private boolean sound;
 
   /**
    * Recovers the folder, blocking the calling thread. The loop must not use the spool meanwhile.
@@ -78,8 +76,7 @@ public final class Spool {
             + files.recover(
                 snapshot -> SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
-    sound = files.isSound();
-    if (!sound) {
+    if (!files.takeClosedMark()) {
       logs.forEach(AgentLog::doubtOff);
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
@@ -110,10 +107,6 @@ public final class Spool {
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();
     }
-    if (event.type() == EventType.OFF && !sound && logs.stream().noneMatch(AgentLog::offInDoubt)) {
-      sound = true;
-      writer.execute(() -> attempt(files::declareSound));
-    }
     return numbered;
   }
 
@@ -143,6 +136,7 @@ public final class Spool {
   /** Stores everything, with what is acknowledged and vouched for, then runs the task. */
   public void close(Runnable closed) {
     boolean healthy = !stopped;
+    boolean whole = logs.stream().noneMatch(AgentLog::offInDoubt);
     stopped = true;
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
     long next = generation + 1;
@@ -152,8 +146,10 @@ public final class Spool {
             compactor.execute(
                 () -> {
                   attempt(files::closeLog);
-                  if (healthy) {
-                    attempt(() -> files.writeSnapshot(next, snapshot.get()));
+                  if (healthy
+                      && attempt(() -> files.writeSnapshot(next, snapshot.get()))
+                      && whole) {
+                    attempt(files::markClosed);
                   }
                   loop.execute(closed);
                 }));
@@ -261,11 +257,6 @@ public final class Spool {
       diskWork.run();
       return true;
     } catch (UncheckedIOException e) {
-      try {
-        files.declareUnsound();
-      } catch (UncheckedIOException also) {
-        e.addSuppressed(also);
-      }
       loop.execute(
           () -> {
             stopped = true;

@@ -21,8 +21,8 @@ final class SpoolFiles {
   private static final String SNAPSHOT = "snapshot-";
   private static final String LOG = "log-";
 
-  /** There from an off until a write fails. Even a full disk lets a file be deleted. */
-  private static final String SOUND = "sound";
+  /** There only between a run that stored all that it was told and the next. */
+  private static final String CLOSED = "closed";
 
   /**
    * Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them.
@@ -97,21 +97,19 @@ final class SpoolFiles {
     file.write(end, Blocks.syncedStamp());
   }
 
-  /** Whether no write has failed since the last off. */
-  boolean isSound() {
-    return disk.list().contains(SOUND);
-  }
-
-  void declareSound() {
-    disk.open(SOUND).close();
+  void markClosed() {
+    disk.open(CLOSED).close();
     disk.syncFolder();
   }
 
-  void declareUnsound() {
-    if (isSound()) {
-      disk.delete(SOUND);
+  /** Whether the last run closed the spool. From now on, a crash is seen as one. */
+  boolean takeClosedMark() {
+    boolean closed = disk.list().contains(CLOSED);
+    if (closed) {
+      disk.delete(CLOSED);
       disk.syncFolder();
     }
+    return closed;
   }
 
   void closeLog() {

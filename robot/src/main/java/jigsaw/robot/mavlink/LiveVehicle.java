@@ -31,7 +31,10 @@ public final class LiveVehicle {
   public record Cameras(String kind, Set<String> carried, Set<Integer> components) {
     /** The kinds of which no message would tell. */
     public List<String> unreported() {
-      return carried.stream().filter(each -> !Unicode.contains(List.of(kind), each)).sorted().toList();
+      return carried.stream()
+          .filter(each -> !Unicode.contains(List.of(kind), each))
+          .sorted()
+          .toList();
     }
   }
 
@@ -102,7 +105,10 @@ public final class LiveVehicle {
     if (collects && cameras.components().isEmpty()) {
       made.expectACamera();
     }
-    cameras.unreported().stream().map(Concerns::collect).reduce(Concerns::and).ifPresent(made::doubtAlways);
+    cameras.unreported().stream()
+        .map(Concerns::collect)
+        .reduce(Concerns::and)
+        .ifPresent(made::doubtAlways);
     return made;
   }
 }

@@ -2,7 +2,9 @@ package jigsaw.consensus;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.ByteReader;
@@ -22,7 +24,7 @@ final class Channel {
   /** The size at which logs and snapshots are cut. */
   static final int CHUNK_BYTES = 1 << 20;
 
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final long NO_RUN = 0;
 
   enum Kind {
@@ -59,6 +61,7 @@ final class Channel {
   private final RandomGenerator random;
   private final long run;
   private final Map<Integer, Session> sessions = new HashMap<>();
+  private final Set<Integer> shutOut = new HashSet<>();
   private final Map<Kind, Handler> handlers = new EnumMap<>(Kind.class);
 
   Channel(Peers peers, String topic, Loop loop, RandomGenerator random) {
@@ -75,6 +78,15 @@ final class Channel {
 
   void on(Kind kind, Handler handler) {
     handlers.put(kind, handler);
+  }
+
+  /** From now on nothing passes to or from that node. */
+  void shutOut(int node) {
+    shutOut.add(node);
+  }
+
+  boolean isShutOut(int node) {
+    return shutOut.contains(node);
   }
 
   String nameOf(int node) {
@@ -101,6 +113,9 @@ final class Channel {
   }
 
   private void receive(int node, byte[] message) {
+    if (isShutOut(node)) {
+      return;
+    }
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message on " + topic);
     long fromRun = in.int64();
@@ -134,6 +149,9 @@ final class Channel {
   }
 
   private void transmit(int node, long toRun, Kind kind, Consumer<ByteWriter> body) {
+    if (isShutOut(node)) {
+      return;
+    }
     ByteWriter out = new ByteWriter().u8(FORMAT).int64(run).int64(toRun).choice(kind);
     body.accept(out);
     peers.send(node, topic, out.toBytes());

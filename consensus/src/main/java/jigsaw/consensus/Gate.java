@@ -8,10 +8,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class Gate {
   private final RandomGenerator random;
   private final History own;
   private final Supplier<Summary> ownSummary;
-  private final IntPredicate revoked;
+  private final Set<Integer> shutOutOnDisk;
   private final Consumer<History> open;
   private final Map<Integer, Summary> answers = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
@@ -39,6 +39,7 @@ final class Gate {
 
   /**
    * @param own what the disk holds, or else the state that would found the group
+   * @param shutOutOnDisk the revoked nodes that the disk itself names
    * @param open gets the history to start from, once
    */
   Gate(
@@ -46,12 +47,12 @@ final class Gate {
       RandomGenerator random,
       History own,
       Supplier<Summary> ownSummary,
-      IntPredicate revoked,
+      Set<Integer> shutOutOnDisk,
       Consumer<History> open) {
     this.channel = channel;
     this.random = random;
     this.own = own;
-    this.revoked = revoked;
+    this.shutOutOnDisk = shutOutOnDisk;
     this.open = open;
     self = channel.self();
     this.ownSummary = ownSummary;
@@ -95,14 +96,19 @@ final class Gate {
    * entries with this member alone. A group is founded only if its founders and its placed members
    * all hold nothing, and agree on who those are.
    *
-   * <p>A revoked node will never answer, so a member that has a log goes on without it. One whose
-   * disk is empty knows that entries may be lost, and leaves that to an operator.
+   * <p>A removed member is awaited until its removal is known to be committed: it may have led
+   * since. A revoked one will never answer, and is needed unless this disk is from after the
+   * revocation.
    */
   List<Integer> awaited() {
     Summary best = best();
-    boolean hasLog = !answerOf(self).holdsNothing();
-    return best.members().all().stream()
-        .filter(node -> !(hasLog && revoked.test(node)))
+    boolean committed =
+        answers.values().stream()
+            .anyMatch(
+                answer -> answer.members().equals(best.members()) && answer.leavers().isEmpty());
+    return Stream.concat(
+            best.members().all().stream(), committed ? Stream.of() : best.leavers().stream())
+        .filter(node -> !shutOutOnDisk.contains(node))
         .filter(
             node -> {
               Summary answer = answers.get(node);
@@ -117,6 +123,12 @@ final class Gate {
     }
     if (!isMember()) {
       return "waits for the leader to add it to the members " + names(voters());
+    }
+    List<Integer> revoked = awaited().stream().filter(channel::isShutOut).toList();
+    if (!revoked.isEmpty()) {
+      return ("cannot ask the revoked %s whether its own disk is out of date. If that is the disk"
+              + " that it stopped with, 'jigsaw cluster override-gate' loses nothing")
+          .formatted(names(revoked));
     }
     return "waits for an answer from %s, because its own disk may be out of date"
         .formatted(names(awaited()));
@@ -193,6 +205,7 @@ final class Gate {
     answers.put(node, answer);
     highestTerm = Math.max(highestTerm, Math.max(answer.term(), answer.lastTerm()));
     candidates.addAll(answer.members().all());
+    candidates.addAll(answer.leavers());
   }
 
   private Summary best() {

@@ -1,9 +1,9 @@
 package jigsaw.consensus;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jigsaw.host.Host;
@@ -25,7 +25,7 @@ final class GatedGroup implements Group {
   private @Nullable StateMachine machine;
   private @Nullable Gate gate;
   private @Nullable Member member;
-  private final Set<Integer> revoked = new HashSet<>();
+  private final Set<Integer> revoked = new TreeSet<>();
   private Goal wanted = Goal.NONE;
   private boolean closed;
   private volatile boolean leading;
@@ -120,7 +120,7 @@ final class GatedGroup implements Group {
     loop.execute(
         () -> {
           wanted = wanted.orNewer(goal);
-          revoked.addAll(nowRevoked);
+          shutOut(nowRevoked);
         });
   }
 
@@ -165,6 +165,8 @@ final class GatedGroup implements Group {
     }
     machine = started;
     parts.store().recover(name);
+    Set<Integer> shutOutOnDisk = parts.store().shutOutNodes();
+    shutOut(shutOutOnDisk);
     Witness witness =
         new Witness(
             parts.channel(),
@@ -173,10 +175,9 @@ final class GatedGroup implements Group {
             () -> Summary.ofNothing(founders, wanted.members()));
     History own =
         Objects.requireNonNullElse(
-            parts.store().history(), new History(0, Snapshot.founding(founders), List.of()));
+            parts.store().history(), new History(0, Snapshot.founding(founders), List.of(), 0));
     gate =
-        new Gate(
-            parts.channel(), parts.random(), own, witness::summary, revoked::contains, this::pass);
+        new Gate(parts.channel(), parts.random(), own, witness::summary, shutOutOnDisk, this::pass);
     gate.alsoAsk(founders);
     gate.start();
     witness.start();
@@ -187,10 +188,18 @@ final class GatedGroup implements Group {
   private void pass(History history) {
     parts.store().adopt(history, parts.channel().self());
     gate = null;
-    member =
-        new Member(
-            parts, history, Objects.requireNonNull(machine), revoked::contains, this::noticeRole);
+    member = new Member(parts, history, Objects.requireNonNull(machine), this::noticeRole);
+    revoked.forEach(parts.store()::shutOut);
     member.start();
+  }
+
+  /** A disk that has not passed the gate may be old, and so is not told. */
+  private void shutOut(Set<Integer> nodes) {
+    revoked.addAll(nodes);
+    revoked.forEach(parts.channel()::shutOut);
+    if (member != null) {
+      revoked.forEach(parts.store()::shutOut);
+    }
   }
 
   private void tick() {

@@ -81,8 +81,8 @@ public interface Group {
    * then replaces members through committed changes; a newcomer votes once it has caught up. Any
    * thread.
    *
-   * @param revoked the nodes that are shut out for good. They leave the group at once, even if it
-   *     is then short of a member, and the start-up gate need not wait for them
+   * @param revoked the nodes that are shut out for good. This member has no more exchange with
+   *     them, and they leave the group at once, even if it is then short of a member
    */
   void moveTo(long placementVersion, List<Integer> members, Set<Integer> revoked);
 

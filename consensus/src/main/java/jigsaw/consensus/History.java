@@ -7,17 +7,24 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
-/** All that a member holds: its term, a snapshot, and the entries that follow the snapshot. */
-record History(int term, Snapshot snapshot, List<LogEntry> entries) {
+/**
+ * All that a member holds: its term, a snapshot, and the entries that follow the snapshot.
+ *
+ * @param committedChange the index of the last change of members that it knows to be committed
+ */
+record History(int term, Snapshot snapshot, List<LogEntry> entries, long committedChange) {
   Summary summary() {
     Members members = snapshot.members();
+    List<Integer> leavers = new ArrayList<>();
     for (LogEntry entry : entries) {
       if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+        leavers = new ArrayList<>(entry.getIndex() == committedChange ? List.of() : members.all());
         members = Members.of(entry.getIndex(), change);
+        leavers.removeAll(members.all());
       }
     }
     int lastTerm = entries.isEmpty() ? snapshot.term() : entries.getLast().getTerm();
-    return new Summary(term, lastTerm, snapshot.index() + entries.size(), members);
+    return new Summary(term, lastTerm, snapshot.index() + entries.size(), members, leavers);
   }
 
   /**
@@ -31,10 +38,12 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries) {
       snapshot.write(out);
     }
     out.list(entries.subList(continues ? (int) skipped : 0, entries.size()), Entries::write);
+    out.varint(committedChange);
   }
 
   static History read(Snapshot known, ByteReader in) {
-    return new History(in.index(), in.bool() ? known : Snapshot.read(in), in.list(Entries::read));
+    return new History(
+        in.index(), in.bool() ? known : Snapshot.read(in), in.list(Entries::read), in.varint());
   }
 
   /**
@@ -42,14 +51,15 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries) {
    * rebuilds a ledger that the other member may not have finished fetching.
    */
   History continuedBy(History other, int newTerm) {
+    long committed = Math.max(committedChange, other.committedChange);
     if (!holds(other.snapshot.index(), other.snapshot.term())
         || other.snapshot.index() <= snapshot.index()) {
-      return new History(newTerm, other.snapshot, List.copyOf(other.entries));
+      return new History(newTerm, other.snapshot, List.copyOf(other.entries), committed);
     }
     List<LogEntry> joined =
         new ArrayList<>(entries.subList(0, (int) (other.snapshot.index() - snapshot.index())));
     joined.addAll(other.entries);
-    return new History(newTerm, snapshot, joined);
+    return new History(newTerm, snapshot, joined, committed);
   }
 
   private boolean holds(long index, int entryTerm) {

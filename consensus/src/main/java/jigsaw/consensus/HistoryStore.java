@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryStore {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryStore.class);
-  private static final int FORMAT = 1;
+  private static final int LOG_FORMAT = 2;
+  private static final int SNAPSHOT_FORMAT = 1;
   private static final String LOG_FILE = "log";
   private static final String SNAPSHOT_PREFIX = "snapshot-";
 
@@ -35,13 +38,17 @@ final class HistoryStore {
   private enum Kind {
     TERM,
     ENTRY,
-    TRUNCATE
+    TRUNCATE,
+    COMMITTED_CHANGE,
+    SHUT_OUT
   }
 
   private final Disk disk;
   private final Loop loop;
   private final Loop syncer;
   private final List<LogEntry> entries = new ArrayList<>();
+  private final Set<Integer> shutOut = new TreeSet<>();
+  private long committedChange;
   private ByteWriter unwritten = new ByteWriter();
   private @Nullable Snapshot snapshot;
   private @Nullable DiskFile log;
@@ -69,13 +76,18 @@ final class HistoryStore {
   void recover(String group) {
     byte[] file = disk.readAll(LOG_FILE);
     List<ByteReader> records = Checksummed.readAll(file);
+    int format = LOG_FORMAT;
     if (!records.isEmpty()) {
-      records.getFirst().version(FORMAT, "the Raft log of " + group);
+      format = records.getFirst().versionUpTo(LOG_FORMAT, "the Raft log of " + group);
       snapshot = readSnapshot(records.getFirst().varint());
     }
     if (snapshot != null) {
       records.subList(1, records.size()).forEach(this::replay);
       term = Math.max(term, snapshot.term());
+      if (format == 1) {
+        // It does not say, and the node that its last change removed may be long gone.
+        committedChange = Objects.requireNonNull(history()).summary().members().index();
+      }
     } else if (file != null) {
       LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
     }
@@ -83,7 +95,7 @@ final class HistoryStore {
 
   /** What it holds, unsynced entries included, or null. Valid until the next change. */
   @Nullable History history() {
-    return snapshot == null ? null : new History(term, snapshot, entries);
+    return snapshot == null ? null : new History(term, snapshot, entries, committedChange);
   }
 
   long snapshotIndex() {
@@ -97,6 +109,7 @@ final class HistoryStore {
       writeSnapshot(history.snapshot());
     }
     term = history.term();
+    committedChange = history.committedChange();
     votedFor = vote;
     entries.clear();
     entries.addAll(adopted);
@@ -115,7 +128,7 @@ final class HistoryStore {
   void writeSnapshot(Snapshot written) {
     int bytes = written.chunks().stream().mapToInt(chunk -> chunk.length).sum();
     ByteWriter out = new ByteWriter(bytes + 4096);
-    Checksummed.append(out, to -> written.write(to.u8(FORMAT)));
+    Checksummed.append(out, to -> written.write(to.u8(SNAPSHOT_FORMAT)));
     disk.replace(nameOf(written.index()), out.toBytes());
   }
 
@@ -146,6 +159,30 @@ final class HistoryStore {
   void truncateFrom(long index) {
     dropFrom(index);
     Checksummed.append(unwritten, out -> out.choice(Kind.TRUNCATE).varint(index));
+  }
+
+  /** Notes that the change of members at this index is committed. */
+  void changeCommitted(long index) {
+    if (index > committedChange) {
+      committedChange = index;
+      recordCommittedChange();
+      syncSoon(() -> {});
+    }
+  }
+
+  /**
+   * Notes that this member has had its last exchange with a node. The note follows all else in the
+   * log, so any copy of the disk that has it, however old, has all that the two committed together.
+   */
+  void shutOut(int node) {
+    if (shutOut.add(node)) {
+      recordShutOut(node);
+      syncSoon(() -> {});
+    }
+  }
+
+  Set<Integer> shutOutNodes() {
+    return Set.copyOf(shutOut);
   }
 
   /** Makes all changes durable. */
@@ -233,9 +270,11 @@ final class HistoryStore {
   private void rewriteLog(Snapshot base) {
     snapshot = base;
     unwritten.clear();
-    Checksummed.append(unwritten, out -> out.u8(FORMAT).varint(base.index()));
+    Checksummed.append(unwritten, out -> out.u8(LOG_FORMAT).varint(base.index()));
     recordTerm();
     entries.forEach(this::recordEntry);
+    recordCommittedChange();
+    shutOut.forEach(this::recordShutOut);
     rewriting = true;
     disk.replace(LOG_FILE, unwritten.toBytes());
     rewriting = false;
@@ -255,16 +294,27 @@ final class HistoryStore {
     Checksummed.append(unwritten, out -> Entries.write(entry, out.choice(Kind.ENTRY)));
   }
 
+  private void recordCommittedChange() {
+    Checksummed.append(unwritten, out -> out.choice(Kind.COMMITTED_CHANGE).varint(committedChange));
+  }
+
+  private void recordShutOut(int node) {
+    Checksummed.append(unwritten, out -> out.choice(Kind.SHUT_OUT).varint(node));
+  }
+
   private void replay(ByteReader record) {
     switch (record.choice(Kind.values())) {
       case TERM -> term = record.index();
       case ENTRY -> entries.add(Entries.read(record));
       case TRUNCATE -> dropFrom(record.varint());
+      case COMMITTED_CHANGE -> committedChange = record.varint();
+      case SHUT_OUT -> shutOut.add(record.index());
     }
   }
 
   private void dropFrom(long index) {
     entries.subList((int) (index - snapshotIndex() - 1), entries.size()).clear();
+    committedChange = committedChange < index ? committedChange : 0;
   }
 
   private @Nullable Snapshot readSnapshot(long index) {
@@ -272,7 +322,7 @@ final class HistoryStore {
     if (records.isEmpty()) {
       return null;
     }
-    records.getFirst().version(FORMAT, nameOf(index));
+    records.getFirst().version(SNAPSHOT_FORMAT, nameOf(index));
     return Snapshot.read(records.getFirst());
   }
 

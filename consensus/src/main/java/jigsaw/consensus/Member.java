@@ -72,14 +72,9 @@ final class Member {
   private long settledBeats;
 
   /** The store must hold the history already, with this member's vote for itself. */
-  Member(
-      Parts parts,
-      History history,
-      StateMachine machine,
-      IntPredicate revoked,
-      Runnable afterStep) {
+  Member(Parts parts, History history, StateMachine machine, Runnable afterStep) {
     this.parts = parts;
-    this.revoked = revoked;
+    revoked = parts.channel::isShutOut;
     this.afterStep = afterStep;
     random = parts.random;
     entriesPerSnapshot = parts.settings.entriesPerSnapshot();
@@ -286,6 +281,10 @@ final class Member {
       throw new IllegalStateException("group " + node.getGroupId() + " would commit with half");
     }
     syncs.syncIfLeading();
+    long changeIndex = node.state().effectiveGroupMembers().getLogIndex();
+    if (changeIndex <= node.state().commitIndex()) {
+      parts.store.changeCommitted(changeIndex);
+    }
     resignations.announce();
     SnapshotEntry snapshot = node.state().log().snapshotEntry();
     if (snapshots.isNew(snapshot)) {

@@ -3,6 +3,8 @@ package jigsaw.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
+import jigsaw.host.sim.Drive;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +37,7 @@ class RevokedMemberTest {
   void aMemberThatRestartsBeforeTheRemovalDoesNotWaitForIt() {
     revoke(leader);
     world.machine(leader).crash();
+    world.runFor(10);
     world.machine(follower).restart();
 
     assertThat(cluster.commit(1)).isTrue();
@@ -47,8 +50,8 @@ class RevokedMemberTest {
   void onceItIsRemovedEvenAnEmptyDiskDoesNotWait() {
     revoke(third);
     world.machine(third).crash();
-    world.machine(follower).disk().wipe();
     world.runFor(100);
+    world.machine(follower).disk().wipe();
     world.machine(follower).restart();
 
     assertThat(cluster.commit(1)).isTrue();
@@ -66,6 +69,64 @@ class RevokedMemberTest {
 
     assertThat(cluster.commit(1)).isFalse();
     assertThat(cluster.group(follower).status().awaited()).isEqualTo(List.of(leader));
+  }
+
+  @Test
+  void anOldDiskWaitsIfTheRevokedLeaderMayHoldTheOnlyCopyOfACommit() {
+    Drive.Image old = world.machine(follower).disk().image();
+    world.network().isolate(third);
+    assertThat(cluster.commit(1)).isTrue();
+    revoke(leader);
+    world.machine(leader).crash();
+    restartWith(old);
+
+    assertThat(cluster.commit(1)).isFalse();
+    assertThat(cluster.group(follower).status().awaited()).isEqualTo(List.of(leader));
+  }
+
+  @Test
+  void aRemovalThatNeverCommittedDoesNotExcuseTheRevokedNode() {
+    Drive.Image old = world.machine(follower).disk().image();
+    world.network().isolate(leader);
+    cluster.group(leader).moveTo(2, SimCluster.FOUNDERS, Set.of(third));
+    world.runFor(1500);
+    assertThat(cluster.group(leader).status().voters()).doesNotContain(third);
+    assertThat(cluster.commit(1)).isTrue();
+    revoke(third);
+    world.machine(third).crash();
+    restartWith(old);
+
+    assertThat(cluster.commit(1)).isFalse();
+    assertThat(cluster.group(follower).status().awaited()).isEqualTo(List.of(third));
+  }
+
+  @Test
+  void aMemberThatHasHeardOfTheRevocationCommitsNothingMoreWithThatNode() {
+    world.network().isolate(third);
+    cluster.group(follower).moveTo(2, SimCluster.FOUNDERS, Set.of(leader));
+    world.runFor(20);
+
+    assertThat(cluster.commit(1)).isFalse();
+  }
+
+  @Test
+  void bothRestartAfterTheRemovalAndOneHasAnEmptyDisk() {
+    revoke(third);
+    world.machine(third).crash();
+    world.runFor(500);
+    world.machine(follower).crash();
+    world.machine(follower).disk().wipe();
+    world.machine(leader).restart();
+    world.machine(follower).restart();
+
+    assertThat(cluster.commit(1)).isTrue();
+  }
+
+  private void restartWith(Drive.Image disk) {
+    world.machine(follower).crash();
+    world.machine(follower).disk().restore(disk);
+    world.machine(follower).restart();
+    world.network().heal();
   }
 
   private void revoke(int node) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed's run in which a key is revoked, a node is revoked or drained, and every fault aims at a
  * step of those orders or of a Raft group's change. The robot goes on with the revoked key for a
- * while, as a thief would. A revoked node's disk is lost, so in those runs no other is.
+ * while, as a thief would. A revoked node's disk is lost, so in those runs no other is. Every fifth
+ * seed is an {@link OldDiskRun} instead.
  */
 final class RevocationRun {
   private static final long STORM_MS = 8000;
@@ -73,11 +74,11 @@ final class RevocationRun {
    * @throws BrokenInvariant at the first one
    */
   static Simulation.Result run(long seed) {
-    return new RevocationRun(seed).run();
+    return seed % 5 == 0 ? OldDiskRun.run(seed) : new RevocationRun(seed).run();
   }
 
   /** No node is replaced for its silence, which would give up a second disk. */
-  private static Setup patient(Random random) {
+  static Setup patient(Random random) {
     boolean anyScope = random.nextBoolean();
     // Under scope: fleet, every Clear rests on every key.
     Setup drawn =
@@ -100,6 +101,9 @@ final class RevocationRun {
     await(Invariant.REDUNDANCY_RETURNS, cluster::awaited);
     StepFaults stepFaults = new StepFaults(stage, cluster, faults, revokesNode ? null : disks);
     stepFaults.begin();
+    if (revokesNode) {
+      RevokedGates.keepOverriding(stage, cluster);
+    }
     boolean spareFirst = !revokesNode || random.nextBoolean();
     orders.after(random.nextInt(2000), spareFirst ? () -> addSpare(this::leave) : this::leave);
     orders.after(random.nextInt(1000, 6000), this::revokeKey);

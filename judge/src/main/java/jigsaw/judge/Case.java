@@ -9,9 +9,13 @@ import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.Seals;
 import org.jspecify.annotations.Nullable;
 
-/** One rule and place under judgement, with all that its checks share. */
+/**
+ * One rule and place under judgement, with all that its checks share.
+ *
+ * @param received as {@code latest}, but allowing for the run's lapses
+ */
 record Case(
-    Oracle oracle, Run run, Seals earliest, Seals latest, Findings findings, int rule, int place) {
+    Oracle oracle, Run run, Seals earliest, Seals latest, Seals received, Findings findings, int rule, int place) {
 
   long firstWindow() {
     return oracle.markers().firstWindow();

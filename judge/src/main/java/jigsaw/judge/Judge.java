@@ -25,6 +25,7 @@ public final class Judge {
   private final Findings findings;
   private final Seals earliest;
   private final Seals latest;
+  private final Seals received;
   private final Map<Answer, Long> answers = new ConcurrentHashMap<>();
 
   private Judge(Oracle oracle, Run run, Findings findings) {
@@ -34,6 +35,7 @@ public final class Judge {
     mission = oracle.mission();
     earliest = new Seals(oracle, run.earliest(), true);
     latest = new Seals(oracle, run.latest(), false);
+    received = run.lapses().received(latest);
   }
 
   /** Judges a whole run: its verdicts, its acknowledgements and its stored evidence. */
@@ -69,7 +71,7 @@ public final class Judge {
 
   private Timing judgePlace(
       Readings.Key key, Readings readings, List<Verdict.Subject> contradicted) {
-    Case subject = new Case(oracle, run, earliest, latest, findings, key.rule(), key.place());
+    Case subject = new Case(oracle, run, earliest, latest, received, findings, key.rule(), key.place());
     FinalityCheck.check(subject, readings);
     if (key.rule() == Verdict.LIMITS) {
       LimitsCheck.check(subject, readings);

@@ -8,7 +8,7 @@ import jigsaw.judge.oracle.Arrivals;
 /** The states of the agents' links over time, and the arrival times that follow from them. */
 public final class LinkHistory {
   /** An agent may hold an event or a marker this long, so a jam that begins sooner can catch it. */
-  private static final long BATCHING_MS = 1500;
+  static final long BATCHING_MS = 1500;
 
   /** What a link lets through. */
   public enum State {

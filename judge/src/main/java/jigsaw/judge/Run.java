@@ -24,7 +24,7 @@ public record Run(
     List<List<Seen>> feeds,
     List<Poll> polls,
     List<Verdict> finalVerdicts,
-    List<Lapse> lapses) {
+    Lapses lapses) {
   public static final long PROMISED_WAIT_MS = 5000;
 
   /** A run in which promise 4 holds throughout. */
@@ -36,22 +36,11 @@ public record Run(
       List<List<Seen>> feeds,
       List<Poll> polls,
       List<Verdict> finalVerdicts) {
-    this(earliest, latest, liveFromMs, deadlineMs, feeds, polls, finalVerdicts, List.of());
+    this(earliest, latest, liveFromMs, deadlineMs, feeds, polls, finalVerdicts, new Lapses(List.of()));
   }
 
   /** A span that promise 4 does not cover: overload, or more than one machine out. */
   public record Lapse(long fromMs, long toMs) {}
-
-  /** When a Violation is due. A lapse that interrupts its wait starts the wait again. */
-  long dueMs(long provableMs) {
-    long fromMs = provableMs;
-    for (Lapse lapse : lapses.stream().sorted(Comparator.comparingLong(Lapse::fromMs)).toList()) {
-      if (lapse.fromMs - deadlineMs < fromMs) {
-        fromMs = Math.max(fromMs, lapse.toMs);
-      }
-    }
-    return fromMs + Math.min(deadlineMs, Long.MAX_VALUE - fromMs);
-  }
 
   /** A record, and when its reader had it. */
   public record Seen(double atMs, Verdict verdict) {}

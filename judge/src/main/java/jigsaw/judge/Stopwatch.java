@@ -73,14 +73,16 @@ final class Stopwatch {
       return idealMs;
     }
     add(Timing.Kind.LIVE, window, opensBreach, idealMs, seenMs);
-    if (seenMs > (double) subject.run().dueMs(certainMs)) {
+    long receivedMs =
+        subject.received().equals(subject.latest()) ? certainMs : firstProofMs(window, subject.received());
+    if (seenMs > (double) subject.run().lapses().dueMs(receivedMs, subject.run().deadlineMs())) {
       subject.report(
           Fault.LATE_VIOLATION,
           window,
           "provable at "
-              + certainMs
+              + receivedMs
               + ", seen "
-              + Math.round(seenMs - (double) certainMs)
+              + Math.round(seenMs - (double) receivedMs)
               + " ms later");
     }
     return idealMs;

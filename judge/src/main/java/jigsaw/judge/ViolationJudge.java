@@ -25,11 +25,12 @@ public final class ViolationJudge {
     Seals earliest = new Seals(oracle, run.earliest(), true);
     // Such a monitor checks no limits, so every agent's word is taken.
     Seals latest = new Seals(oracle, run.latest(), true);
+    Seals received = run.lapses().received(latest);
     List<Case> cases = new ArrayList<>();
     List<RuleSpec> rules = oracle.mission().rules();
     for (int rule = 0; rule < rules.size(); rule++) {
       for (int place = 0; place < rules.get(rule).places().size(); place++) {
-        cases.add(new Case(oracle, run, earliest, latest, findings, rule, place));
+        cases.add(new Case(oracle, run, earliest, latest, received, findings, rule, place));
       }
     }
     Map<Readings.Key, List<Run.Seen>> feed =

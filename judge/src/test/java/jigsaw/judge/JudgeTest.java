@@ -41,6 +41,8 @@ class JudgeTest {
   private final List<List<Run.Seen>> feeds = new ArrayList<>(List.of(feed));
   private final EvidenceAudit audit = new EvidenceAudit(trace, links.earliest());
 
+  private Lapses lapses = new Lapses(List.of());
+
   @BeforeEach
   void recordARightRun() {
     trace.add(0, Event.collect(START_MS + 2000, lat(0), lon(30), "a", "near"));
@@ -202,6 +204,60 @@ class JudgeTest {
   }
 
   @Test
+  void aLapseStartsTheFiveSecondsAgain() {
+    lapseUntil(7000);
+    move(VIOLATION, 12_000);
+    assertFaults();
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aPieceThatALapseLeftWithAJammedAgentIsDueFiveSecondsAfterTheJam() {
+    lapseUntil(7000);
+    jamY(5000, 9000);
+    move(VIOLATION, 14_000);
+    assertFaults();
+    move(VIOLATION, 14_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNoPieceThatWasAcknowledgedDuringTheLapse() {
+    lapseUntil(7000);
+    jamY(5000, 9000);
+    lapses.acknowledged(1, 1, 1, START_MS + 4000);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNoPieceThatArrivedBeforeTheLapse() {
+    lapses = new Lapses(List.of(new Run.Lapse(START_MS + 4500, START_MS + 7000)));
+    jamY(5000, 9000);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNothingUnlessItCoversTheLapsesEnd() {
+    lapseUntil(7000);
+    jamY(5000, 6900);
+    jamY(8500, 9900);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  private void lapseUntil(long afterMs) {
+    lapses = new Lapses(List.of(new Run.Lapse(START_MS + 2500, START_MS + afterMs)));
+  }
+
+  private void jamY(long fromMs, long toMs) {
+    links.set(1, START_MS + fromMs, LinkHistory.State.JAM, 0);
+    links.set(1, START_MS + toMs, LinkHistory.State.UP, 0);
+  }
+
+  @Test
   void failsAFalseClear() {
     replace(VIOLATION, Verdict.clear(about(0, 0, 0), false));
     move(Verdict.clear(about(0, 0, 0), false), 10_500);
@@ -284,7 +340,7 @@ class JudgeTest {
   private Judgement judge() {
     Run run =
         new Run(
-            links.earliest(), links.latest(), START_MS, Run.PROMISED_WAIT_MS, feeds, polls, finals);
+            links.earliest(), links.latest(), START_MS, Run.PROMISED_WAIT_MS, feeds, polls, finals, lapses);
     return Judge.judge(new Oracle(trace), run, audit);
   }
 

@@ -34,6 +34,11 @@ public final class Seals {
             .toArray(int[][]::new);
   }
 
+  /** The same, had the evidence arrived at other times. */
+  public Seals given(Arrivals others) {
+ return new Seals(oracle, others, generous);
+}
+
   public Arrivals arrivals() {
     return arrivals;
   }

@@ -1,4 +1,5 @@
 package jigsaw.swarm.bench;
+import jigsaw.judge.Lapses;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,6 +46,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
     progress.accept("working out the truth");
     Truth truth = Truth.of(scenario, Portion.WHOLE);
     Uptake uptake = new Uptake(workload, scenario.outages(), truth.trace());
+    Lapses lapses = new Lapses(faults.lapses());
     EvidenceAudit audit =
         options.onlyReads()
             ? null
@@ -52,7 +54,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
                 truth,
                 options.quick() ? READ_BACK_IF_QUICK : Portion.WHOLE,
                 acks,
-                uptake::acknowledged,
+                (agent, first, last, atMs) -> {uptake.acknowledged(agent, first, last, atMs); lapses.acknowledged(agent, first, last, atMs);},
                 operator.client(),
                 progress);
     // Uptake is counted over the live part, which a back-dated run lacks.
@@ -85,7 +87,7 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
             feeds,
             operator.polls(),
             finals,
-            faults.lapses());
+            lapses);
     Oracle oracle = new Oracle(truth.trace());
     return new Inquest(
         audit == null ? Judge.judgeVerdicts(oracle, run) : Judge.judge(oracle, run, audit),

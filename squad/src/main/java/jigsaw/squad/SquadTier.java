@@ -157,13 +157,14 @@ public final class SquadTier {
     return slots.stream().allMatch(slot -> slot.stripe != null);
   }
 
-  /**
-   * The loop that must own the link that began with this frame.
-   *
-   * @throws MalformedException if the frame is not a Hello; close the link
-   */
+  /** The loop that must own the link that began with this frame. */
   public Loop loopFor(byte[] firstFrame) {
-    int agent = plan.rulebook.roster().agentNamed(hello(firstFrame).agent());
+    int agent;
+    try {
+      agent = plan.rulebook.roster().agentNamed(hello(firstFrame).agent());
+    } catch (MalformedException e) {
+      return slotOf(-1).loop;
+    }
     if (agent < 0) {
       strangers.add(firstFrame);
     }
@@ -176,14 +177,22 @@ public final class SquadTier {
    * @return what hears the link's later frames
    */
   public Link.Handler accept(Link link, byte[] firstFrame) {
-    FromAgent.Hello hello = hello(firstFrame);
+    FromAgent.Hello hello;
+    try {
+      hello = hello(firstFrame);
+    } catch (MalformedException e) {
+      return refuse(link, ToAgent.Refused.Cause.PROTOCOL, String.valueOf(e.getMessage()));
+    }
     int agent =
         strangers.remove(firstFrame) ? -1 : plan.rulebook.roster().agentNamed(hello.agent());
     Stripe stripe = slotOf(agent).stripe;
-    if (stripe != null) {
-      return stripe.accept(link, hello);
-    }
-    link.send(new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "this node is starting").encode());
+    return stripe == null
+        ? refuse(link, ToAgent.Refused.Cause.BUSY, "this node is starting")
+        : stripe.accept(link, hello);
+  }
+
+  private static Link.Handler refuse(Link link, ToAgent.Refused.Cause cause, String detail) {
+    link.send(new ToAgent.Refused(cause, detail).encode());
     link.close();
     return DEAF;
   }

@@ -40,6 +40,17 @@ class SessionTest {
   }
 
   @Test
+  void aHelloOfAnotherVersionIsToldWhichOnesAreServed() {
+    for (int version : new int[] {1, FromAgent.VERSION + 1}) {
+      TestLink link =
+          cluster.dial(
+              0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
+      expectRefusal(link, Refused.Cause.PROTOCOL);
+      assertThat(link.refusalDetail).contains("version " + version + ", not 2 to " + FromAgent.VERSION);
+    }
+  }
+
+  @Test
   void futureInputIsNotAcknowledgedBeforeItIsDue() {
     TestLink link = cluster.connect(0, 0);
     Event early = cluster.emit(2, 100).stamped(2, world.wallMs() + 5000);

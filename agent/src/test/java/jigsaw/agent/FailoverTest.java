@@ -77,7 +77,7 @@ class FailoverTest {
     rig.work(6000);
     IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
     rig.work(10_000);
-    squad.welcomeDelayMs = 5000;
+    squad.welcomeDelayMs = 9000;
     int hellosBefore = squad.hellos;
     rig.world.machine(0).restart();
     rig.idle(1600);

@@ -12,6 +12,7 @@ import jigsaw.agent.link.Route;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,17 @@ class SendingTest {
   }
 
   @Test
+  void aPausedReplicaThatNobodyNamesIsLeftOnceItsAcknowledgementCannotBeHeld() {
+    rig.work(3000);
+    rig.world.machine(0).pause();
+    Event first = rig.step();
+    rig.work(8000);
+
+    assertThat(waitMs(first)).isLessThan(1400 + Timings.ACK_HOLD_MS);
+    assertThat(rig.agent().linkCount()).isEqualTo(2);
+  }
+
+  @Test
   void anAcknowledgementMayBeHeldForASecondAndNoLonger() {
     Event soon = pieceLeftUnansweredByAReplicaThatHolds();
     rig.idle(1500);
@@ -165,9 +177,7 @@ class SendingTest {
     squad.withholding.add(0);
     assertThat(rig.agent().linkCount()).isOne();
     Event soon = rig.step();
-    rig.idle(400);
-    squad.links.getFirst().send(new ToAgent.Pace(250, true).encode());
-    rig.idle(300);
+    rig.idle(700);
 
     assertThat(rig.acknowledged.contains(soon.seq())).isTrue();
   }

@@ -15,7 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param received as {@code latest}, but allowing for the run's lapses
  */
 record Case(
-    Oracle oracle, Run run, Seals earliest, Seals latest, Seals received, Findings findings, int rule, int place) {
+    Oracle oracle,
+    Run run,
+    Seals earliest,
+    Seals latest,
+    Seals received,
+    Findings findings,
+    int rule,
+    int place) {
 
   long firstWindow() {
     return oracle.markers().firstWindow();

@@ -71,7 +71,8 @@ public final class Judge {
 
   private Timing judgePlace(
       Readings.Key key, Readings readings, List<Verdict.Subject> contradicted) {
-    Case subject = new Case(oracle, run, earliest, latest, received, findings, key.rule(), key.place());
+    Case subject =
+        new Case(oracle, run, earliest, latest, received, findings, key.rule(), key.place());
     FinalityCheck.check(subject, readings);
     if (key.rule() == Verdict.LIMITS) {
       LimitsCheck.check(subject, readings);

@@ -1,5 +1,4 @@
 package jigsaw.judge;
-import jigsaw.judge.oracle.Seals;
 
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import jigsaw.core.log.RangeSet;
 import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Seals;
 
 /** The spans that promise 4 does not cover, and when a Violation is due in spite of them. */
 public final class Lapses {
@@ -34,7 +34,6 @@ public final class Lapses {
     }
   }
 
-
   /** A lapse that interrupts a Violation's wait starts the wait again. */
   long dueMs(long provableMs, long deadlineMs) {
     long fromMs = provableMs;
@@ -51,8 +50,8 @@ public final class Lapses {
    * not acknowledged stays with an agent that is jammed when the lapse ends, until the jam ends.
    */
   Seals received(Seals latest) {
- return spans.isEmpty() ? latest : latest.given(received(latest.arrivals()));
-}
+    return spans.isEmpty() ? latest : latest.given(received(latest.arrivals()));
+  }
 
   private Arrivals received(Arrivals latest) {
     return new Arrivals() {

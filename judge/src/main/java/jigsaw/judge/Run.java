@@ -1,6 +1,5 @@
 package jigsaw.judge;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import jigsaw.core.verdict.Verdict;
@@ -36,7 +35,15 @@ public record Run(
       List<List<Seen>> feeds,
       List<Poll> polls,
       List<Verdict> finalVerdicts) {
-    this(earliest, latest, liveFromMs, deadlineMs, feeds, polls, finalVerdicts, new Lapses(List.of()));
+    this(
+        earliest,
+        latest,
+        liveFromMs,
+        deadlineMs,
+        feeds,
+        polls,
+        finalVerdicts,
+        new Lapses(List.of()));
   }
 
   /** A span that promise 4 does not cover: overload, or more than one machine out. */

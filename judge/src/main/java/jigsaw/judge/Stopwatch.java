@@ -74,7 +74,9 @@ final class Stopwatch {
     }
     add(Timing.Kind.LIVE, window, opensBreach, idealMs, seenMs);
     long receivedMs =
-        subject.received().equals(subject.latest()) ? certainMs : firstProofMs(window, subject.received());
+        subject.received().equals(subject.latest())
+            ? certainMs
+            : firstProofMs(window, subject.received());
     if (seenMs > (double) subject.run().lapses().dueMs(receivedMs, subject.run().deadlineMs())) {
       subject.report(
           Fault.LATE_VIOLATION,

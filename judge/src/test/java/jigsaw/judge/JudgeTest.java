@@ -340,7 +340,14 @@ class JudgeTest {
   private Judgement judge() {
     Run run =
         new Run(
-            links.earliest(), links.latest(), START_MS, Run.PROMISED_WAIT_MS, feeds, polls, finals, lapses);
+            links.earliest(),
+            links.latest(),
+            START_MS,
+            Run.PROMISED_WAIT_MS,
+            feeds,
+            polls,
+            finals,
+            lapses);
     return Judge.judge(new Oracle(trace), run, audit);
   }
 

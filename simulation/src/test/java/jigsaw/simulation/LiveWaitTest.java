@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -27,6 +28,22 @@ class LiveWaitTest {
       inflict(fault, march.world, (march.leader() + afterLeader) % March.NODES);
 
       assertThat(march.worstWaitMs(3000)).isLessThan(500);
+    }
+  }
+
+  @Test
+  void routineEventsGetPastAPausedReplicaThoughNoneIsUrgent() {
+    for (int node = 0; node < March.NODES; node++) {
+      March march = new March(node);
+      march.leaveTheCells();
+      long pausedMs = march.world.wallMs();
+      march.world.machine(node).pause();
+      march.world.runFor(1400);
+
+      for (int robot = 0; robot < March.ROBOTS; robot++) {
+        assertThat(march.durableThroughMs((node + 1) % March.NODES, robot))
+            .isGreaterThanOrEqualTo(pausedMs);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
@@ -33,6 +34,7 @@ import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.query.Feed;
 import jigsaw.server.Node;
+import jigsaw.squad.EvidencePage;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 
@@ -90,6 +92,18 @@ final class March implements GroupListener {
         .mapToLong(cell -> shownMs.getOrDefault(cell.getKey(), world.wallMs()) - cell.getValue())
         .max()
         .orElseThrow();
+  }
+
+  /** Runs on until every robot is past its row, and records only routine events. */
+  void leaveTheCells() {
+    world.runFor((CELLS_IN_A_ROW + 6) * STEP_MS * STEPS_IN_A_CELL);
+  }
+
+  /** The time of the robot's last event that the node holds as durable. */
+  long durableThroughMs(int node, int robot) {
+    CompletableFuture<EvidencePage> page = node(node).squads().evidence(robot, 1);
+    world.runUntil(page::isDone, 20);
+    return ((EvidencePage.Events) page.resultNow()).events().getLast().timeMs();
   }
 
   @Override

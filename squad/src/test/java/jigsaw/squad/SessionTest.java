@@ -46,7 +46,8 @@ class SessionTest {
           cluster.dial(
               0, _ -> new FromAgent.Hello(version, TestCluster.MISSION, "d-0", 0, new byte[64]));
       expectRefusal(link, Refused.Cause.PROTOCOL);
-      assertThat(link.refusalDetail).contains("version " + version + ", not 2 to " + FromAgent.VERSION);
+      assertThat(link.refusalDetail)
+          .contains("version " + version + ", not 2 to " + FromAgent.VERSION);
     }
   }
 

@@ -28,7 +28,7 @@ final class TestLink implements Link.Handler {
   final RangeSet ackedWindows = new RangeSet();
   final List<ToAgent.Reject> rejects = new ArrayList<>();
   Refused.@Nullable Cause refusal;
- String refusalDetail = "";
+  String refusalDetail = "";
   final List<Integer> nudges = new ArrayList<>();
   final List<ToAgent.Pace> paces = new ArrayList<>();
   int acks;
@@ -104,7 +104,10 @@ final class TestLink implements Link.Handler {
         version = welcome.version();
         credit = welcome.credit();
       }
-      case Refused refused -> {refusal = refused.cause(); refusalDetail = refused.detail();}
+      case Refused refused -> {
+        refusal = refused.cause();
+        refusalDetail = refused.detail();
+      }
       case ToAgent.Ack ack -> {
         acks++;
         ackedEvents.addAll(ack.events());

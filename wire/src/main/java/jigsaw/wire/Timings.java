@@ -20,9 +20,6 @@ public final class Timings {
   /** A link that is silent for this long after a ping has failed. */
   public static final long LINK_SILENCE_MS = 1000;
 
-  /** The same at most, after links that were given up turned out to be only slow. */
-  public static final long MOST_LINK_SILENCE_MS = 8000;
-
   /** A link that owes acknowledgements, and gives none for this long, has stalled. */
   public static final long STALL_MS = 5000;
 
@@ -60,6 +57,9 @@ public final class Timings {
 
   /** The same, if that replica has taken the call and the handshake is under way. */
   public static final long NEXT_HANDSHAKE_MS = 3000;
+
+  /** The same after both replicas were down, when the whole fleet is queued at their ports. */
+  public static final long QUEUED_HANDSHAKE_MS = 10_000;
 
   /** An agent that no replica answers asks another node every one to two times this. */
   public static final long SEARCH_PAUSE_MS = 2000;

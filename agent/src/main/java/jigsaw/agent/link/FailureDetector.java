@@ -3,6 +3,7 @@ package jigsaw.agent.link;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import jigsaw.wire.Timings;
+import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
 
 /**
@@ -34,6 +35,7 @@ final class FailureDetector {
 
   private static final long ROUND_TRIP_STEP_MS = 10;
 
+  private final Backoff backoff;
   private final Deque<Long> pingsMs = new ArrayDeque<>(2);
   private long lastPingMs = -NEVER;
   private long heardMs;
@@ -45,13 +47,13 @@ final class FailureDetector {
   /** Since when it has owed acknowledgements and given none. */
   private long owedSinceMs = NEVER;
 
+  /** Whether it may take its time over some of those, which it may not soon after a ping. */
+  private boolean mayBeHeld;
+
   private long urgentSinceMs = NEVER;
 
-  private long silenceMs = Timings.LINK_SILENCE_MS;
-
-  /** Sets the silence that it takes to fail. A stall takes longer in proportion. */
-  void allowSilence(long ms) {
-    silenceMs = ms;
+  FailureDetector(Backoff backoff) {
+    this.backoff = backoff;
   }
 
   Health health(long nowMs) {
@@ -74,6 +76,10 @@ final class FailureDetector {
   /** Whether it has acknowledged nothing for so long that a replica with room would be quicker. */
   boolean isStalled(long nowMs) {
     return nowMs >= stallsAtMs();
+  }
+
+  boolean isSilent(long nowMs) {
+    return nowMs >= silentAtMs();
   }
 
   /** A quiet link needs a heartbeat, and a suspect one a chance to show that it is alive. */
@@ -122,6 +128,7 @@ final class FailureDetector {
   void onPace(ToAgent.Pace pace) {
     cutOff = pace.cutOff();
     lagMs = Math.min(pace.lagMs(), Timings.MOST_LAG_MS);
+    mayBeHeld |= lagMs > 0;
   }
 
   /** Another replica no longer hears this one. A pong clears it. */
@@ -143,7 +150,12 @@ final class FailureDetector {
     return sampleMs;
   }
 
-  void onSent(long nowMs) {
+  void onSent(long nowMs, Lane lane) {
+    boolean prompt =
+        lane == Lane.LIVE
+            && lagMs == 0
+            && nowMs + Timings.ROUTINE_ACK_MS < lastPingMs + Timings.ACK_PROMPT_MS;
+    mayBeHeld = !prompt || (mayBeHeld && owedSinceMs != NEVER);
     owedSinceMs = Math.min(owedSinceMs, nowMs);
   }
 
@@ -168,7 +180,8 @@ final class FailureDetector {
   }
 
   private long overdueAtMs() {
-    long routineMs = Timings.ACK_HOLD_MS + Timings.ROUTINE_ACK_MS + 3 * roundTripMs + lagMs;
+    long routineMs =
+        (mayBeHeld ? Timings.ACK_HOLD_MS : 0) + Timings.ROUTINE_ACK_MS + 3 * roundTripMs + lagMs;
     long ackMs = Math.min(urgentSinceMs + patienceMs(), owedSinceMs + routineMs);
     return awaitsPong()
         ? Math.min(ackMs, pingsMs.getFirst() + Math.max(Timings.PONG_MS, patienceMs()))
@@ -176,12 +189,15 @@ final class FailureDetector {
   }
 
   private long stallsAtMs() {
-    return owedSinceMs + Timings.STALL_MS * silenceMs / Timings.LINK_SILENCE_MS;
+    return owedSinceMs + backoff.stallMs();
+  }
+
+  private long silentAtMs() {
+    long limitMs = backoff.silenceMs() + 3 * roundTripMs + 4 * lagMs;
+    return awaitsPong() ? Math.max(pingsMs.getFirst(), heardMs) + limitMs : NEVER;
   }
 
   private long failsAtMs() {
-    long limitMs = silenceMs + 3 * roundTripMs + 4 * lagMs;
-    long silentAtMs = awaitsPong() ? Math.max(pingsMs.getFirst(), heardMs) + limitMs : NEVER;
-    return lagMs > 0 ? silentAtMs : Math.min(silentAtMs, stallsAtMs());
+    return lagMs > 0 ? silentAtMs() : Math.min(silentAtMs(), stallsAtMs());
   }
 }

@@ -117,7 +117,9 @@ final class NodeSearch implements ReplicaLink.Owner {
     int[] others =
         nodes.stream().mapToInt(ToAgent.Address::node).filter(isReplica.negate()).toArray();
     if (others.length > 0) {
-      call = new ReplicaLink(others[Math.floorMod(turn++, others.length)], loop, mission, this);
+      call =
+          new ReplicaLink(
+              others[Math.floorMod(turn++, others.length)], loop, mission, new Backoff(), this);
       call.dial(route.dialer());
     }
   }

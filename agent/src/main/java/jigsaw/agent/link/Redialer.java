@@ -43,6 +43,10 @@ final class Redialer {
   /** When the first of the calls that have all gone unanswered began. */
   private long callingSinceMs;
 
+  /** When the first of the handshakes that were all given up began. */
+  private long hangingSinceMs = Long.MAX_VALUE;
+
+  private boolean alone;
   private long roundTripMs;
 
   Redialer(int node, RandomGenerator random) {
@@ -66,13 +70,20 @@ final class Redialer {
     if (!call.reached()) {
       return callingSinceMs + Timings.NEXT_CALL_MS;
     }
-    // Two nodes that were both down have the whole fleet queued at their doors.
-    boolean restart = restMs > REST_MS && other.restMs > REST_MS;
-    return call.dialledMs + (restart ? 2 : 1) * Timings.NEXT_HANDSHAKE_MS;
+    boolean queued = alone && restMs > REST_MS && other.restMs > REST_MS;
+    return Math.min(call.dialledMs, hangingSinceMs)
+        + (queued ? Timings.QUEUED_HANDSHAKE_MS : Timings.NEXT_HANDSHAKE_MS);
   }
 
-  void dial(ReplicaLink link, Dialer dialer) {
+  /** Whether the replica has taken the call, and has yet to welcome the agent. */
+  boolean isHandshaking() {
+    return call != null && call.reached();
+  }
+
+  /** A call that is made beside another's handshake has the shorter patience. */
+  void dial(ReplicaLink link, Dialer dialer, boolean besideHandshake) {
     call = link;
+    alone = !besideHandshake;
     lastChanceMs = Long.MIN_VALUE;
     if (calls++ == 0) {
       callingSinceMs = link.dialledMs;
@@ -106,11 +117,13 @@ final class Redialer {
     roundTripMs = Math.max(1, Objects.requireNonNull(call).detector.roundTripMs());
     call = null;
     calls = 0;
+    hangingSinceMs = Long.MAX_VALUE;
     restMs = REST_MS;
   }
 
   void hangUp() {
     if (call != null) {
+      hangingSinceMs = call.reached() ? Math.min(hangingSinceMs, call.dialledMs) : Long.MAX_VALUE;
       call.close();
       call = null;
     }
@@ -121,6 +134,7 @@ final class Redialer {
     restUntilMs = fromMs + jittered(Math.max(restMs, leastRestMs));
     if (link.equals(call)) {
       hangUp();
+      hangingSinceMs = Long.MAX_VALUE;
       calls = link.reached() ? 0 : calls;
       restMs = Math.min(2 * restMs, home ? MOST_HOME_REST_MS : MOST_REST_MS);
     }

@@ -32,7 +32,7 @@ final class ReplicaLink implements Link.Handler {
   /** Sent here, and not yet answered here. */
   final Items outstanding = new Items();
 
-  final FailureDetector detector = new FailureDetector();
+  final FailureDetector detector;
   final ReplayPacer pacer = new ReplayPacer();
   final DueGate gate;
 
@@ -60,7 +60,8 @@ final class ReplicaLink implements Link.Handler {
   private long goodSinceMs = FailureDetector.NEVER;
   private long answeringSinceMs = FailureDetector.NEVER;
 
-  ReplicaLink(int node, Loop loop, Mission mission, Owner owner) {
+  ReplicaLink(int node, Loop loop, Mission mission, Backoff backoff, Owner owner) {
+    detector = new FailureDetector(backoff);
     this.node = node;
     this.loop = loop;
     this.owner = owner;
@@ -206,7 +207,7 @@ final class ReplicaLink implements Link.Handler {
 
   private int send(Lane lane, byte[] frame, long nowMs) {
     sentBytes[lane.ordinal()] += frame.length;
-    detector.onSent(nowMs);
+    detector.onSent(nowMs, lane);
     Objects.requireNonNull(link).send(frame);
     return frame.length;
   }

@@ -43,6 +43,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private final RandomGenerator random;
   private final Function<byte[], FromAgent.Hello> hello;
   private final Listener listener;
+  private final Backoff backoff = new Backoff();
   final NodeSearch search;
   private final List<ReplicaLink> open = new ArrayList<>();
 
@@ -57,9 +58,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private long standbyFromMs = FailureDetector.NEVER;
   private long lastHandshakeMs;
-
-  /** The one back-off: it doubles when a link is given up with its items, until a prompt pong. */
-  private long silenceMs = Timings.LINK_SILENCE_MS;
 
   private long hurriedFromMs = FailureDetector.NEVER;
 
@@ -111,7 +109,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   /** Judges the links anew, and picks the active one. */
   void choose(long nowMs) {
     for (int i = 0; i < open.size(); i++) {
-      open.get(i).detector.allowSilence(silenceMs);
       open.get(i).review(nowMs);
     }
     ReplicaLink standby = standby();
@@ -190,7 +187,10 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       follow(moved);
     }
     if (message instanceof ToAgent.Pong && link.lastRoundTripMs() < Timings.LINK_SILENCE_MS) {
-      silenceMs = Timings.LINK_SILENCE_MS;
+      backoff.onPromptPong();
+    }
+    if (message instanceof ToAgent.Ack ack && !ack.events().isEmpty() && !link.owesReplay()) {
+      backoff.onBacklogAnswered();
     }
     listener.heard(link, message);
     if (welcome && !link.detector.awaitsPong()) {
@@ -245,12 +245,16 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private long tendSearch(long nowMs) {
     if (usable() > 0) {
       search.stop();
-    } else if (redialers.stream().map(Redialer::call).anyMatch(c -> c != null && c.reached())) {
+    } else if (isHandshaking()) {
       search.hangUp();
     } else {
       return search.tend(nowMs);
     }
     return FailureDetector.NEVER;
+  }
+
+  private boolean isHandshaking() {
+    return redialers.stream().anyMatch(Redialer::isHandshaking);
   }
 
   /** Moving a node's agents for that would only put the next node behind. */
@@ -316,8 +320,12 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private void drop(ReplicaLink link) {
     link.close();
-    if (open.remove(link) && link.health() == Health.FAILED && !link.outstanding.isEmpty()) {
-      silenceMs = Math.min(2 * silenceMs, Timings.MOST_LINK_SILENCE_MS);
+    if (open.remove(link) && !link.outstanding.isEmpty()) {
+      if (link.detector.isSilent(Alarm.nowMs(loop))) {
+        backoff.onSilent();
+      } else if (link.detector.isStalled(Alarm.nowMs(loop))) {
+        backoff.onStalled();
+      }
     }
     if (link.equals(active)) {
       active = null;
@@ -379,7 +387,10 @@ final class ReplicaLinks implements ReplicaLink.Owner {
           fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer));
         }
         if (nowMs >= fromMs) {
-          redialer.dial(new ReplicaLink(redialer.node, loop, mission, this), dialer);
+          redialer.dial(
+              new ReplicaLink(redialer.node, loop, mission, backoff, this),
+              dialer,
+              isHandshaking());
         } else {
           nextMs = Math.min(nextMs, fromMs);
         }

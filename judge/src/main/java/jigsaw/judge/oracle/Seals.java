@@ -36,8 +36,8 @@ public final class Seals {
 
   /** The same, had the evidence arrived at other times. */
   public Seals given(Arrivals others) {
- return new Seals(oracle, others, generous);
-}
+    return new Seals(oracle, others, generous);
+  }
 
   public Arrivals arrivals() {
     return arrivals;

@@ -1,5 +1,4 @@
 package jigsaw.swarm.bench;
-import jigsaw.judge.Lapses;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.EvidenceAudit;
 import jigsaw.judge.Judge;
 import jigsaw.judge.Judgement;
+import jigsaw.judge.Lapses;
 import jigsaw.judge.Run;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Oracle;
@@ -54,7 +54,10 @@ record Inquest(Judgement judgement, Uptake uptake, List<String> problems) {
                 truth,
                 options.quick() ? READ_BACK_IF_QUICK : Portion.WHOLE,
                 acks,
-                (agent, first, last, atMs) -> {uptake.acknowledged(agent, first, last, atMs); lapses.acknowledged(agent, first, last, atMs);},
+                (agent, first, last, atMs) -> {
+                  uptake.acknowledged(agent, first, last, atMs);
+                  lapses.acknowledged(agent, first, last, atMs);
+                },
                 operator.client(),
                 progress);
     // Uptake is counted over the live part, which a back-dated run lacks.

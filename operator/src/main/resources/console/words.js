@@ -21,6 +21,7 @@ const CAUSES = {
   folding: "its past is being read",
   revoked_key: "awaits its new key",
   too_close: "too close to call",
+  unknown_action: "sent an action of an unknown type",
   future_dated: "clock ahead",
   other_mission: "another mission",
 };

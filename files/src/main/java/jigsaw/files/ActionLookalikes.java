@@ -2,33 +2,41 @@ package jigsaw.files;
 
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Lookalike;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
-/** Finds lines of another type that tell of an action, which would count only as a position. */
+/** Refuses each {@link Lookalike} while whoever wrote it can still put it right. */
 public final class ActionLookalikes {
-  /** A built-in type, the field that it needs, and the stems of words that people use for it. */
-  private record Action(String type, String field, Pattern words) {}
-
-  private static final List<Action> ACTIONS =
-      List.of(
-          new Action(
-              "collect", "kind", Pattern.compile("collect|captur|photo|pictur|imag|scan|record")),
-          new Action(
-              "emit", "amount", Pattern.compile("emit|emis|transmi|broadcast|radio|send|^tx$")),
-          new Action("blind", "until", Pattern.compile("blind")),
-          new Action("off", "until", Pattern.compile("^off|off$")));
-
   private ActionLookalikes() {}
 
-  /** Refuses such an event that came from no file, as {@link #refuse(String, JsonNode, Set)}. */
+  /**
+   * Refuses such an event.
+   *
+   * @param kinds those that the mission knows
+   * @throws IllegalArgumentException with the type that was probably meant
+   */
   public static void refuse(Event event, Set<String> kinds) {
     if (event.type() == EventType.OTHER) {
-      refuse(event.label(), fieldsOf(event), kinds);
+      fieldsOf(event);
+    }
+    Lookalike lookalike = Lookalike.of(event);
+    if (lookalike == null) {
+      return;
+    }
+    EventType meant =
+        kinds.contains(Names.spelling(kinds, lookalike.kind()))
+            ? EventType.COLLECT
+            : lookalike.meant().stream().findFirst().orElse(null);
+    if (meant != null) {
+      throw new IllegalArgumentException(
+          "the type '%s' would count only as a position; did you mean '%s'?"
+              .formatted(
+                  event.type() == EventType.OTHER ? event.label() : "position",
+                  Spelling.plain(meant.name())));
     }
   }
 
@@ -48,28 +56,5 @@ public final class ActionLookalikes {
         fields.path("kind"),
         fields.path("amount").getNodeType(),
         fields.path("until").getNodeType());
-  }
-
-  /**
-   * Refuses such an event.
-   *
-   * @param kinds those that the mission knows
-   * @throws IllegalArgumentException with the type that was probably meant
-   */
-  static void refuse(String type, JsonNode fields, Set<String> kinds) {
-    String plain = Spelling.plain(type);
-    boolean knownKind = kinds.contains(Names.spelling(kinds, fields.path("kind").asString("")));
-    for (Action action : ACTIONS) {
-      boolean alike =
-          plain.isEmpty()
-              || action.words.matcher(plain).find()
-              || Spelling.suggestion(type, List.of(action.type)) != null
-              || (action.field.equals("kind") && knownKind);
-      if (plain.equals(action.type) || (alike && fields.hasNonNull(action.field))) {
-        throw new IllegalArgumentException(
-            "the type '%s' would count only as a position; did you mean '%s'?"
-                .formatted(type, action.type));
-      }
-    }
   }
 }

@@ -1,8 +1,7 @@
 package jigsaw.files;
 
-import java.text.Normalizer;
 import java.util.Collection;
-import java.util.Locale;
+import jigsaw.core.spec.Typos;
 import org.jspecify.annotations.Nullable;
 
 /** Suggests what a mistyped name was meant to be. */
@@ -57,9 +56,7 @@ public final class Spelling {
 
   /** The name without letter case, separators, invisible characters and variant forms. */
   static String plain(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFKC)
-        .toLowerCase(Locale.ROOT)
-        .replaceAll("[\\s\\p{Cf}_-]", "");
+    return Typos.plain(name);
   }
 
   static @Nullable String nearest(String name, Collection<String> known, int maxEdits) {
@@ -67,34 +64,12 @@ public final class Spelling {
     String best = null;
     int bestEdits = maxEdits + 1;
     for (String candidate : known) {
-      int edits = edits(typed, plain(candidate));
+      int edits = Typos.edits(typed, plain(candidate));
       if (edits < bestEdits) {
         best = candidate;
         bestEdits = edits;
       }
     }
     return best;
-  }
-
-  /** Insertions, deletions, changes and swaps of neighbours that turn one into the other. */
-  private static int edits(String a, String b) {
-    int[][] cost = new int[a.length() + 1][b.length() + 1];
-    for (int i = 0; i <= a.length(); i++) {
-      for (int j = 0; j <= b.length(); j++) {
-        if (i == 0 || j == 0) {
-          cost[i][j] = i + j;
-          continue;
-        }
-        int change = cost[i - 1][j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
-        cost[i][j] = Math.min(change, Math.min(cost[i - 1][j], cost[i][j - 1]) + 1);
-        if (i > 1
-            && j > 1
-            && a.charAt(i - 1) == b.charAt(j - 2)
-            && a.charAt(i - 2) == b.charAt(j - 1)) {
-          cost[i][j] = Math.min(cost[i][j], cost[i - 2][j - 2] + 1);
-        }
-      }
-    }
-    return cost[a.length()][b.length()];
   }
 }

@@ -172,17 +172,19 @@ public final class TraceReader implements TraceSource {
     } else if (event.type() == EventType.COLLECT && !kinds.contains(Names.spelling(kinds, label))) {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER) {
-      vetOtherType(label, ActionLookalikes.fieldsOf(event));
+      vetOtherType(event);
     }
   }
 
-  private void vetOtherType(String type, JsonNode rest) {
+  private void vetOtherType(Event event) {
+    String type = event.label();
+    JsonNode rest = ActionLookalikes.fieldsOf(event);
     // Comparing spellings is slow, and a trace has few types.
     List<Object> form = List.of(type, ActionLookalikes.telltales(rest));
     if (vetted.contains(form)) {
       return;
     }
-    ActionLookalikes.refuse(type, rest, kinds);
+    ActionLookalikes.refuse(event, kinds);
     if (vetted.size() < MAX_VETTED) {
       vetted.add(form);
     }

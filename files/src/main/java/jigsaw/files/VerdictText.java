@@ -83,6 +83,12 @@ public final class VerdictText {
       case TOO_CLOSE ->
           "too close: " + agent + " " + numbers(missing.first(), missing.last()) + " from " + since;
       case NO_FIX -> "lost: " + agent + " had no fix from " + since + lasting(missing);
+      case UNKNOWN_ACTION ->
+          "lost: "
+              + agent
+              + " "
+              + numbers(missing.first(), missing.last())
+              + " looks like an action, but its type is not 'collect' or 'emit'";
       case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
     };
   }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.LocalCluster;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.Json;
 import jigsaw.host.Dialer;
@@ -45,6 +46,8 @@ class DishonestAgentsTest {
     TWO_OF_A_NUMBER,
     TWO_OF_A_WINDOW,
     CLONED_KEY,
+    MISSPELLS_EMIT,
+    OMITS_TYPE,
     JUMPS,
     JUMPED_INTO
   }
@@ -74,11 +77,14 @@ class DishonestAgentsTest {
       behave();
       forge();
       misdate();
+      mistype();
       tellTwoAccounts(new ScriptedAgent(mission, suspect(Post.CLONED_KEY).index, dialer, loop));
       jump(dir);
 
       String verdicts = verdictsOnce(dir, lines -> lines.contains("\"contradicts\""));
       checkVerdicts(verdicts);
+      checkUnknownAction(verdicts, "radio", Post.MISSPELLS_EMIT);
+      checkUnknownAction(verdicts, "jigsaw", Post.OMITS_TYPE);
       checkContradiction(
           verdicts, Jigsaw.succeed("verdicts", "--cluster", dir, "--json", "--rollup"));
       checkStatus(Json.MAPPER.readTree(Jigsaw.succeed("status", "--cluster", dir, "--json")));
@@ -144,6 +150,21 @@ class DishonestAgentsTest {
     mark(back, last);
   }
 
+  private void mistype() {
+    sendOther(Post.MISSPELLS_EMIT, "Emit", "{\"amount\":500}");
+    sendOther(Post.OMITS_TYPE, "", "{\"kind\":\"a\"}");
+  }
+
+  private void sendOther(Post post, String type, String fields) {
+    ScriptedAgent agent = suspect(post);
+    int latE7 = Posts.latE7(post.ordinal());
+    store(
+        agent,
+        agent.record(
+            new Event(0, startsMs, EventType.OTHER, latE7, Posts.LON_E7, 0, type, "", fields)));
+    mark(agent, last);
+  }
+
   private void tellTwoAccounts(ScriptedAgent clone) {
     ScriptedAgent rebooted = suspect(Post.TWO_OF_A_NUMBER);
     Event original = rebooted.positionAt(Post.TWO_OF_A_NUMBER.ordinal(), startsMs);
@@ -172,7 +193,8 @@ class DishonestAgentsTest {
   }
 
   private void checkVerdicts(String verdicts) {
-    Set<Post> sealed = Set.of(Post.HONEST, Post.CLOCK_BACK, Post.JUMPS, Post.JUMPED_INTO);
+    Set<Post> sealed =
+        Set.of(Post.HONEST, Post.CLOCK_BACK, Post.MISSPELLS_EMIT, Post.JUMPS, Post.JUMPED_INTO);
     for (Post post : Post.values()) {
       assertThat(answer(verdicts, post))
           .as(post.name())
@@ -192,6 +214,19 @@ class DishonestAgentsTest {
             suspect(Post.TWO_OF_A_WINDOW).name + " two_accounts",
             suspect(Post.CLONED_KEY).name + " two_accounts",
             suspect(Post.JUMPS).name + " speed");
+  }
+
+  private void checkUnknownAction(String verdicts, String rule, Post post) {
+    assertThat(
+            records(verdicts, rule)
+                .filter(
+                    record -> record.get("place").asString().equals(Posts.place(post.ordinal()))))
+        .isNotEmpty()
+        .allSatisfy(
+            record -> {
+              assertThat(record.get("evidence").asString()).isEqualTo("lost");
+              assertThat(record.findValuesAsString("cause")).containsExactly("unknown_action");
+            });
   }
 
   private void checkContradiction(String verdicts, String rollups) {

@@ -9,6 +9,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Folder;
@@ -157,7 +158,7 @@ final class Lookback {
   private static boolean isAnchor(@Nullable EventBatch one, long sinceMs) {
     return one != null
         && one.first().hasFix()
-        && one.first().type() != EventType.BLIND
+        && Lookalike.asBlind(one.first()).type() != EventType.BLIND
         && one.first().timeMs() < sinceMs;
   }
 

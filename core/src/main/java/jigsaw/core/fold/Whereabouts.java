@@ -10,6 +10,7 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.MutableEvent;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.FoldSink;
@@ -91,13 +92,29 @@ final class Whereabouts {
 
   /** Only the first of a run can end a doubt or raise one. */
   void accept(DecodedRun run) {
-    accept(run.first());
+    accept(run.first(), run.lookalike());
     if (run.size() > 1) {
       lastFix.set(run.last());
     }
   }
 
-  void accept(EventView event) {
+  void accept(Event event) {
+    accept(event, Lookalike.of(event));
+  }
+
+  private void accept(EventView event, @Nullable Lookalike lookalike) {
+    follow(lookalike != null && lookalike.isBlind() ? lookalike.blindFor(event) : event);
+    Concerns actions = lookalike == null || lookalike.isBlind() ? null : lookalike.actions();
+    if (actions != null) {
+      for (Rule rule : rulebook.rules()) {
+        if (isHidden(rule, actions, event.timeMs())) {
+          doubt(rule, event, Missing.Cause.UNKNOWN_ACTION, event.timeMs());
+        }
+      }
+    }
+  }
+
+  private void follow(EventView event) {
     boolean blind = event.type() == EventType.BLIND;
     // A log that is read from the middle has gaps that were no silence.
     if (event.seq() == lastFix.seq() + 1) {
@@ -123,7 +140,7 @@ final class Whereabouts {
       overlongBlinds.putIfAbsent(event.value(), event.seq());
     }
     for (Rule rule : rulebook.rules()) {
-      if (blind && isHidden(rule, event)) {
+      if (blind && isHidden(rule, new Concerns(event.label()), event.timeMs())) {
         doubt(rule, event, Missing.Cause.BLIND, event.value());
       } else if (!event.hasFix() && rule.needsFix(event)) {
         doubt(rule, event, Missing.Cause.NO_FIX, event.timeMs());
@@ -131,9 +148,8 @@ final class Whereabouts {
     }
   }
 
-  private boolean isHidden(Rule rule, EventView blind) {
-    return rule.isHiddenBy(
-        new Concerns(blind.label()), rulebook.mission().career(agent).loosestSince(blind.timeMs()));
+  private boolean isHidden(Rule rule, Concerns concerns, long timeMs) {
+    return rule.isHiddenBy(concerns, rulebook.mission().career(agent).loosestSince(timeMs));
   }
 
   private void losePosition(EventView event) {

@@ -3,6 +3,7 @@ package jigsaw.core.log;
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that a fold takes in one step, decoded into room that is used again for the next.
@@ -16,6 +17,8 @@ public final class DecodedRun {
   private static final int MOST_EVENTS = 256;
 
   private final EventReader reader = new EventReader();
+  private final LookalikeFilter lookalikes = new LookalikeFilter();
+  private @Nullable Lookalike lookalike;
   private final ByteWriter encoded = new ByteWriter();
   private final ByteWriter rewritten = new ByteWriter();
   private MutableEvent[] events = {};
@@ -88,7 +91,8 @@ public final class DecodedRun {
     longestStepMs = 0;
     south = north = next.latE7();
     west = east = next.lonE7();
-    boolean alone = !keepBytesOfFirst() || !next.isRoutine();
+    lookalike = lookalikes.find(next);
+    boolean alone = !keepBytesOfFirst() || !next.isRoutine() || lookalike != null;
     long lastSeq = alone ? next.seq() : Math.min(throughSeq, next.seq() + MOST_EVENTS - 1);
     makeRoom((int) (Math.min(lastSeq, next.lastSeq()) - next.seq()) + 1);
     while (true) {
@@ -102,7 +106,8 @@ public final class DecodedRun {
           || stepMs > mostStepMs
           || next.timeMs() >= beforeMs
           || !next.isRoutine()
-          || !next.isCanonical()) {
+          || !next.isCanonical()
+          || lookalikes.find(next) != null) {
         return;
       }
       longestStepMs = Math.max(longestStepMs, stepMs);
@@ -154,6 +159,11 @@ public final class DecodedRun {
   void write(EventView previous, ByteWriter out) {
     EventCodec.writeStep(first(), previous, out.u8(firstHead));
     out.raw(rest, restStart, restEnd - restStart);
+  }
+
+  /** What its one event looks like, if that is not what its type says. */
+  public @Nullable Lookalike lookalike() {
+    return lookalike;
   }
 
   public int size() {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Lookalike;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ final class Landmarks {
   /** A fix, the first event after it that leaves the position unknown, and the longest blind. */
   private record Spell(@Nullable Event fix, @Nullable Event unplaced, @Nullable Event blind) {
     long untilMs() {
-      return blind == null ? 0 : blind.value();
+      return blind == null ? 0 : Lookalike.asBlind(blind).value();
     }
   }
 
@@ -32,25 +33,28 @@ final class Landmarks {
     if (Base.isPlaceholder(event)) {
       return;
     }
-    boolean blind = event.type() == EventType.BLIND;
+    Event read = Lookalike.asBlind(event);
+    boolean blind = read.type() == EventType.BLIND;
     if (event.hasFix()) {
       if (spell.untilMs() > event.timeMs()) {
         overlong.add(spell);
       }
       spell = new Spell(event, null, null);
     }
-    if (blind && spell.blind != null && !spell.blind.label().equals(event.label())) {
+    if (blind
+        && spell.blind != null
+        && !Lookalike.asBlind(spell.blind).label().equals(read.label())) {
       // They concern different things, so neither stands for the other.
       overlong.add(spell);
       spell = new Spell(spell.fix, spell.unplaced, null);
     }
     if (blind || !event.hasFix()) {
-      boolean unplaces = spell.unplaced == null && (!event.hasFix() || event.hidesPosition());
+      boolean unplaces = spell.unplaced == null && (!event.hasFix() || read.hidesPosition());
       spell =
           new Spell(
               spell.fix,
               unplaces ? event : spell.unplaced,
-              blind && event.value() > spell.untilMs() ? event : spell.blind);
+              blind && read.value() > spell.untilMs() ? event : spell.blind);
     }
   }
 

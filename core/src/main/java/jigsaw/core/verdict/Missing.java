@@ -43,7 +43,9 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     /** Only a stolen key has sealed it since the theft. */
     REVOKED_KEY,
     /** The log breaks no rule, but these events are so close to it that the world may have. */
-    TOO_CLOSE
+    TOO_CLOSE,
+    /** The event looks like an action, and its type is none. */
+    UNKNOWN_ACTION
   }
 
   /** One entry for both, which are of the same agent and cause. */

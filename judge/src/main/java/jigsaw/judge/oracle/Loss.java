@@ -2,8 +2,10 @@ package jigsaw.judge.oracle;
 
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Lookalike;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -29,18 +31,29 @@ public record Loss(
     Fix anchor = spec.start();
     int nextFixSeq = 0;
     for (int seq = 1; seq <= log.size(); seq++) {
-      Event event = log.event(seq);
+      Event event = Lookalike.asBlind(log.event(seq));
       boolean blind = event.type() == EventType.BLIND;
       if (event.hasFix()) {
         Fix fix = Markers.lastFixOf(event);
         anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
       }
+      Lookalike lookalike = Lookalike.of(event);
+      Concerns actions = lookalike == null ? null : lookalike.actions();
+      boolean unknownAction =
+          actions != null
+              && rule.type() != Rule.Type.OCCUPANCY
+              && hidesActions(Event.blind(0, 0, 0, 0, actions), rule, spec);
       if (event.hasFix() && !blind) {
+        if (unknownAction) {
+          long t = event.timeMs();
+          losses.add(new Loss(agent, seq, t, t + 1, t + 1, anchor));
+        }
         continue;
       }
       boolean continuesRun =
           nextFixSeq > seq
-              && (!log.event(seq - 1).hasFix() || names(log.event(seq - 1), "position"));
+              && (!log.event(seq - 1).hasFix()
+                  || names(Lookalike.asBlind(log.event(seq - 1)), "position"));
       while (nextFixSeq <= seq || (nextFixSeq <= log.size() && !log.event(nextFixSeq).hasFix())) {
         nextFixSeq++;
       }
@@ -60,7 +73,7 @@ public record Loss(
       }
       if (hidesActions(event, rule, spec)) {
         losses.add(new Loss(agent, seq, t, event.value(), unsureUntilMs, anchor));
-      } else if (isUnplacedPiece(event, rule)) {
+      } else if (unknownAction || isUnplacedPiece(event, rule)) {
         losses.add(new Loss(agent, seq, t, t + 1, unsureUntilMs, anchor));
       }
     }

@@ -21,6 +21,10 @@ record Reasons(Rulebook rulebook, Verdict verdict) {
       case BLIND -> "it was blind within reach from " + since + VerdictText.lasting(missing);
       case TOO_CLOSE -> "within the tolerance, its events from " + since + " could break the rule";
       case NO_FIX -> "it had no fix within reach from " + since + VerdictText.lasting(missing);
+      case UNKNOWN_ACTION ->
+          "within reach at "
+              + since
+              + " it sent what looks like an action, but its type is not 'collect' or 'emit'";
       case DECLARED_LOST -> "an operator declared its evidence lost from " + since;
       case FOLDING -> "its squad is still reading the past since " + since + " for this place";
       case EXPIRED -> "its evidence up to that number had expired before this place could read it";

@@ -19,6 +19,7 @@ public final class Causes {
       EnumSet.of(
           Missing.Cause.BLIND,
           Missing.Cause.NO_FIX,
+          Missing.Cause.UNKNOWN_ACTION,
           Missing.Cause.DECLARED_LOST,
           Missing.Cause.EXPIRED);
 

@@ -1,6 +1,9 @@
 package jigsaw.core.verdict;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -123,13 +126,14 @@ public record Verdict(
         && next.evidence == evidence
         && next.contradicted == contradicted
         && next.broke == broke
-        && (evidence != Evidence.LOST || agentsOf(next.missing).equals(agentsOf(missing)))
-        && (evidence != Evidence.LOST || next.awaitsASpool() == awaitsASpool());
+        && (evidence != Evidence.LOST || next.causes().equals(causes()));
   }
 
-  /** Such windows can still be decided, which a run of others with the same agents would hide. */
-  private boolean awaitsASpool() {
-    return missing.stream().anyMatch(gap -> gap.cause() == Missing.Cause.DECLARED_LOST);
+  /** A run shows only its last window's, which must not hide an expiry or an awaited spool. */
+  private Set<Map.Entry<Integer, Missing.Cause>> causes() {
+    return missing.stream()
+        .map(gap -> Map.entry(gap.agent(), gap.cause()))
+        .collect(Collectors.toSet());
   }
 
   /** One run of both records: the events of both, and what the later one lacks. */
@@ -147,10 +151,6 @@ public record Verdict(
         contradicted,
         broke,
         Stream.concat(contradicts.stream(), next.contradicts.stream()).distinct().toList());
-  }
-
-  private static List<Integer> agentsOf(List<Missing> missing) {
-    return missing.stream().map(Missing::agent).sorted().distinct().toList();
   }
 
   public void write(ByteWriter out) {

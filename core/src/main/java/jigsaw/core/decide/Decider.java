@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decider {
   /** Of the saved state, and of the way in which input is decided. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** A squad is asked for its agents' own entries so many windows before they can matter. */
   private static final int NEAR_LEAD_WINDOWS = 3;
@@ -106,7 +106,8 @@ public final class Decider {
   public void decideAs(int version) {
     if (version != decidesAs) {
       decidesAs = version;
-      dockets.allToChange().forEach(docket -> docket.decideAsFormerRelease(version < 3));
+      dockets.allToChange().forEach(docket -> docket.decideAs(version));
+      trimStays();
     }
   }
 
@@ -300,7 +301,7 @@ public final class Decider {
     for (Recall recall = docket.recall();
         archive instanceof MemoryArchive memory && recall != null;
         recall = docket.recall()) {
-      recall.read(memory::read).forEach(docket::accept);
+      recall.read(memory::read, List::of).forEach(docket::accept);
       docket.decide(fenced, false, limits, records);
       docket.tidy(fenced);
     }
@@ -332,6 +333,17 @@ public final class Decider {
   public void fence(long fromMs) {
     fenceWindow = mission.windowOf(fromMs - 1) + 1;
     agenda.addToAll(Agenda.JUDGE | Agenda.SETTLE);
+    trimStays();
+  }
+
+  /** It goes by the coverage, so it must happen at the same entry on every member. */
+  private void trimStays() {
+    for (int i = 0; decidesAs > 3 && i < dockets.all().size(); i++) {
+      if (dockets.toChange(i).trimStays(now)) {
+        agenda.add(i, Agenda.JUDGE);
+        index(i);
+      }
+    }
   }
 
   /** When the time next gives {@link #decide} work, or {@link Long#MAX_VALUE}. */
@@ -481,6 +493,7 @@ public final class Decider {
     if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
       memory.restore(in);
     }
+    dockets.all().forEach(docket -> docket.resumeAs(decidesAs));
     dockets.restore(
         in,
         version,
@@ -490,7 +503,6 @@ public final class Decider {
           dockets.get(i).endServices(now);
           index(i);
         });
-    dockets.all().forEach(docket -> docket.decideAsFormerRelease(decidesAs < 3));
     hints.anyMayBeHot();
   }
 

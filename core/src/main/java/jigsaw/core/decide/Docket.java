@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.bytes.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class Docket {
   /** Set while the log of a release without an archive is replayed. */
   private @Nullable FormerPast former;
 
+  private int decidesAs = Decider.VERSION;
   private @Nullable Blockers prepared;
   private long settledTo;
 
@@ -83,12 +85,24 @@ final class Docket {
     this.recaller = new Recaller(rule, findings, lost, past, pager);
   }
 
-  void decideAsFormerRelease(boolean asFormer) {
-    if (asFormer && former == null) {
-      former = new FormerPast(rule, rulebook.roster().squadCount(), findings, lost);
-    } else if (!asFormer && former != null) {
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    if (version >= 3 && former != null) {
       findings.leaveFormerRelease();
+    }
+    if (version > 3) {
+      questions.reopen(findings.abandoned());
+    }
+    resumeAs(version);
+  }
+
+  /** The same for a state that has been decided so already. */
+  void resumeAs(int version) {
+    decidesAs = version;
+    if (version >= 3) {
       former = null;
+    } else if (former == null) {
+      former = new FormerPast(rule, rulebook.roster().squadCount(), findings, lost);
     }
   }
 
@@ -214,6 +228,9 @@ final class Docket {
         new Missing(piece.agent(), piece.seq(), piece.seq(), piece.fromMs(), Missing.Cause.EXPIRED);
     if (piece.cause() == Doubt.RULED_OUT) {
       questions.raise(findings.unbroken().within(from, to - 1), named);
+      if (decidesAs > 3) {
+        questions.raise(findings.abandoned().within(from, to - 1), named);
+      }
       return;
     }
     Fix at = Objects.requireNonNull(piece.anchor());
@@ -258,6 +275,11 @@ final class Docket {
   void decide(Calendar calendar, boolean mayBeUnblocked, LimitsDocket limits, List<Verdict> out) {
     Calendar now = calendar.before(endWindow);
     Past.Results recalled = recaller.beginDecision();
+    if (recalled != null && decidesAs > 3) {
+      findings.regain(recalled.clear());
+      findings.state().boundStays(coverage::of);
+      findings.state().endServices();
+    }
     long unprovedBefore = findings.firstUnproved();
     List<Proof> proofs =
         findings.judge(
@@ -281,7 +303,8 @@ final class Docket {
           Math.max(proof.from(), settledTo), Math.min(proof.to(), now.begun()), true, out::add);
     }
     concludeReviewed(out);
-    questions.publish(recaller, this::subject, out);
+    questions.publish(
+        decidesAs > 3 ? recaller::answeredTo : recaller::atHandTo, recaller, this::subject, out);
   }
 
   /** Ends a decision: drops what is old from memory, and asks for the next that is needed back. */
@@ -305,12 +328,20 @@ final class Docket {
   }
 
   /** Takes back what was proved ahead of time by agents that have since left. */
-  void endServices(Calendar now) {
-    if (findings.state().endServices()) {
+  boolean endServices(Calendar now) {
+    boolean shortened = findings.state().endServices();
+    if (shortened) {
       findings.retractFrom(now.begun());
       violations.removeFrom(now.begun());
       pager.saveAgain();
     }
+    return shortened;
+  }
+
+  /** The same for the stays of release 0.2.0, which do not say what is only promised. */
+  boolean trimStays(Calendar now) {
+    findings.state().boundStays(coverage::of);
+    return endServices(now);
   }
 
   /** Whether a window from this one on is proved broken. */
@@ -607,7 +638,9 @@ final class Docket {
     if (version > 1) {
       reviews.namedAsLost().addAll(RangeSet.read(in));
     }
-    decideAsFormerRelease(version < 3 || in.bool());
+    if (version > 2 && in.bool() != (former != null)) {
+      throw new MalformedException("a place was not decided as its shard was");
+    }
     if (former != null && version > 1) {
       former.restoreRetrial(in);
     }

@@ -51,7 +51,7 @@ final class Findings {
   /** Windows that a release without an archive left unbroken. Their state may be gone. */
   private final RangeSet unbroken = new RangeSet();
 
-  /** Windows of which such a release kept nothing, not even their answer. */
+  /** Windows of which such a release kept nothing. Only the ledger has their answer. */
   private final RangeSet abandoned = new RangeSet();
 
   private final long firstWindow;
@@ -134,6 +134,20 @@ final class Findings {
   void leaveFormerRelease() {
     unbroken.remove(keptFrom, Long.MAX_VALUE - 1);
     abandoned.addAll(RangeSet.of(firstWindow, keptFrom - 1).minus(unbroken).minus(reserved));
+  }
+
+  /** The live set. */
+  RangeSet abandoned() {
+    return abandoned;
+  }
+
+  /** The ledger says that these abandoned windows are Clear, so what is left may contradict them. */
+  void regain(RangeSet clear) {
+    for (int i = 0; i < clear.rangeCount(); i++) {
+      abandoned.remove(clear.first(i), clear.last(i));
+    }
+    unbroken.addAll(clear);
+    judgeAgain(clear);
   }
 
   /** See {@link FormerPast}. */

@@ -1,5 +1,6 @@
 package jigsaw.core.decide;
 
+import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -26,6 +27,13 @@ final class OpenQuestions {
     }
   }
 
+  /** Lets these windows be questioned again. */
+  void reopen(RangeSet windows) {
+    for (int i = 0; i < windows.rangeCount(); i++) {
+      raised.remove(windows.first(i), windows.last(i));
+    }
+  }
+
   /** The first window that waits to be published, or {@link Long#MAX_VALUE}. */
   long firstWindow() {
     return unpublished.isEmpty() ? Long.MAX_VALUE : unpublished.getFirst().from();
@@ -33,10 +41,10 @@ final class OpenQuestions {
 
   /** Marks the Clears, as far as they are at hand. */
   void publish(
-      Recaller recaller, BiFunction<Long, Long, Verdict.Subject> subjectOf, List<Verdict> out) {
-    while (!unpublished.isEmpty() && recaller.atHandTo(firstWindow()) > firstWindow()) {
+      LongUnaryOperator atHandTo, Recaller recaller, BiFunction<Long, Long, Verdict.Subject> subjectOf, List<Verdict> out) {
+    while (!unpublished.isEmpty() && atHandTo.applyAsLong(firstWindow()) > firstWindow()) {
       Question first = unpublished.removeFirst();
-      long to = Math.min(first.to(), recaller.atHandTo(first.from()));
+      long to = Math.min(first.to(), atHandTo.applyAsLong(first.from()));
       RangeSet clear = recaller.clearAmong(RangeSet.of(first.from(), to - 1));
       for (int i = 0; i < clear.rangeCount(); i++) {
         Verdict.Subject about = subjectOf.apply(clear.first(i), clear.last(i) + 1);

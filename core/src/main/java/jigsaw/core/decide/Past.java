@@ -21,13 +21,21 @@ import org.jspecify.annotations.Nullable;
 final class Past {
   private static final int FACTS = 1;
   private static final int RESULTS = 2;
+
+  /** Is never stored: a recall makes it from the ledger's records. */
+  static final int CLEARS = 3;
+
   private static final int FACTS_IN_A_PAGE = 8192;
 
   /** The windows {@code [from, to)} of a recall, and those of them that are to be judged again. */
   record Slice(long from, long to, RangeSet judged) {}
 
-  /** What a recall has brought, apart from facts. */
-  record Results(Slice slice, RangeSet broken, LostSpans lost) {}
+  /**
+   * What a recall has brought, apart from facts.
+   *
+   * @param clear the abandoned windows that the ledger has as Clear
+   */
+  record Results(Slice slice, RangeSet broken, LostSpans lost, RangeSet clear) {}
 
   private final Rulebook rulebook;
   private final Mission mission;
@@ -93,7 +101,7 @@ final class Past {
   }
 
   /** What is still to be read, if anything. */
-  @Nullable Recall recall() {
+  @Nullable Recall recall(RangeSet abandoned) {
     if (asked == null || answered) {
       return null;
     }
@@ -104,7 +112,7 @@ final class Past {
       searches.add(new Recall.Search(facts.entries(), asked.from() - lookback - 1, asked.to() + 1));
     }
     searches.add(new Recall.Search(results.entries(), asked.from(), asked.to()));
-    return new Recall(new Recall.Id(rule.index(), place, recalls), searches);
+    return new Recall(new Recall.Id(rule.index(), place, recalls), searches, mission, abandoned.within(asked.from(), asked.to() - 1));
   }
 
   /** Across leaders the log can repeat a part or skip one, so only the next one counts. */
@@ -128,11 +136,15 @@ final class Past {
     if (asked == null || !answered) {
       return null;
     }
-    Results answer = new Results(asked, new RangeSet(), new LostSpans());
+    Results answer = new Results(asked, new RangeSet(), new LostSpans(), new RangeSet());
     for (byte[] page : resultsHeard) {
       ByteReader in = new ByteReader(page, 1, page.length - 1);
-      answer.broken().addAll(RangeSet.read(in));
-      answer.lost().restore(in);
+      if (page[0] == CLEARS) {
+        answer.clear().addAll(RangeSet.read(in));
+      } else {
+        answer.broken().addAll(RangeSet.read(in));
+        answer.lost().restore(in);
+      }
     }
     resultsHeard.clear();
     asked = null;

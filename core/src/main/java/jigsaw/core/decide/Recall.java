@@ -1,5 +1,9 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.verdict.Verdict;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.log.RangeSet;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -39,7 +43,14 @@ public final class Recall {
   private final Id id;
   private final List<Search> searches;
 
-  Recall(Id id, List<Search> searches) {
+  private final Mission mission;
+
+  /** The windows whose answers are wanted from the ledger, since a former release kept none. */
+  private final RangeSet abandoned;
+
+  Recall(Id id, List<Search> searches, Mission mission, RangeSet abandoned) {
+    this.mission = mission;
+    this.abandoned = abandoned;
     this.id = id;
     this.searches = searches;
   }
@@ -48,8 +59,18 @@ public final class Recall {
     return id;
   }
 
-  /** {@code archive} gives the page at an address. Any thread may call this. */
-  public List<Part> read(LongFunction<byte[]> archive) {
+  /** From when on it needs the place's settled records, or {@link Mission#NO_END}. */
+  public long settledFromMs() {
+    return abandoned.isEmpty() ? Mission.NO_END : mission.startOf(abandoned.first(0));
+  }
+
+  /**
+   * Any thread may call this.
+   *
+   * @param archive gives the page at an address
+   * @param settled gives those records, each after those that it replaces
+   */
+  public List<Part> read(LongFunction<byte[]> archive, Supplier<List<Verdict>> settled) {
     List<byte[]> pages = new ArrayList<>();
     for (Search search : searches) {
       PageIndex.load(search.index(), search.from(), search.to(), archive, pages::add);
@@ -64,10 +85,29 @@ public final class Recall {
       groups.getLast().add(page);
       bytes += page.length;
     }
+    if (!abandoned.isEmpty()) {
+      groups.getLast().add(pageOfClears(settled.get()));
+    }
     List<Part> parts = new ArrayList<>();
     for (List<byte[]> group : groups) {
       parts.add(new Part(id.rule(), id.place(), id.number(), parts.size(), groups.size(), group));
     }
     return parts;
+  }
+
+  private byte[] pageOfClears(List<Verdict> settled) {
+    RangeSet others = abandoned.copy();
+    for (Verdict record : settled) {
+      long first = mission.windowOf(record.fromMs());
+      long last = mission.windowOf(record.toMs() - 1);
+      if (record.isAllClear()) {
+        others.remove(first, last);
+      } else {
+        others.add(first, last);
+      }
+    }
+    ByteWriter page = new ByteWriter().u8(Past.CLEARS);
+    abandoned.minus(others).write(page);
+    return page.toBytes();
   }
 }

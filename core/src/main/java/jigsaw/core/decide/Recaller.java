@@ -46,7 +46,7 @@ final class Recaller {
   }
 
   @Nullable Recall recall() {
-    return past.recall();
+    return past.recall(findings.abandoned());
   }
 
   void accept(Recall.Part part) {
@@ -78,6 +78,14 @@ final class Recaller {
       absent.remove(recalled.slice().from(), recalled.slice().to() - 1);
     }
     return absent.nextPresent(window);
+  }
+
+  /** The same, or that of an abandoned window for which the ledger must be asked. */
+  long answeredTo(long window) {
+    boolean asked =
+        recalled != null && recalled.slice().from() <= window && window < recalled.slice().to();
+    long unaskedFrom = recalled != null && asked ? recalled.slice().to() : window;
+    return Math.min(atHandTo(window), findings.abandoned().nextPresent(unaskedFrom));
   }
 
   /** The first window from the given one on that must be recalled before it can be settled. */

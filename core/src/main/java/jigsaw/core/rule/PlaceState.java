@@ -1,5 +1,7 @@
 package jigsaw.core.rule;
 
+import jigsaw.core.report.Coverage;
+import java.util.function.IntFunction;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -29,6 +31,12 @@ public interface PlaceState {
   default boolean endServices() {
     return false;
   }
+
+  /**
+   * Release 0.2.0 reported a stay as if events showed all of it. Notes, by each agent's coverage,
+   * which part can only be promised.
+   */
+  default void boundStays(IntFunction<Coverage> coverageOf) {}
 
   /** What proves the rule broken in the window, or null if nothing does. */
   @Nullable Finding judge(long window);

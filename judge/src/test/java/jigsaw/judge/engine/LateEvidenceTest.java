@@ -1,5 +1,6 @@
 package jigsaw.judge.engine;
 
+import jigsaw.core.decide.Decider;
 import static jigsaw.judge.engine.ScriptedShard.CELLS;
 import static jigsaw.judge.engine.ScriptedShard.SITES;
 import static jigsaw.judge.engine.ScriptedShard.ZONES;
@@ -199,7 +200,7 @@ class LateEvidenceTest {
     shard.decider().decideAs(2);
     shard.record(OTHER, emit(11, 60));
     shard.run(20, 600, LATE, OTHER);
-    shard.decider().decideAs(3);
+    shard.decider().decideAs(Decider.VERSION);
 
     shard.record(LATE, emit(11, 60));
     shard.decide(613);

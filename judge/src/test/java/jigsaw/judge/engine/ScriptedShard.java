@@ -1,5 +1,8 @@
 package jigsaw.judge.engine;
 
+import jigsaw.core.decide.Recall;
+import jigsaw.core.report.Report;
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -44,6 +47,7 @@ final class ScriptedShard implements EventSource {
   private final List<byte[]> pages = new ArrayList<>();
   private final Map<Integer, List<Marker>> markers = new HashMap<>();
   private final Map<Integer, Base> bases = new HashMap<>();
+  private UnaryOperator<Report> asReported = report -> report;
   private long scanned;
   private Rulebook rulebook;
   private List<SquadFold> folds;
@@ -73,6 +77,11 @@ final class ScriptedShard implements EventSource {
 
   Decider decider() {
     return decider;
+  }
+
+  /** From now on the shard is given the squads' reports in this form. */
+  void reportAs(UnaryOperator<Report> form) {
+    asReported = form;
   }
 
   void follow(Amendment change) {
@@ -181,6 +190,13 @@ final class ScriptedShard implements EventSource {
     decideAt(at(seconds));
   }
 
+  /** Delivers all reports, and leaves inquiries and recalls open. */
+  void decideOnce(long seconds) {
+    folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
+    decider.accept(1, outbox.take(Integer.MAX_VALUE));
+    feed.addAll(decider.decide(at(seconds)));
+  }
+
   /** Delivers all reports, and answers all inquiries and recalls. */
   void decideAt(long nowMs) {
     folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
@@ -188,11 +204,11 @@ final class ScriptedShard implements EventSource {
       decider
           .recalls()
           .toList()
-          .forEach(recall -> recall.read(this::page).forEach(decider::accept));
+          .forEach(recall -> recall.read(this::page, () -> settled(recall.id())).forEach(decider::accept));
       for (Inquiry inquiry : decider.inquiries()) {
         inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
       }
-      decider.accept(1, outbox.take(Integer.MAX_VALUE));
+      decider.accept(1, asReported.apply(outbox.take(Integer.MAX_VALUE)));
       feed.addAll(decider.decide(nowMs));
     }
     folds.forEach(fold -> fold.reportOverdue(nowMs));
@@ -262,6 +278,12 @@ final class ScriptedShard implements EventSource {
 
   private boolean isAsking() {
     return !decider.inquiries().isEmpty() || decider.recalls().findAny().isPresent();
+  }
+
+  private List<Verdict> settled(Recall.Id of) {
+    return feed.stream()
+        .filter(one -> one.settled() && one.rule() == of.rule() && one.place() == of.place())
+        .toList();
   }
 
   private byte[] page(long address) {

@@ -1,5 +1,7 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.verdict.Verdict;
+import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -65,7 +67,8 @@ final class Recalls {
             .toList();
     if (!fresh.isEmpty()) {
       reading = true;
-      reader.worker().execute(() -> read(fresh));
+      List<Supplier<List<Recall.Part>>> tasks = fresh.stream().map(this::taskFor).toList();
+      reader.worker().execute(() -> read(fresh, tasks));
     }
   }
 
@@ -85,10 +88,17 @@ final class Recalls {
     return taken;
   }
 
-  private void read(List<Recall> recalls) {
+  private Supplier<List<Recall.Part>> taskFor(Recall recall) {
+    Ledger ledger = reader.ledger();
+    Supplier<List<Verdict>> settled =
+        ledger.settled(recall.id().rule(), recall.id().place(), recall.settledFromMs());
+    return () -> recall.read(ledger::archived, settled);
+  }
+
+  private void read(List<Recall> recalls, List<Supplier<List<Recall.Part>>> tasks) {
     try {
       List<Recall.Part> read =
-          recalls.stream().flatMap(one -> one.read(reader.ledger()::archived).stream()).toList();
+          tasks.stream().flatMap(task -> task.get().stream()).toList();
       loop.execute(() -> onRead(recalls, read));
     } catch (DamagedLedgerException e) {
       LOG.warn("{}; repairing it from the other members", e.getMessage());

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.occupancy;
 
+import jigsaw.core.report.Coverage;
+import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +77,15 @@ final class CellState implements PlaceState {
       }
     }
     return shortened;
+  }
+
+  @Override
+  public void boundStays(IntFunction<Coverage> coverageOf) {
+    agents.forEach(
+        (agent, stays) -> {
+          Coverage coverage = coverageOf.apply(agent);
+          stays.replaceAll(stay -> stay.seenWithin(coverage));
+        });
   }
 
   private Stay inService(int agent, Stay stay) {

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.occupancy;
 
+import jigsaw.core.spec.Fix;
+import jigsaw.core.report.Coverage;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -44,6 +46,21 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
     return toMs <= leavesMs
         ? this
         : new Stay(fromMs, seenToMs, Math.max(seenToMs, leavesMs), firstSeq, lastSeq, open);
+  }
+
+  /** A sealed event is older than its marker, and the last one is no later than the anchor. */
+  Stay seenWithin(Coverage sealed) {
+    if (lastSeq > sealed.sealedSeq() || sealed.fault() != null) {
+      return this;
+    }
+    Fix anchor = sealed.anchor();
+    long boundMs = sealed.markedEndMs();
+    if (open && lastSeq == sealed.sealedSeq() && anchor != null) {
+      boundMs = Math.min(boundMs, anchor.timeMs() + 1);
+    }
+    return boundMs >= seenToMs
+        ? this
+        : new Stay(fromMs, Math.max(fromMs + 1, boundMs), toMs, firstSeq, lastSeq, open);
   }
 
   /**

@@ -46,6 +46,8 @@ that the trace was made to break.
   is counted again from stored events, and the agent's markers wait for that. Totals by agent would need no recount, but
   multiply report bytes by the squad's size.
 - **If that second has expired**, nobody can tell. The Clear gets evidence `lost`. So does one of an earlier release.
+  Those releases kept the answers of only 64 runs, and marking the rest blindly would have turned Violations into Clears. So a
+  recall of such windows reads their answers from the ledger.
 - **Open Violations stay in memory**, since queries need them at once. Adjacent old runs are joined.
 - **Retention must know the stays that cross the edge of what it keeps.** These stay in memory, and are recalled when an
   edge moves into the archive. Seed 9201392 was a stay across a lost agent's windows whose cell had been removed.

@@ -22,4 +22,8 @@ was this: a robot that was enrolled again crowded its cell.
 
 A Violation that was proved ahead of its window is taken back too. One that was published before the shard heard of the
 order stays. The simulation used to shorten such an `off` "as an operator would", which hid the fault; with the cut removed
-it now fails by its eighth seed. A stay that 0.2.0 reported does not say how far events show it, and is not cut.
+it now fails by its eighth seed.
+
+A stay that 0.2.0 reported does not say how far events show it, and 0.3.0 did not cut it. The shard's coverage bounds that: a sealed
+event is older than its marker, and the last one is no later than the anchor. The bound is applied at the first entry of 0.4.0, at each
+change and after each recall. It cannot be applied as a snapshot is loaded, since members load theirs at different entries.

@@ -1,6 +1,5 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.bytes.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.Findings.Proof;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;

@@ -141,7 +141,9 @@ final class Findings {
     return abandoned;
   }
 
-  /** The ledger says that these abandoned windows are Clear, so what is left may contradict them. */
+  /**
+   * The ledger says that these abandoned windows are Clear, so what is left may contradict them.
+   */
   void regain(RangeSet clear) {
     for (int i = 0; i < clear.rangeCount(); i++) {
       abandoned.remove(clear.first(i), clear.last(i));

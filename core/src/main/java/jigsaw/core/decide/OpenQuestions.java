@@ -1,9 +1,9 @@
 package jigsaw.core.decide;
 
-import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -41,7 +41,10 @@ final class OpenQuestions {
 
   /** Marks the Clears, as far as they are at hand. */
   void publish(
-      LongUnaryOperator atHandTo, Recaller recaller, BiFunction<Long, Long, Verdict.Subject> subjectOf, List<Verdict> out) {
+      LongUnaryOperator atHandTo,
+      Recaller recaller,
+      BiFunction<Long, Long, Verdict.Subject> subjectOf,
+      List<Verdict> out) {
     while (!unpublished.isEmpty() && atHandTo.applyAsLong(firstWindow()) > firstWindow()) {
       Question first = unpublished.removeFirst();
       long to = Math.min(first.to(), atHandTo.applyAsLong(first.from()));

@@ -112,7 +112,11 @@ final class Past {
       searches.add(new Recall.Search(facts.entries(), asked.from() - lookback - 1, asked.to() + 1));
     }
     searches.add(new Recall.Search(results.entries(), asked.from(), asked.to()));
-    return new Recall(new Recall.Id(rule.index(), place, recalls), searches, mission, abandoned.within(asked.from(), asked.to() - 1));
+    return new Recall(
+        new Recall.Id(rule.index(), place, recalls),
+        searches,
+        mission,
+        abandoned.within(asked.from(), asked.to() - 1));
   }
 
   /** Across leaders the log can repeat a part or skip one, so only the next one counts. */

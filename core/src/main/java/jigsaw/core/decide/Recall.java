@@ -1,14 +1,14 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.verdict.Verdict;
-import jigsaw.core.spec.Mission;
-import jigsaw.core.log.RangeSet;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
 
 /**
  * A place's request for archived pages. The leader reads them and passes them through the log, so

@@ -1,6 +1,5 @@
 package jigsaw.judge.engine;
 
-import jigsaw.core.decide.Decider;
 import static jigsaw.judge.engine.ScriptedShard.CELLS;
 import static jigsaw.judge.engine.ScriptedShard.SITES;
 import static jigsaw.judge.engine.ScriptedShard.ZONES;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.decide.Decider;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;

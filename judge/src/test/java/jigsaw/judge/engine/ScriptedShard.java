@@ -1,20 +1,19 @@
 package jigsaw.judge.engine;
 
-import jigsaw.core.decide.Recall;
-import jigsaw.core.report.Report;
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Ownership;
+import jigsaw.core.decide.Recall;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.DigestChain;
@@ -25,6 +24,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Inquiry;
 import jigsaw.core.report.Outbox;
+import jigsaw.core.report.Report;
 import jigsaw.core.retain.AgedLog;
 import jigsaw.core.retain.Cutter;
 import jigsaw.core.retain.Needs;
@@ -204,7 +204,9 @@ final class ScriptedShard implements EventSource {
       decider
           .recalls()
           .toList()
-          .forEach(recall -> recall.read(this::page, () -> settled(recall.id())).forEach(decider::accept));
+          .forEach(
+              recall ->
+                  recall.read(this::page, () -> settled(recall.id())).forEach(decider::accept));
       for (Inquiry inquiry : decider.inquiries()) {
         inquiry.squads().forEach(squad -> decider.accept(folds.get(squad).testify(inquiry)));
       }

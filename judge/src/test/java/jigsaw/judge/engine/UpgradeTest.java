@@ -1,24 +1,24 @@
 package jigsaw.judge.engine;
 
-import static jigsaw.judge.sample.Field.agent;
-import static jigsaw.judge.sample.Field.lat;
-import static jigsaw.judge.sample.Field.lon;
 import static jigsaw.judge.engine.ScriptedShard.CELLS;
 import static jigsaw.judge.engine.ScriptedShard.SITES;
 import static jigsaw.judge.engine.ScriptedShard.ZONES;
 import static jigsaw.judge.engine.ScriptedShard.at;
+import static jigsaw.judge.sample.Field.agent;
+import static jigsaw.judge.sample.Field.lat;
+import static jigsaw.judge.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;

@@ -1,15 +1,15 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.verdict.Verdict;
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import jigsaw.core.decide.Recall;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.DamagedLedgerException;
 import jigsaw.mission.ledger.Ledger;
@@ -97,8 +97,7 @@ final class Recalls {
 
   private void read(List<Recall> recalls, List<Supplier<List<Recall.Part>>> tasks) {
     try {
-      List<Recall.Part> read =
-          tasks.stream().flatMap(task -> task.get().stream()).toList();
+      List<Recall.Part> read = tasks.stream().flatMap(task -> task.get().stream()).toList();
       loop.execute(() -> onRead(recalls, read));
     } catch (DamagedLedgerException e) {
       LOG.warn("{}; repairing it from the other members", e.getMessage());

@@ -1,11 +1,11 @@
 package jigsaw.core.rule.occupancy;
 
-import jigsaw.core.spec.Fix;
-import jigsaw.core.report.Coverage;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.Fix;
 
 /**
  * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.

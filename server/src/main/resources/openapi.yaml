@@ -260,10 +260,12 @@ paths:
   /v1/map:
     get:
       summary: The places in force as GeoJSON, the rules, the roster and the places that were removed
+      parameters:
+        - {name: unconfirmed, in: query, description: "With true, the node's copy even if the control group does not confirm it", schema: {type: boolean}, example: true}
       responses:
         "200":
           description: A FeatureCollection
-          content: {application/json: {schema: {type: object, required: [type, features, mission, version, window_ms, starts_ms, ends_ms, rules, agents, former_places]}}}
+          content: {application/json: {schema: {type: object, required: [type, features, mission, version, window_ms, starts_ms, ends_ms, rules, agents, former_places, confirmed]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/situation:
     get:
@@ -286,10 +288,11 @@ paths:
       parameters:
         - {name: known, in: query, schema: {type: integer}, example: 0}
         - {name: old_keys, in: query, description: "With false, only each agent's newest key", schema: {type: boolean}, example: false}
+        - {name: unconfirmed, in: query, description: "With true, the node's copy even if the control group does not confirm it", schema: {type: boolean}, example: true}
       responses:
         "200":
           description: The configuration
-          content: {application/json: {schema: {type: object, required: [revision, mission_version]}}}
+          content: {application/json: {schema: {type: object, required: [revision, mission_version, confirmed]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:

@@ -40,7 +40,7 @@ function connection() {
       correctTime(answer.now_ms, askedAt);
       cluster = answer;
       if (answer.version === board?.mission.version) return board.mission;
-      return /** @type {Mission} */ (await ask("map"));
+      return /** @type {Mission} */ (await ask("map", { unconfirmed: "true" }));
     },
     pauseMs: () => 3000,
   });

@@ -21,7 +21,7 @@ final class MissionExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Mission mission = ClusterClient.connect(cluster.folder()).mission();
+    Mission mission = ClusterClient.connect(cluster.folder()).requireConfirmed().mission();
     try (Output out = new Output()) {
       out.text(MissionFiles.write(Statement.latest(mission), folder).toString());
     }

@@ -14,7 +14,7 @@ final class MissionFingerprintCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterClient client = ClusterClient.connect(cluster.folder());
+    ClusterClient client = ClusterClient.connect(cluster.folder()).requireConfirmed();
     try (Output out = new Output()) {
       out.data(Verifier.fingerprint(client.mission(), client.allKeys()));
     }

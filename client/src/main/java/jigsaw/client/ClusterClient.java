@@ -53,7 +53,7 @@ public final class ClusterClient {
 
   public ClusterClient(Mission mission, Placement placement, SSLContext trust, String token) {
     this(
-        new ClusterState(1, mission, placement, KeyRing.NONE),
+        new ClusterState(1, mission, placement, KeyRing.NONE, false),
         new NodeRequests(placement.nodes(), trust, token));
   }
 
@@ -76,7 +76,10 @@ public final class ClusterClient {
     return new ClusterClient(folder).knowing(revision);
   }
 
-  /** This client, or one that knows of the changes since. */
+  /**
+   * This client, or one that knows of the changes since. While the control group is down it knows
+   * what the nodes do, which is enough to ask them for verdicts and evidence.
+   */
   public ClusterClient refreshed() {
     return with(failover.ask(List.of(), node -> state.orLater(requests, node)));
   }
@@ -96,8 +99,17 @@ public final class ClusterClient {
             }));
   }
 
-  private ClusterClient with(ClusterState latest) {
-    return latest.revision() == state.revision()
+  /** This client, if the control group has confirmed its mission and placement. */
+  public ClusterClient requireConfirmed() {
+    if (!state.confirmed()) {
+      throw new UnreachableException("the control group cannot confirm the latest mission");
+    }
+    return this;
+  }
+
+  private ClusterClient with(ClusterState first) {
+    ClusterState latest = first.orBest(requests);
+    return latest.revision() == state.revision() && latest.confirmed() == state.confirmed()
         ? this
         : new ClusterClient(latest, requests.to(latest.placement().nodes()));
   }

@@ -5,13 +5,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Waits for other processes. An interrupt is kept for later, so that clean-up runs to its end. */
-final class Polling {
+public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
   private Polling() {}
 
   /** Whether the condition came true in time. */
-  static boolean until(Duration patience, BooleanSupplier condition) {
+  public static boolean until(Duration patience, BooleanSupplier condition) {
     long deadline = System.nanoTime() + patience.toNanos();
     boolean interrupted = Thread.interrupted();
     try {

@@ -50,6 +50,11 @@ public final class FencedAdministration implements Administration {
   }
 
   @Override
+  public CompletableFuture<Long> confirm(long patienceMs) {
+    return control.confirm(patienceMs);
+  }
+
+  @Override
   public CompletableFuture<AuditEntry> commit(Order order, Change change) {
     Attempts attempts = new Attempts(order, change);
     loop.execute(attempts::next);

@@ -2,6 +2,7 @@ package jigsaw.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import jigsaw.mission.control.NodeChanges;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,18 @@ class RevokedNodeTest {
     cluster.world.runFor(2000);
 
     assertThat(cluster.node(2).awaited()).anyMatch(text -> text.contains("elect a leader"));
+  }
+
+  @Test
+  void aRevokedNodeThatIsCutOffCannotConfirmItsOldConfiguration() {
+    cluster.world.network().isolate(1);
+    cluster.order(2, NodeChanges.revoke("n1"));
+    CompletableFuture<Long> atRevoked = cluster.node(1).administration().confirm(3000);
+    cluster.await(cluster.node(0).administration().confirm(3000));
+
+    assertThat(cluster.node(0).administration().current().audit()).hasSize(1);
+    cluster.await(atRevoked::isDone);
+    assertThat(atRevoked).isCompletedExceptionally();
   }
 
   /** No group gets to remove the revoked node first. */

@@ -8,6 +8,12 @@ public interface Administration {
   Configuration current();
 
   /**
+   * Gives the latest revision as of this call, once {@link #current} holds it. It fails with {@link
+   * java.util.concurrent.TimeoutException} if the control group does not say so in time.
+   */
+  CompletableFuture<Long> confirm(long patienceMs);
+
+  /**
    * Commits the change in the control group, together with its audit entry.
    *
    * @return the entry, once {@link #current} holds it. It fails with {@link

@@ -32,7 +32,6 @@ public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
   private static final int FORMAT = 3;
-  private static final long CONFIRM_RETRY_MICROS = 50_000;
   private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
@@ -61,9 +60,8 @@ public final class Control implements Administration {
   private volatile Configuration current;
   private volatile @Nullable Group member;
   private volatile @Nullable ControlMachine machine;
-  private final List<Runnable> awaitingConfirmation = new ArrayList<>();
-  private long confirmedByRevision = Long.MAX_VALUE;
-  private volatile boolean confirmed;
+  private final List<Confirmation> confirmations = new ArrayList<>();
+  private final Confirmation sinceStart;
   private int lastTold;
 
   /**
@@ -77,6 +75,7 @@ public final class Control implements Administration {
     this.first = first;
     this.settings = settings;
     loop = host.newWorker(NAME);
+    sinceStart = newConfirmation();
     liveness = new Liveness(settings.replaceAfterMs());
     file = new ConfigurationFile(host.disk(NAME), first);
     current = file.stored();
@@ -90,27 +89,26 @@ public final class Control implements Administration {
     peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
     gossip.start();
     loop.execute(this::tick);
-    loop.execute(this::confirm);
+    loop.execute(() -> begin(sinceStart, Long.MAX_VALUE));
   }
 
   /** Whether {@link #current} holds all that was committed before this node started. */
   public boolean confirmed() {
-    return confirmed;
+    return sinceStart.result().isDone();
   }
 
   /** Runs the task once that is so, and after the loop's subscribers have been told of it. */
   public void whenConfirmed(Loop taskLoop, Runnable task) {
     loop.execute(
         () -> {
-          awaitingConfirmation.add(() -> taskLoop.execute(task));
-          noticeConfirmation();
+          var _ = sinceStart.result().thenRun(() -> taskLoop.execute(task));
         });
   }
 
   /** What this node awaits of the control group, for a person; empty if nothing. */
   public List<String> awaited() {
     List<String> awaited = new ArrayList<>();
-    if (!confirmed) {
+    if (!confirmed()) {
       awaited.add("it takes no evidence until the control group has confirmed its configuration");
     }
     if (current.placement().controlMembers().contains(peers.self())) {
@@ -125,6 +123,13 @@ public final class Control implements Administration {
   @Override
   public Configuration current() {
     return current;
+  }
+
+  @Override
+  public CompletableFuture<Long> confirm(long patienceMs) {
+    Confirmation confirmation = newConfirmation();
+    loop.execute(() -> begin(confirmation, patienceMs));
+    return confirmation.result();
   }
 
   @Override
@@ -177,26 +182,24 @@ public final class Control implements Administration {
     current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
   }
 
-  private void confirm() {
-    if (confirmedByRevision == Long.MAX_VALUE) {
-      ask(
-          (leader, revision, _) -> {
-            confirmedByRevision = Math.min(confirmedByRevision, revision);
-            noticeConfirmation();
-            if (!confirmed) {
-              gossip.ask(leader);
-            }
-          });
-      loop.schedule(CONFIRM_RETRY_MICROS, this::confirm);
-    }
+  private void askToConfirm(Confirmation confirmation) {
+    ask(
+        (leader, revision, _) -> {
+          confirmation.answered(revision);
+          if (!confirmation.result().isDone()) {
+            gossip.ask(leader);
+          }
+        });
   }
 
-  private void noticeConfirmation() {
-    if (current.revision() >= confirmedByRevision) {
-      confirmed = true;
-      awaitingConfirmation.forEach(Runnable::run);
-      awaitingConfirmation.clear();
-    }
+  private void begin(Confirmation confirmation, long patienceMs) {
+    confirmations.removeIf(earlier -> earlier.result().isDone());
+    confirmations.add(confirmation);
+    confirmation.start(patienceMs);
+  }
+
+  private Confirmation newConfirmation() {
+    return new Confirmation(loop, this::askToConfirm, () -> current.revision());
   }
 
   private void tick() {
@@ -315,7 +318,7 @@ public final class Control implements Administration {
         next.mission().version(),
         next.placement().version());
     notices.forEach(Runnable::run);
-    noticeConfirmation();
+    confirmations.forEach(Confirmation::advance);
     updateMember();
     commitments.forEach(Commitment::advance);
   }

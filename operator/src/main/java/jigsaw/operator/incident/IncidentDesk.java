@@ -1,5 +1,6 @@
 package jigsaw.operator.incident;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import jigsaw.client.Polling;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
@@ -34,7 +36,7 @@ public final class IncidentDesk {
   private final LongSupplier clockMs;
   private final SavedState saved;
   private IncidentBook book = new IncidentBook();
-  private Cursor cursor;
+  private volatile Cursor cursor;
   private volatile long caughtUpAtMs;
   private volatile long currentAtMs;
   private final Map<Integer, Long> heardAtMs = new ConcurrentHashMap<>();
@@ -63,6 +65,11 @@ public final class IncidentDesk {
   /** The same for the shards that can be heard. */
   public boolean isCaughtUp() {
     return isRecent(caughtUpAtMs);
+  }
+
+  /** Whether the book has taken up the feed that far, before patience runs out. */
+  public boolean awaitRecordsBefore(Cursor shown, Duration patience) {
+    return Polling.until(patience, () -> cursor.covers(shown));
   }
 
   public boolean hears(int shard) {

@@ -17,6 +17,7 @@ import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,6 +36,7 @@ final class AdminEndpoints {
       Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
 
   private final Administration administration;
+  private final ConfirmedAnswers confirmed;
   private final LongSupplier clockMs;
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
@@ -53,15 +55,18 @@ final class AdminEndpoints {
   AdminEndpoints(Administration administration, LongSupplier clockMs) {
     this.clockMs = clockMs;
     this.administration = administration;
+    confirmed = new ConfirmedAnswers(administration);
   }
 
   void configuration(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "known", "old_keys");
+    Parameters parameters =
+        new Parameters(request, "known", "old_keys", ConfirmedAnswers.UNCONFIRMED);
     long known = parameters.parse("known", Long::parseLong, 0L);
     boolean oldKeys = parameters.flag("old_keys").orElse(true);
+    boolean isConfirmed = confirmed.check(parameters);
     Configuration current = administration.current();
     ObjectNode document = Json.MAPPER.createObjectNode().put("revision", current.revision());
-    document.put("mission_version", current.mission().version());
+    document.put("mission_version", current.mission().version()).put("confirmed", isConfirmed);
     if (current.revision() > known) {
       ByteWriter placement = new ByteWriter();
       current.placement().write(placement);
@@ -94,6 +99,8 @@ final class AdminEndpoints {
             body.path("dry_run").asBoolean(false)
                 ? rehearse(change)
                 : commit(orderIn(body, name), change, reply));
+      } catch (RefusedChangeException e) {
+        throw ApiException.of(e);
       } catch (IllegalArgumentException | MalformedException | JacksonException e) {
         throw ApiException.badRequest(String.valueOf(e.getMessage()));
       }
@@ -119,6 +126,7 @@ final class AdminEndpoints {
   }
 
   private ObjectNode rehearse(Administration.Change change) {
+    confirmed.require();
     Outcome outcome = change.applyTo(administration.current(), clockMs.getAsLong());
     ObjectNode document = Json.MAPPER.createObjectNode().put("dry_run", true);
     outcome.changes().forEach(document.putArray("changes")::add);

@@ -114,10 +114,12 @@ public final class HttpApi implements AutoCloseable {
     AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
     Overviews overviews = new Overviews(services, operator.desk());
     ApiDescription description = new ApiDescription();
+    ConfirmedAnswers confirmed = new ConfirmedAnswers(administration);
     BiConsumer<String, Supplier<Reply.Endpoint>> get =
         (path, endpoint) -> {
           description.list(path);
-          config.routes.get(path, request -> Reply.serve(request, endpoint.get()));
+          config.routes.get(
+              path, request -> Reply.serve(request, confirmed.withConfirmedRefusals(endpoint)));
         };
     get.accept("/v1/health", () -> self.get()::health);
     MonitoringEndpoints monitoring =
@@ -156,14 +158,14 @@ public final class HttpApi implements AutoCloseable {
     GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
     get.accept("/v1/gate", () -> gate::waiting);
     config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
-    get.accept("/v1/audit", () -> admin::audit);
+    get.accept("/v1/audit", () -> confirmed.of(admin::audit));
     get.accept("/v1/map", () -> operator::map);
     get.accept("/v1/situation", () -> operator::situation);
     get.accept("/v1/cluster", () -> operator::cluster);
     get.accept("/v1/time", () -> operator::time);
     IncidentEndpoints incidents =
-        new IncidentEndpoints(operator.desk(), selections, services.clusterTimeMs());
-    get.accept("/v1/incidents", () -> incidents::incidents);
+        new IncidentEndpoints(operator.desk(), queries, selections, services.clusterTimeMs());
+    get.accept("/v1/incidents", () -> confirmed.of(incidents::incidents));
     get.accept("/v1/alerts", () -> operator::alerts);
     get.accept("/v1/explain", () -> operator::explain);
     config.routes.get("/", OperatorEndpoints::console);
@@ -175,7 +177,11 @@ public final class HttpApi implements AutoCloseable {
     actions.forEach(
         (name, action) ->
             config.routes.post(
-                "/v1/admin/" + name, request -> Reply.serve(request, admin.serving(name, action))));
+                "/v1/admin/" + name,
+                request ->
+                    Reply.serve(
+                        request,
+                        confirmed.withConfirmedRefusals(() -> admin.serving(name, action)))));
   }
 
   private static void fail(Exception thrown, Context request) {

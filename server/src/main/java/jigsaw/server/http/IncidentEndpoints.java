@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.files.Json;
+import jigsaw.mission.query.MissionQueries;
 import jigsaw.operator.incident.Acknowledgements;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentDesk;
@@ -17,12 +19,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Lists incidents and acknowledges them. */
 final class IncidentEndpoints {
+  private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
+
   private final IncidentDesk desk;
+  private final MissionQueries queries;
   private final Supplier<Selections> selections;
   private final LongSupplier clockMs;
 
-  IncidentEndpoints(IncidentDesk desk, Supplier<Selections> selections, LongSupplier clockMs) {
+  IncidentEndpoints(
+      IncidentDesk desk,
+      MissionQueries queries,
+      Supplier<Selections> selections,
+      LongSupplier clockMs) {
     this.desk = desk;
+    this.queries = queries;
     this.selections = selections;
     this.clockMs = clockMs;
   }
@@ -71,7 +81,8 @@ final class IncidentEndpoints {
 
   /** A book that lags would list too few, so it lists none. */
   private List<Incident> current() {
-    if (!desk.isCurrent()) {
+    if (!desk.isCurrent()
+        || !desk.awaitRecordsBefore(Reply.awaitSilently(queries.now()), LAG_PATIENCE)) {
       throw ApiException.unavailable("this node's incidents are behind the feed");
     }
     return desk.incidents();

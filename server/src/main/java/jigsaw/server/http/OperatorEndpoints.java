@@ -46,6 +46,7 @@ final class OperatorEndpoints implements AutoCloseable {
   private final Supplier<Explainer> explainer;
   private final LongSupplier clockMs;
   private final String self;
+  private final ConfirmedAnswers confirmed;
   private final Batched<ObjectNode> situation;
   private final Batched<ObjectNode> status;
   private final IncidentDesk desk;
@@ -63,6 +64,7 @@ final class OperatorEndpoints implements AutoCloseable {
     this.queries = services.queries();
     this.current = services.administration()::current;
     this.selections = selections;
+    confirmed = new ConfirmedAnswers(services.administration());
     names = Derived.ofMission(current, Names::new);
     cluster =
         new Derived<>(
@@ -141,7 +143,8 @@ final class OperatorEndpoints implements AutoCloseable {
   }
 
   void map(Context request, Reply reply) throws IOException {
-    reply.document(FleetPicture.map(current.get().mission()));
+    boolean isConfirmed = confirmed.check(new Parameters(request, ConfirmedAnswers.UNCONFIRMED));
+    reply.document(FleetPicture.map(current.get().mission()).put("confirmed", isConfirmed));
   }
 
   void situation(Context request, Reply reply) throws IOException {
@@ -153,9 +156,12 @@ final class OperatorEndpoints implements AutoCloseable {
   }
 
   void alerts(Context request, Reply reply) throws IOException {
-    reply.document(
-        dispatcher.describe(
-            new Parameters(request, "after").parse("after", Long::parseLong, Long.MAX_VALUE)));
+    Parameters parameters = new Parameters(request, "after");
+    // With it, another node asks what this one has sent, also while the control group is down.
+    if (parameters.text("after").isEmpty()) {
+      confirmed.require();
+    }
+    reply.document(dispatcher.describe(parameters.parse("after", Long::parseLong, Long.MAX_VALUE)));
   }
 
   void explain(Context request, Reply reply) throws IOException {

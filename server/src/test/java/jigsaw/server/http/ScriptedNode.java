@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
 import jigsaw.core.verdict.Verdict;
@@ -17,6 +18,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.AuditEntry;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
@@ -43,6 +45,8 @@ final class ScriptedNode implements MissionQueries, Administration {
   final List<Event> events = new ArrayList<>();
   volatile List<String> awaited = List.of();
   volatile boolean failsAfterOnePage;
+  volatile boolean cutOff;
+  volatile Runnable hearsOfLatest = () -> {};
   volatile List<GroupStatus> groups = List.of();
   volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
   volatile MissionStatus status =
@@ -75,13 +79,24 @@ final class ScriptedNode implements MissionQueries, Administration {
   }
 
   @Override
+  public CompletableFuture<Long> confirm(long patienceMs) {
+    return cutOff
+        ? CompletableFuture.failedFuture(new TimeoutException("it is cut off"))
+        : CompletableFuture.runAsync(hearsOfLatest).thenApply(_ -> current().revision());
+  }
+
+  @Override
   public CompletableFuture<AuditEntry> commit(Order order, Change change) {
     return CompletableFuture.supplyAsync(
         () -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
   }
 
   void commitSetting(String name, String value) {
-    Configuration now = current().withSetting(name, value);
+    commitChange((current, _) -> new Outcome(current.withSetting(name, value), List.of()));
+  }
+
+  void commitChange(Change change) {
+    Configuration now = change.applyTo(current(), 0).next();
     configuration =
         new Configuration(
             now.revision() + 1,

@@ -177,7 +177,7 @@ public final class Retention {
               .reduce(loop.wallMs(), Math::min);
       Needs needs = shards.stream().map(ShardNeeds::needs).reduce(new Needs(), Needs::addAll);
       neededFromMs = OptionalLong.of(Math.max(needs.fromMs(), known.mission().startsMs()));
-      needs.holdFrom(nowMs - keepMs.getAsLong());
+      needs.retainFrom(nowMs - keepMs.getAsLong());
       events.addTo(needs);
       then(squads.expire(new ExpiryTerms(nowMs, keepMs.getAsLong(), needs, held)), this::finish);
     }

@@ -1,5 +1,6 @@
 package jigsaw.simulation;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import jigsaw.core.log.Base;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.World;
@@ -42,6 +44,8 @@ final class Copies {
   private final int nodeCount;
   private final Map<Item, long[]> syncedMicros = new HashMap<>();
 
+  private final Map<Integer, List<Base>> bases = new HashMap<>();
+
   Copies(Mission mission, int nodeCount) {
     this.mission = mission;
     this.nodeCount = nodeCount;
@@ -58,6 +62,28 @@ final class Copies {
       times[node] =
           times[node] == Arrivals.NEVER ? Arrivals.NEVER : Math.min(times[node], atMicros);
     }
+  }
+
+  /** Some machine has stored the base. */
+  void stored(Base base) {
+    List<Base> own = bases.computeIfAbsent(base.agent(), _ -> new ArrayList<>());
+    if (own.isEmpty() || own.getLast().version() != base.version()) {
+      own.add(base);
+    }
+  }
+
+  /**
+   * Whether the item is a marker that a stored base has replaced: its window has expired, and the
+   * base's later marker, which seals all that it would, is on two machines by then.
+   */
+  boolean isReplaced(Item item, long byMicros) {
+    return item.marker()
+        && bases.getOrDefault(item.agent(), List.of()).stream()
+            .anyMatch(
+                base ->
+                    base.expiredWindows().contains(item.number())
+                        && durableMicros(Item.marker(item.agent(), base.marker().window()))
+                            <= byMicros);
   }
 
   boolean wasSyncedOn(Item item, int node) {

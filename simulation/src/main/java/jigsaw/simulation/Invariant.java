@@ -2,7 +2,10 @@ package jigsaw.simulation;
 
 /** What must hold in every run: the contract's five promises and the design's fixed points. */
 public enum Invariant {
-  /** Promise 1: whatever is acknowledged has been synced on two machines. */
+  /**
+   * Promise 1: whatever is acknowledged has been synced on two machines. For a marker whose window
+   * has expired, the later one that sealed it has.
+   */
   ACKNOWLEDGED_IS_DURABLE,
   /** Promise 1: no answer about evidence skips, repeats or alters an acknowledged event. */
   ACKNOWLEDGED_SURVIVES,

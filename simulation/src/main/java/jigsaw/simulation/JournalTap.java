@@ -3,6 +3,9 @@ package jigsaw.simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.log.Base;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Forwarding;
@@ -82,6 +85,11 @@ final class JournalTap {
     public void rename(String from, String to) {
       compactedSinceLastWrite |= to.startsWith("index-");
       super.rename(from, to);
+      if (to.equals("bases")) {
+        ByteReader in = new ByteReader(Objects.requireNonNull(readAll(to)));
+        in.u8();
+        in.list(Base::read).forEach(stage.copies()::stored);
+      }
     }
   }
 

@@ -100,7 +100,8 @@ final class SentLog {
     if (ToAgent.decode(frame) instanceof ToAgent.Ack ack) {
       acknowledged.addAll(ack.events());
       for (Copies.Item item : Copies.Item.all(agent, ack.events(), ack.windows())) {
-        if (copies.durableMicros(item) > world.nowMicros()) {
+        if (copies.durableMicros(item) > world.nowMicros()
+            && !copies.isReplaced(item, world.nowMicros())) {
           referee.broken(
               Invariant.ACKNOWLEDGED_IS_DURABLE, "%s is %s", item, copies.describe(item));
         }

@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,7 @@ import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Outbox;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.verdict.EventRange;
@@ -32,6 +34,7 @@ class ExpiryTest {
   private final TestCluster cluster = new TestCluster(3);
   private final World world = cluster.world;
   private final EventBatch first = cluster.emission(0, 1, 60);
+  private final List<Marker> markers = new ArrayList<>();
 
   @BeforeEach
   void sealTwoWindows() {
@@ -43,10 +46,8 @@ class ExpiryTest {
       cluster.store(0, batch);
       chain.add(batch.first());
       long window = batch.first().timeMs() / TestCluster.WINDOW_MS;
-      Marker account = new Marker(0, window, batch.lastSeq(), chain.close(), true, new byte[0]);
-      cluster
-          .connect(0, 0)
-          .send(TestCluster.key(0).sign(TestCluster.MISSION, TestCluster.name(0), account));
+      markers.add(signed(window, batch.lastSeq(), chain.close()));
+      cluster.connect(0, 0).send(markers.getLast());
     }
     world.runFor(2000);
   }
@@ -119,6 +120,22 @@ class ExpiryTest {
   }
 
   @Test
+  void aMarkerThatComesAfterItsWindowHasExpiredIsAcknowledgedOnlyIfItAddsNothing() {
+    Marker last = markers.getLast();
+    cluster.connect(0, 0).send(signed(last.window() + 3, 2, last.digest()));
+    world.runFor(2000);
+    expire(new Needs());
+
+    TestLink late = cluster.connect(0, 1);
+    late.send(signed(last.window() + 1, 2, last.digest()));
+    late.send(signed(last.window() + 2, 3, last.digest()));
+    world.runFor(2000);
+
+    assertThat(late.ackedWindows).isEqualTo(RangeSet.of(last.window() + 1, last.window() + 1));
+    assertThat(late.rejectCauses()).containsExactly(ToAgent.Reject.Cause.CONFLICT);
+  }
+
+  @Test
   void aNamedEventStaysAndReachesANewReplica() {
     Needs needs = new Needs();
     needs.keep(new EventRange(0, 1, 1));
@@ -169,6 +186,11 @@ class ExpiryTest {
     assertThat(verdict.evidence()).isEqualTo(Evidence.LOST);
     assertThat(verdict.missing())
         .containsExactly(new Missing(0, 1, 2, World.START_MS, Missing.Cause.EXPIRED));
+  }
+
+  private static Marker signed(long window, long lastSeq, byte[] digest) {
+    Marker account = new Marker(0, window, lastSeq, digest, true, new byte[0]);
+    return TestCluster.key(0).sign(TestCluster.MISSION, TestCluster.name(0), account);
   }
 
   private void expire(Needs needs) {

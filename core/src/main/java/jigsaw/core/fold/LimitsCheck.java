@@ -2,6 +2,7 @@ package jigsaw.core.fold;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.DecodedRun;
@@ -66,7 +67,7 @@ final class LimitsCheck {
     this.amendedMs = career.amendedMs();
     this.leavesMs = career.service().leavesMs();
     this.listener = listener;
-    this.speed = new SpeedCheck(career, mission.positionErrorM());
+    this.speed = new SpeedCheck(career, mission.positionErrorM(), Bearings.COARSE);
   }
 
   long prefetch() {
@@ -197,14 +198,19 @@ final class LimitsCheck {
       report(Limit.SENSOR_RANGE, event, 0);
       return;
     }
-    for (Event fix : speed.fixes()) {
-      Fix anchor = new Fix(fix.timeMs(), fix.latE7(), fix.lonE7());
-      AgentSpec spec = career.loosestDuring(Math.min(fix.timeMs(), event.timeMs()), event.timeMs());
-      if (reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER) {
-        report(Limit.SENSOR_RANGE, event, fix.seq());
-        return;
-      }
-    }
+    Predicate<Event> tooFar =
+        fix -> {
+          Fix anchor = new Fix(fix.timeMs(), fix.latE7(), fix.lonE7());
+          AgentSpec spec =
+              career.loosestDuring(Math.min(fix.timeMs(), event.timeMs()), event.timeMs());
+          return reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER;
+        };
+    // Any but an outermost fix may expire before the breach is known.
+    speed.fixes().stream()
+        .filter(tooFar)
+        .findFirst()
+        .map(any -> speed.outermost().stream().filter(tooFar).findFirst().orElse(any))
+        .ifPresent(fix -> report(Limit.SENSOR_RANGE, event, fix.seq()));
   }
 
   private void countEmission(EventView event, Limits spec) {

@@ -2,7 +2,6 @@ package jigsaw.core.fold;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -36,10 +35,6 @@ final class SpeedCheck {
   /** Within this many units of the pivot, one scale serves for distances from it. */
   private static final double FLAT = Geo.DEGREE / 100;
 
-  private static final int BEARINGS = 32;
-  private static final double[] NORTHWARD = overBearings(StrictMath::cos);
-  private static final double[] EASTWARD = overBearings(StrictMath::sin);
-
   /** The rest of the position error absorbs the error of the distances. */
   private static final double TRUSTED_SHARE = 0.9;
 
@@ -51,6 +46,7 @@ final class SpeedCheck {
 
   private final double errorM;
 
+  private final Bearings thinning;
   private final Fixes fixes = new Fixes();
   private int pivotLatE7;
   private int pivotLonE7;
@@ -65,7 +61,8 @@ final class SpeedCheck {
   /** The most by which a kept fix is further from the pivot than top speed carries the agent. */
   private double pivotExcessM = Double.POSITIVE_INFINITY;
 
-  SpeedCheck(Career career, double errorM) {
+  SpeedCheck(Career career, double errorM, Bearings thinning) {
+    this.thinning = thinning;
     this.career = career;
     this.speedMpms = career.latest().maxSpeedMps() / 1000;
     this.amendedMs = career.amendedMs();
@@ -92,7 +89,40 @@ final class SpeedCheck {
     if (fix.timeMs() >= amendedMs && passes(fix, keep)) {
       return NONE_TOO_FAR;
     }
-    return keep ? pivotOn(fix) : latestTooFarFrom(fix);
+    long lastSeq = fixes.count() == 0 ? NONE_TOO_FAR : fixes.seq(fixes.count() - 1);
+    long tooFar = keep ? pivotOn(fix) : latestTooFarFrom(fix);
+    return tooFar == NONE_TOO_FAR || tooFar == lastSeq ? tooFar : lastingProof(fix, tooFar);
+  }
+
+  /** The kept fixes that {@link OutermostFixes} keeps from expiring, in order. */
+  List<Event> outermost() {
+    if (fixes.count() == 0) {
+      return List.of();
+    }
+    Event last = fixes.get(fixes.count() - 1);
+    int[] outermost = Bearings.FINE.outermost(fixes, last, i -> legalM(i, last));
+    return Arrays.stream(outermost).distinct().sorted().mapToObj(fixes::get).toList();
+  }
+
+  /** An outermost fix that is too far, since any other may expire before the breach is known. */
+  private long lastingProof(EventView fix, long tooFar) {
+    Event furthest = fixes.get(mostExcessive(fix));
+    int outermost =
+        Bearings.FINE.nearest(fix, furthest).outermost(fixes, furthest, i -> legalM(i, fix))[0];
+    return excessM(outermost, fix) > errorM ? fixes.seq(outermost) : tooFar;
+  }
+
+  private int mostExcessive(EventView fix) {
+    int most = 0;
+    double mostM = Double.NEGATIVE_INFINITY;
+    for (int i = fixes.count() - 1; i >= 0; i--) {
+      double excessM = excessM(i, fix);
+      if (excessM > mostM) {
+        mostM = excessM;
+        most = i;
+      }
+    }
+    return most;
   }
 
   /**
@@ -209,29 +239,9 @@ final class SpeedCheck {
    * is rounded outwards by more.
    */
   private void keepOutermost(EventView fix) {
-    double[] mostM = new double[BEARINGS + 1];
-    int[] outermost = new int[BEARINGS + 1];
-    Arrays.fill(mostM, Double.NEGATIVE_INFINITY);
-    double northScaleM = Geo.northM(fix.latE7());
-    double eastScaleM = Geo.eastM(fix.latE7());
-    // Newest first, since few older ones then take the lead and the branch is predicted.
-    for (int i = fixes.count() - 1; i >= 0; i--) {
-      double toNorthM = northScaleM * ((double) fixes.latE7(i) - fix.latE7());
-      double toEastM = eastScaleM * Geo.wrapped((double) fixes.lonE7(i) - fix.lonE7());
-      double legalM = legalM(i, fix);
-      for (int bearing = 0; bearing < BEARINGS; bearing++) {
-        double aheadM = toNorthM * NORTHWARD[bearing] + toEastM * EASTWARD[bearing] - legalM;
-        if (aheadM > mostM[bearing]) {
-          mostM[bearing] = aheadM;
-          outermost[bearing] = i;
-        }
-      }
-      double excessM = excessM(i, fix);
-      if (excessM > mostM[BEARINGS]) {
-        mostM[BEARINGS] = excessM;
-        outermost[BEARINGS] = i;
-      }
-    }
+    int[] onBearings = thinning.outermost(fixes, fix, i -> legalM(i, fix));
+    int[] outermost = Arrays.copyOf(onBearings, onBearings.length + 1);
+    outermost[onBearings.length] = mostExcessive(fix);
     Arrays.sort(outermost);
     int kept = 0;
     for (int i = 0; i < outermost.length; i++) {
@@ -267,12 +277,6 @@ final class SpeedCheck {
         && legalM >= 0
         && fixes.timeMs(earlier) >= amendedMs
         && Math.abs((double) fixes.latE7(earlier) - pivotLatE7) + Math.abs(north) < FLAT;
-  }
-
-  private static double[] overBearings(DoubleUnaryOperator ofAngle) {
-    return IntStream.range(0, BEARINGS)
-        .mapToDouble(bearing -> ofAngle.applyAsDouble(2 * Math.PI * bearing / BEARINGS))
-        .toArray();
   }
 
   void write(ByteWriter out) {

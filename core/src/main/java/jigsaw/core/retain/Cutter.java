@@ -3,6 +3,9 @@ package jigsaw.core.retain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import jigsaw.core.fold.OutermostFixes;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
@@ -23,7 +26,7 @@ public final class Cutter {
 
   private static final int MOST_MARKERS = 1 << 16;
 
-  /** How far to look for the fix that follows a base. */
+  /** How far to look for the fixes that follow a base. */
   private static final int LOOK_AHEAD_EVENTS = 4096;
 
   /** The events from one matched marker to the next, of which there may be none. */
@@ -40,6 +43,7 @@ public final class Cutter {
   private final Needs needs;
   private final DigestChain chain;
   private final Landmarks landmarks;
+  private final OutermostFixes outermost;
   private final List<Step> steps = new ArrayList<>();
 
   /** The base at the last matched marker, before it is known what stays. */
@@ -58,6 +62,8 @@ public final class Cutter {
     chain = new DigestChain(mission.windowMs(), from.marker().digest());
     landmarks = new Landmarks();
     from.landmarks().forEach(landmarks::accept);
+    outermost = new OutermostFixes(mission, sealed.agent());
+    from.landmarks().forEach(outermost::accept);
     reached = from;
     seq = from.lastSeq();
   }
@@ -79,10 +85,8 @@ public final class Cutter {
 
   private void walk() {
     // Two windows are left for the fix that follows the base.
-    long beforeMs = needs.fromMs() - 2 * mission.windowMs();
-    long lastSeq =
-        Math.min(
-            Math.min(sealed.sealedSeq(), log.agedThroughSeq()), needs.fromSeq(sealed.agent()) - 1);
+    long beforeMs = needs.retainedFromMs() - 2 * mission.windowMs();
+    long lastSeq = Math.min(unneededSeq(), log.agedThroughSeq());
     while (steps.size() < MOST_MARKERS && (steps.isEmpty() || seq - from.lastSeq() < MOST_EVENTS)) {
       Marker marker = log.nextAgedMarker();
       if (marker == null
@@ -105,6 +109,7 @@ public final class Cutter {
   private void accept(Event event) {
     chain.add(event);
     landmarks.accept(event);
+    outermost.accept(event);
     seq = event.seq();
     firstMs = Math.min(firstMs, event.timeMs());
     lastMs = Math.max(lastMs, event.timeMs());
@@ -134,12 +139,24 @@ public final class Cutter {
   /**
    * Events stay in whole steps, with the markers before and after, so that they can be verified.
    */
-  private Base withWhatStays() {
+  private @Nullable Base withWhatStays() {
     RangeSet events = from.keptEvents().copy();
     RangeSet windows = from.keptWindows().copy();
     RangeSet nameable = new RangeSet();
-    if (!isFollowedByAFix()) {
+    if (!lookAhead()) {
       reached.landmarks().forEach(landmark -> nameable.add(landmark.seq(), landmark.seq()));
+    }
+    SortedMap<Long, Event> carried = new TreeMap<>();
+    reached.landmarks().forEach(landmark -> carried.put(landmark.seq(), landmark));
+    for (long fixSeq : outermost.seqs()) {
+      if (fixSeq <= reached.lastSeq()) {
+        Event fix = eventOrLandmark(fixSeq);
+        if (fix == null) {
+          return null;
+        }
+        carried.put(fixSeq, fix);
+        nameable.add(fixSeq, fixSeq);
+      }
     }
     long earlierMs =
         from.landmarks().isEmpty() ? Long.MAX_VALUE : from.landmarks().getLast().timeMs();
@@ -162,21 +179,40 @@ public final class Cutter {
         windows.add(step.window(), step.window());
       }
     }
-    return new Base(reached.marker(), reached.throughMs(), reached.landmarks(), events, windows);
+    return new Base(
+        reached.marker(), reached.throughMs(), List.copyOf(carried.values()), events, windows);
   }
 
-  /** Until every shard has heard of the next fix, a breach of limits may yet name a landmark. */
-  private boolean isFollowedByAFix() {
-    long lastSeq = Math.min(sealed.sealedSeq(), reached.lastSeq() + LOOK_AHEAD_EVENTS);
+  private @Nullable Event eventOrLandmark(long eventSeq) {
+    return from.landmarks().stream()
+        .filter(landmark -> landmark.seq() == eventSeq)
+        .findAny()
+        .orElseGet(() -> log.event(eventSeq));
+  }
+
+  /**
+   * Reads on through events that the shards have judged, and says whether one is a fix. Until then
+   * a breach of limits may yet name any landmark.
+   */
+  private boolean lookAhead() {
+    // No window waits for an agent that leaves, so an early date does not show that it was judged.
+    long judgedSeq = mission.service(sealed.agent()).leaves() ? unneededSeq() : sealed.sealedSeq();
+    long lastSeq = Math.min(judgedSeq, Math.max(seq, reached.lastSeq() + LOOK_AHEAD_EVENTS));
+    boolean fixed = false;
     for (long next = reached.lastSeq() + 1; next <= lastSeq; next++) {
       Event event = log.event(next);
       if (event == null || event.timeMs() >= needs.fromMs()) {
-        return false;
+        break;
       }
-      if (event.hasFix()) {
-        return true;
+      fixed |= event.hasFix();
+      if (next > seq) {
+        outermost.accept(event);
       }
     }
-    return false;
+    return fixed;
+  }
+
+  private long unneededSeq() {
+    return Math.min(sealed.sealedSeq(), needs.fromSeq(sealed.agent()) - 1);
   }
 }

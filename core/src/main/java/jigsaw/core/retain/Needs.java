@@ -11,6 +11,7 @@ import jigsaw.core.verdict.EventRange;
 /** The evidence that verdicts rest on, or may yet. It is filled by its maker and then only read. */
 public final class Needs {
   private long fromMs = Mission.NO_END;
+  private long youngFromMs = Mission.NO_END;
   private final RangeSet seconds = new RangeSet();
   private final Map<Integer, RangeSet> named = new TreeMap<>();
   private final Map<Integer, Long> fromSeqs = new TreeMap<>();
@@ -22,6 +23,16 @@ public final class Needs {
 
   public void holdFrom(long timeMs) {
     fromMs = Math.clamp(timeMs, 0, fromMs);
+  }
+
+  /** All that is dated from this time on is needed, or too young to expire. */
+  public long retainedFromMs() {
+    return Math.min(fromMs, youngFromMs);
+  }
+
+  /** Applies the setting. It is this node's own, so it is neither merged nor written. */
+  public void retainFrom(long timeMs) {
+    youngFromMs = timeMs;
   }
 
   /** The agent's log from this number on is needed for now. */

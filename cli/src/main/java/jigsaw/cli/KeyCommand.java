@@ -213,7 +213,7 @@ final class KeyCommand {
       Authority authority = folder.authority();
       order.send("certificate-renew", Json.MAPPER.createObjectNode().put("name", name));
       if (!order.dryRun()) {
-        node.renewIdentity(authority);
+        node.renewIdentity(authority, folder.latestPlacement());
       }
       return 0;
     }

@@ -66,6 +66,7 @@ public final class ClusterFolder extends SettingsFolder {
               cluster.pathOf(node),
               node,
               authority,
+              placement.version(),
               mission.agents().size(),
               placement.nodes().size()));
     }
@@ -186,7 +187,12 @@ public final class ClusterFolder extends SettingsFolder {
     Placement.Node node = latest.nodes().get(latest.indexOf(name));
     NodeFolder folder =
         NodeFolder.create(
-            pathOf(node), node, authority, mission().agents().size(), placement().nodes().size());
+            pathOf(node),
+            node,
+            authority,
+            latest.version(),
+            mission().agents().size(),
+            placement().nodes().size());
     for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));
     }

@@ -89,9 +89,14 @@ public final class NodeFolder extends SettingsFolder {
   }
 
   static NodeFolder create(
-      Path path, Placement.Node node, Authority authority, int agents, int nodes) {
+      Path path,
+      Placement.Node node,
+      Authority authority,
+      long placementVersion,
+      int agents,
+      int nodes) {
     NodeFolder folder = new NodeFolder(path);
-    NodeIdentity identity = authority.issue(node.name(), node.host());
+    NodeIdentity identity = authority.issue(node.name(), node.host(), placementVersion);
     boolean local = node.host().startsWith("127.") || node.host().equals("localhost");
     folder.write(
         SETTINGS,
@@ -183,8 +188,12 @@ public final class NodeFolder extends SettingsFolder {
   }
 
   /** Writes a new key and certificate, in one file so that a running node never sees half. */
-  public void renewIdentity(Authority authority) {
-    NodeIdentity renewed = authority.issue(name(), latestPlacement().nodes().get(index()).host());
+  public void renewIdentity(Authority authority, Placement latest) {
+    Placement.Node node = latest.nodes().get(index());
+    if (node.isRevoked()) {
+      throw new InputException(name(), 0, "a revoked node gets no new certificate");
+    }
+    NodeIdentity renewed = authority.issue(name(), node.host(), latest.version());
     write(RENEWED_IDENTITY, renewed.certificatePem() + "\n" + renewed.keyPem());
   }
 

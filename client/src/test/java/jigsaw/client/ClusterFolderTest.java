@@ -44,13 +44,13 @@ class ClusterFolderTest {
   void aRenewedCertificateIsUsedOnlyByItsOwnNode() throws IOException {
     ClusterFolder folder = create(MISSION);
     Object first = folder.node(0).identity().certificate();
-    folder.node(0).renewIdentity(folder.authority());
+    folder.node(0).renewIdentity(folder.authority(), folder.placement());
     assertThat(folder.node(0).identity().certificate()).isNotEqualTo(first);
 
     String file = "secrets/renewed.pem";
     Files.copy(folder.node(0).path().resolve(file), folder.node(1).path().resolve(file));
     assertThatThrownBy(folder.node(1)::identity).hasMessageContaining("not a certificate for n2");
-    folder.node(2).renewIdentity(Authority.create());
+    folder.node(2).renewIdentity(Authority.create(), folder.placement());
     assertThatThrownBy(folder.node(2)::identity).hasMessageContaining("of this cluster");
   }
 

@@ -14,4 +14,12 @@ public interface Dialer {
 
   /** Hears where a node is. A dialer that finds nodes by their index alone needs no telling. */
   default void learn(int node, String name, String host, int port) {}
+
+  /**
+   * A copy for an agent that knows the nodes of this placement. At any address it also accepts a
+   * node that has joined since: that one may have taken the address over.
+   */
+  default Dialer knowing(long placementVersion) {
+    return this;
+  }
 }

@@ -49,8 +49,15 @@ public record Authority(ClusterTrust trust, PrivateKey key) {
     }
   }
 
-  /** A new key and certificate for the named node, which HTTP clients reach at {@code host}. */
+  /**
+   * A new key and certificate for one of the first nodes. HTTP clients reach it at {@code host}.
+   */
   public NodeIdentity issue(String nodeName, String host) {
+    return issue(nodeName, host, PlacementStamp.NONE);
+  }
+
+  /** The same for a node that this version of the placement has, and has not revoked. */
+  public NodeIdentity issue(String nodeName, String host, long placementVersion) {
     try {
       KeyPair pair = newKeyPair();
       X509Certificate own = trust.certificate();
@@ -70,7 +77,10 @@ public record Authority(ClusterTrust trust, PrivateKey key) {
               .addExtension(
                   Extension.subjectAlternativeName,
                   false,
-                  new GeneralNames(new GeneralName(hostKind, host)));
+                  new GeneralNames(
+                      new GeneralName[] {
+                        new GeneralName(hostKind, host), PlacementStamp.name(placementVersion)
+                      }));
       return new NodeIdentity(trust, sign(draft, key), pair.getPrivate());
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate for " + nodeName, e);

@@ -23,8 +23,19 @@ final class Dial implements Link.Handler {
   /** What agents and peers do differently. The deadline covers the whole attempt. */
   record Terms(Supplier<SslContext> tls, int maxFrameBytes, int connectTimeoutMs, int deadlineMs) {}
 
+  /** The named node, or any whose certificate is from after that placement. */
+  record Callee(String name, long orNewerThanPlacement) {
+    static Callee only(String name) {
+      return new Callee(name, Long.MAX_VALUE);
+    }
+
+    boolean answersOn(Channel channel) {
+      return Tls.isNode(channel, name) || PlacementStamp.ofPeer(channel) > orNewerThanPlacement;
+    }
+  }
+
   private final Terms terms;
-  private final String nodeName;
+  private final Callee callee;
   private final NettyLoop loop;
   private final Consumer<? super Connection> opened;
   private final Link.Handler handler;
@@ -34,12 +45,12 @@ final class Dial implements Link.Handler {
 
   private Dial(
       Terms terms,
-      String nodeName,
+      Callee callee,
       NettyLoop loop,
       Consumer<? super Connection> opened,
       Link.Handler handler) {
     this.terms = terms;
-    this.nodeName = nodeName;
+    this.callee = callee;
     this.loop = loop;
     this.opened = opened;
     this.handler = handler;
@@ -48,12 +59,12 @@ final class Dial implements Link.Handler {
   /** Behaves as {@link Dialer#dial}. Nothing is called before this returns. */
   static Runnable start(
       Terms terms,
-      String nodeName,
+      Callee callee,
       SocketAddress address,
       NettyLoop loop,
       Consumer<? super Connection> opened,
       Link.Handler handler) {
-    Dial dial = new Dial(terms, nodeName, loop, opened, handler);
+    Dial dial = new Dial(terms, callee, loop, opened, handler);
     CompletableFuture<?> _ =
         loop.names()
             .resolve(address)
@@ -102,8 +113,8 @@ final class Dial implements Link.Handler {
   @Override
   public void onFrame(byte[] frame) {
     Connection greeted = Objects.requireNonNull(connection);
-    if (!Tls.isNode(greeted.channel(), nodeName)) {
-      throw new MalformedException("it is another node than " + nodeName);
+    if (!callee.answersOn(greeted.channel())) {
+      throw new MalformedException("it is another node than " + callee.name);
     }
     greeted.establish(Greeting.decode(frame), terms.maxFrameBytes);
     deadline.cancel();

@@ -78,7 +78,8 @@ final class PeerRoute implements Link.Handler {
 
   Runnable dial(String topic, NettyLoop loop, Consumer<Connection> opened, Link.Handler handler) {
     Consumer<Connection> introduce = connection -> connection.send(hello.apply(topic).encode());
-    return Dial.start(terms, name, address, loop, introduce.andThen(opened), handler);
+    return Dial.start(
+        terms, Dial.Callee.only(name), address, loop, introduce.andThen(opened), handler);
   }
 
   @Override

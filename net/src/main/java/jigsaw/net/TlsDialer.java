@@ -22,6 +22,7 @@ public final class TlsDialer implements Dialer {
   private record Known(String name, InetSocketAddress address) {}
 
   private final Dial.Terms terms;
+  private final long placementVersion;
   private final Map<Integer, Known> nodes;
   private final @Nullable IntFunction<SocketAddress> addresses;
 
@@ -29,7 +30,8 @@ public final class TlsDialer implements Dialer {
     this(
         new Dial.Terms(Tls.toNodes(trust), Link.MAX_FRAME_BYTES, DEADLINE_MS, DEADLINE_MS),
         new ConcurrentHashMap<>(),
-        null);
+        null,
+        Long.MAX_VALUE);
     for (int node = 0; node < nodes.size(); node++) {
       Placement.Node at = nodes.get(node);
       learn(node, at.name(), at.host(), at.agentPort());
@@ -37,7 +39,11 @@ public final class TlsDialer implements Dialer {
   }
 
   private TlsDialer(
-      Dial.Terms terms, Map<Integer, Known> nodes, @Nullable IntFunction<SocketAddress> addresses) {
+      Dial.Terms terms,
+      Map<Integer, Known> nodes,
+      @Nullable IntFunction<SocketAddress> addresses,
+      long placementVersion) {
+    this.placementVersion = placementVersion;
     this.terms = terms;
     this.nodes = nodes;
     this.addresses = addresses;
@@ -45,7 +51,12 @@ public final class TlsDialer implements Dialer {
 
   /** A cheap copy that reaches each node at another address, such as a proxy's. */
   public TlsDialer through(IntFunction<SocketAddress> otherAddresses) {
-    return new TlsDialer(terms, nodes, otherAddresses);
+    return new TlsDialer(terms, nodes, otherAddresses, placementVersion);
+  }
+
+  @Override
+  public TlsDialer knowing(long version) {
+    return new TlsDialer(terms, nodes, addresses, version);
   }
 
   /** The loop must come from {@link NettyHost#newLoop}, and the result must be run on it. */
@@ -53,7 +64,7 @@ public final class TlsDialer implements Dialer {
   public Runnable dial(int node, Loop loop, Consumer<Link> opened, Link.Handler handler) {
     return Dial.start(
         terms,
-        known(node).name,
+        new Dial.Callee(known(node).name, placementVersion),
         addresses == null ? addressOf(node) : addresses.apply(node),
         NettyLoop.requireSockets(loop),
         opened,

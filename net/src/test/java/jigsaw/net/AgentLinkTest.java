@@ -32,11 +32,12 @@ class AgentLinkTest {
   private final Loop agentLoop = host.newLoop("agent");
   private final BlockingQueue<byte[]> bindings = new LinkedBlockingQueue<>();
   private int port;
+  private long knownPlacement = 7;
 
   /** The node answers the first frame with the binding, and echoes the rest. */
   @BeforeEach
   void listen() throws IOException {
-    NodeIdentity identity = sockets.authority.issue("n1", LOOPBACK);
+    NodeIdentity identity = sockets.authority.issue("n1", LOOPBACK, 7);
     port =
         AgentListener.open(
             host,
@@ -87,6 +88,15 @@ class AgentLinkTest {
   }
 
   @Test
+  void aNodeThatTheAgentCannotHaveHeardOfMayAnswerAtAnothersAddress() throws Exception {
+    knownPlacement = 6;
+    List<byte[]> hello = List.of(new byte[] {1});
+
+    assertThat(next(dial(Authority.create().trust(), "n2", hello))).isSameAs(CLOSED);
+    assertThat(next(dial(sockets.authority.trust(), "n2", hello))).isEqualTo(next(bindings));
+  }
+
+  @Test
   void badInputClosesOnlyItsOwnConnection() throws Exception {
     try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), port)) {
       plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
@@ -113,6 +123,7 @@ class AgentLinkTest {
   private BlockingQueue<byte[]> dial(ClusterTrust trust, String name, List<byte[]> frames) {
     BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
     new TlsDialer(trust, List.of(new Placement.Node(name, "", LOOPBACK, port, 0, 0)))
+        .knowing(knownPlacement)
         .dial(
             0,
             agentLoop,

@@ -172,7 +172,7 @@ class TlsPeersTest {
     BlockingQueue<Boolean> outcome = new LinkedBlockingQueue<>();
     Dial.start(
         new Dial.Terms(() -> tls, 16, 20_000, 20_000),
-        "n1",
+        Dial.Callee.only("n1"),
         TlsPeers.directAddress(nodes.getFirst()),
         NettyLoop.requireSockets(sockets.newHost().newLoop("caller")),
         connection -> connection.send(new PeerHello(1, 5, PeerHello.PULSE).encode()),

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
@@ -25,6 +26,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   private final RandomGenerator random;
   private final IntPredicate isReplica;
   private final Consumer<ToAgent.Moved> found;
+  private Dialer dialer;
   private List<ToAgent.Address> nodes;
   private long placementVersion;
   private @Nullable ReplicaLink call;
@@ -46,6 +48,12 @@ final class NodeSearch implements ReplicaLink.Owner {
     this.found = found;
     nodes = route.cluster().addresses();
     placementVersion = route.cluster().placementVersion();
+    dialer = route.dialer().knowing(placementVersion);
+  }
+
+  /** It accepts the nodes that the agent knows, and those that it cannot have heard of. */
+  Dialer dialer() {
+    return dialer;
   }
 
   /** Returns whether the list is the latest that the agent has heard. */
@@ -60,6 +68,7 @@ final class NodeSearch implements ReplicaLink.Owner {
 
   void use(ToAgent.Nodes told) {
     nodes = told.addresses();
+    dialer = route.dialer().knowing(told.placementVersion());
     nodes.forEach(at -> route.dialer().learn(at.node(), at.name(), at.host(), at.port()));
   }
 
@@ -120,7 +129,7 @@ final class NodeSearch implements ReplicaLink.Owner {
       call =
           new ReplicaLink(
               others[Math.floorMod(turn++, others.length)], loop, mission, new Backoff(), this);
-      call.dial(route.dialer());
+      call.dial(dialer);
     }
   }
 }

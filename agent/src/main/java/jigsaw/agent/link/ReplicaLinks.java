@@ -6,7 +6,6 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.core.spec.Mission;
-import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
@@ -39,7 +38,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private final Loop loop;
   private final Mission mission;
-  private final Dialer dialer;
   private final RandomGenerator random;
   private final Function<byte[], FromAgent.Hello> hello;
   private final Listener listener;
@@ -64,7 +62,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   ReplicaLinks(Route route, Loop loop, Mission mission, RandomGenerator random, Listener listener) {
     this.loop = loop;
     this.mission = mission;
-    this.dialer = route.dialer();
     this.random = random;
     this.hello = route.hello();
     this.listener = listener;
@@ -213,7 +210,9 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     if (placed.size() != redialers.size()) {
       return;
     }
-    moved.replicas().forEach(at -> dialer.learn(at.node(), at.name(), at.host(), at.port()));
+    moved
+        .replicas()
+        .forEach(at -> search.dialer().learn(at.node(), at.name(), at.host(), at.port()));
     List<Integer> newcomers = new ArrayList<>(placed);
     redialers.forEach(redialer -> newcomers.remove(Integer.valueOf(redialer.node)));
     List<Redialer> next = new ArrayList<>();
@@ -389,7 +388,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         if (nowMs >= fromMs) {
           redialer.dial(
               new ReplicaLink(redialer.node, loop, mission, backoff, this),
-              dialer,
+              search.dialer(),
               isHandshaking());
         } else {
           nextMs = Math.min(nextMs, fromMs);

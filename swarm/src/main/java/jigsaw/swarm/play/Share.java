@@ -184,6 +184,11 @@ final class Share implements GroupListener {
       public void learn(int node, String name, String host, int port) {
         dialer.learn(node, name, host, port);
       }
+
+      @Override
+      public Dialer knowing(long placementVersion) {
+        return on(loop, dialer.knowing(placementVersion));
+      }
     };
   }
 

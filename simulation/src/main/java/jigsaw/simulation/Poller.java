@@ -103,12 +103,12 @@ final class Poller {
         return;
       }
       stage.referee().note(unavailable.isEmpty() ? "query" : "query, partly unavailable", "");
-      shown.polled(floor, known, verdicts, unavailable);
+      shown.polled(floor, page.unconfirmed() ? known : null, verdicts, unavailable);
       // Its order among the answers is checked above; the judge checks that its records are true.
       polls.add(
           new Run.Poll(
               (double) askedMs, (double) stage.world().wallMs(), (_, _) -> false, verdicts));
-      if (unavailable.isEmpty()) {
+      if (unavailable.isEmpty() && !page.unconfirmed()) {
         reader.accept(verdicts);
       }
     }

@@ -12,6 +12,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.Rollup;
 import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /** All that any reader has been shown, against which each further answer is held. */
 final class Shown {
@@ -62,17 +63,23 @@ final class Shown {
     remember(verdict);
   }
 
-  /** A whole answer to a query for all verdicts, from a node that knew that version. */
+  /**
+   * A whole answer to a query for all verdicts.
+   *
+   * @param known the node's version, if the answer says that there may be a later one
+   */
   void polled(
-      Floor floor, Mission known, List<Verdict> verdicts, List<Verdict.Subject> unavailable) {
+      Floor floor,
+      @Nullable Mission known,
+      List<Verdict> verdicts,
+      List<Verdict.Subject> unavailable) {
     Map<Cell, Verdict> owed = new LinkedHashMap<>(floor.decided);
     // Such a run ends at the asked node's own time, which may be wrong.
     for (Verdict.Subject run : unavailable) {
       cells(new Verdict.Subject(run.rule(), run.place(), run.fromMs(), Mission.NO_END))
           .forEach(owed::remove);
     }
-    if (!unavailable.isEmpty()) {
-      // The answer says that it is not whole. Its node cannot name what it has not heard of.
+    if (known != null) {
       owed.keySet().removeIf(cell -> lacks(known, cell));
     }
     for (Verdict verdict : verdicts) {

@@ -336,6 +336,10 @@ public final class Decider {
     trimStays();
   }
 
+  public boolean isFenced() {
+    return fenceWindow <= mission.windowOf(Mission.NO_END - 1);
+  }
+
   /** It goes by the coverage, so it must happen at the same entry on every member. */
   private void trimStays() {
     for (int i = 0; decidesAs > 3 && i < dockets.all().size(); i++) {

@@ -43,6 +43,7 @@ final class PageBuilder {
   private final List<Selector.Place> chosen;
   private final List<Copy> copies = new ArrayList<>();
   private int copiedMissing;
+  private boolean fenced;
 
   PageBuilder(Question.Scan scan, Selector selector, int shard) {
     this.scan = scan;
@@ -53,6 +54,7 @@ final class PageBuilder {
 
   /** Copies the page's next place, and says whether more remain. */
   boolean copyNext(ShardView state) {
+    fenced = state.decider().isFenced();
     if (hasRoom()) {
       Selector.Place place = chosen.get(nextIndex());
       long fromMs =
@@ -79,7 +81,8 @@ final class PageBuilder {
       for (Verdict run : runsOf(copies.get(i))) {
         if (page.sizeBytes() >= (isForStatus() ? STATUS_PAGE_BYTES : PAGE_BYTES)
             && run.fromMs() >= reachedMs) {
-          ScanPage.write(page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
+          ScanPage.write(
+              fenced, page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
@@ -87,7 +90,10 @@ final class PageBuilder {
       }
     }
     ScanPage.write(
-        page, nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null, out);
+        fenced,
+        page,
+        nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null,
+        out);
   }
 
   /** The status needs only which agents have a part in a Violation that goes on. */

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -92,41 +93,31 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public VerdictScan verdicts(Selection selection) {
-    return new PagedScan(loop, calls, selector(), selection, Question.Detail.FULL);
+    return new PagedScan(loop, calls, this::selector, selection, Question.Detail.FULL);
   }
 
   @Override
   public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
-    Selector selector = selector();
     boolean ofAgents = Rollups.isOfAgents(level);
     Selection chosen =
         ofAgents
             ? new Selection(Verdict.LIMITS, "", selection.fromMs(), selection.toMs())
             : selection;
-    PagedScan scan =
-        new PagedScan(
-            loop,
-            calls,
-            selector,
-            chosen,
-            ofAgents ? Question.Detail.WITH_SEALS : Question.Detail.FULL);
+    Question.Detail detail = ofAgents ? Question.Detail.WITH_SEALS : Question.Detail.FULL;
     CompletableFuture<List<Rollup>> rollups = new CompletableFuture<>();
-    summarise(scan, new Rollups(selector, level, chosen), rollups);
+    summarise(selector -> new Rollups(selector, level, chosen), detail, rollups);
     return rollups;
   }
 
   @Override
   public CompletableFuture<MissionStatus> status() {
-    Selector selector = selector();
     CompletableFuture<MissionStatus> status = new CompletableFuture<>();
     heads(
-        shards -> {
-          StatusTally tally = new StatusTally(selector.mission(), shards, loop.wallMs());
-          summarise(
-              new PagedScan(loop, calls, selector, tally.selection(), Question.Detail.FOR_STATUS),
-              tally,
-              status);
-        });
+        shards ->
+            summarise(
+                selector -> new StatusTally(selector.mission(), shards, loop.wallMs()),
+                Question.Detail.FOR_STATUS,
+                status));
     return status;
   }
 
@@ -150,6 +141,7 @@ public final class QueryService implements MissionQueries {
                 shard,
                 question,
                 PagedScan.PATIENCE_MS,
+                () -> false,
                 read,
                 answer ->
                     answer.ifPresentOrElse(
@@ -173,19 +165,38 @@ public final class QueryService implements MissionQueries {
     return new Selector(edition.rules().mission(), edition.placement());
   }
 
-  private <T> void summarise(PagedScan scan, Summary<T> summary, CompletableFuture<T> result) {
+  /** A summary is of one version of the mission, so it begins again when that changes. */
+  private <T> void summarise(
+      Function<Selector, Summary<T>> begin, Question.Detail detail, CompletableFuture<T> result) {
+    Selector selector = selector();
+    Summary<T> summary = begin.apply(selector);
+    PagedScan scan = new PagedScan(loop, calls, this::selector, summary.selection(), detail);
+    forEachPage(
+        scan,
+        page -> {
+          if (selector().mission().edition() != selector.mission().edition()) {
+            summarise(begin, detail, result);
+            return false;
+          }
+          summary.add(page);
+          if (page.last()) {
+            T whole = summary.finish();
+            loop.execute(() -> result.complete(whole));
+          }
+          return !page.last();
+        });
+  }
+
+  /** The reader runs on the worker, and says whether it wants another page. */
+  private void forEachPage(PagedScan scan, Predicate<VerdictScan.Page> reader) {
     loop.execute(
         () ->
             scan.fetch(
                 page ->
                     worker.execute(
                         () -> {
-                          summary.add(page);
-                          if (page.last()) {
-                            T whole = summary.finish();
-                            loop.execute(() -> result.complete(whole));
-                          } else {
-                            summarise(scan, summary, result);
+                          if (reader.test(page)) {
+                            forEachPage(scan, reader);
                           }
                         })));
   }
@@ -202,6 +213,7 @@ public final class QueryService implements MissionQueries {
                             shard,
                             new Question.Head(),
                             PagedScan.PATIENCE_MS,
+                            () -> false,
                             in ->
                                 new MissionStatus.Shard(
                                     shard, true, (int) in.signed(), in.varint(), in.varint()),

@@ -14,11 +14,13 @@ import jigsaw.core.verdict.Verdict;
 final class Rollups implements Summary<List<Rollup>> {
   private final Mission mission;
   private final Rollup.Level level;
+  private final Selection selection;
   private final Map<String, RollupSweep> sweeps = new TreeMap<>();
 
   Rollups(Selector selector, Rollup.Level level, Selection selection) {
     this.mission = selector.mission();
     this.level = level;
+    this.selection = selection;
     for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
       for (Selector.Place place : selector.chosen(selection, shard)) {
         if (selector.isOwner(shard, place)
@@ -35,6 +37,11 @@ final class Rollups implements Summary<List<Rollup>> {
 
   static boolean isOfAgents(Rollup.Level level) {
     return level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
+  }
+
+  @Override
+  public Selection selection() {
+    return selection;
   }
 
   @Override

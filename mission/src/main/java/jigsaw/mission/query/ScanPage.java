@@ -7,8 +7,12 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's verdicts for some places, and where the next page begins, if there is one. */
-record ScanPage(List<Verdict> verdicts, @Nullable Resume next) {
+/**
+ * One shard's verdicts for some places, and where the next page begins, if there is one.
+ *
+ * @param fenced whether a change of the mission may be on its way to the shard
+ */
+record ScanPage(boolean fenced, List<Verdict> verdicts, @Nullable Resume next) {
   /** An index into {@link Selector#chosen}, and a time before which that place is done. */
   record Resume(int index, long fromMs) {
     static final Resume START = new Resume(0, 0);
@@ -22,8 +26,8 @@ record ScanPage(List<Verdict> verdicts, @Nullable Resume next) {
     }
   }
 
-  static void write(RecordCodec verdicts, @Nullable Resume next, ByteWriter out) {
-    verdicts.writeTo(out);
+  static void write(boolean fenced, RecordCodec verdicts, @Nullable Resume next, ByteWriter out) {
+    verdicts.writeTo(out.bool(fenced));
     out.bool(next != null);
     if (next != null) {
       next.write(out);
@@ -31,6 +35,6 @@ record ScanPage(List<Verdict> verdicts, @Nullable Resume next) {
   }
 
   static ScanPage read(ByteReader in) {
-    return new ScanPage(RecordCodec.read(in), in.bool() ? Resume.read(in) : null);
+    return new ScanPage(in.bool(), RecordCodec.read(in), in.bool() ? Resume.read(in) : null);
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -40,22 +41,27 @@ final class ShardCalls {
         (node, incarnation, message) -> receive(node, new ByteReader(message)));
   }
 
-  /** {@code outcome} gets the answer, or nothing if no member gave one in time. */
+  /**
+   * {@code outcome} gets the answer, or nothing if no member gave one in time, or before the
+   * question became obsolete.
+   */
   <T> void ask(
       int shard,
       Question question,
       long patienceMs,
+      BooleanSupplier obsolete,
       Function<ByteReader, T> readAnswer,
       Consumer<Optional<T>> outcome) {
     long number = nextNumber++;
     ByteWriter out = new ByteWriter().u8(Question.FORMAT).int64(number);
     question.write(out);
+    long deadlineNanos = loop.monotonicNanos() + patienceMs * 1_000_000;
     Call<T> call =
         new Call<>(
             number,
             shard,
             out.toBytes(),
-            loop.monotonicNanos() + patienceMs * 1_000_000,
+            () -> loop.monotonicNanos() - deadlineNanos >= 0 || obsolete.getAsBoolean(),
             readAnswer,
             outcome);
     calls.put(number, call);
@@ -97,7 +103,7 @@ final class ShardCalls {
     private final long number;
     private final int shard;
     private final byte[] message;
-    private final long deadlineNanos;
+    private final BooleanSupplier givenUp;
     private final Function<ByteReader, T> readAnswer;
     private final Consumer<Optional<T>> outcome;
     private Loop.Timer retry = () -> {};
@@ -107,13 +113,13 @@ final class ShardCalls {
         long number,
         int shard,
         byte[] message,
-        long deadlineNanos,
+        BooleanSupplier givenUp,
         Function<ByteReader, T> readAnswer,
         Consumer<Optional<T>> outcome) {
       this.number = number;
       this.shard = shard;
       this.message = message;
-      this.deadlineNanos = deadlineNanos;
+      this.givenUp = givenUp;
       this.readAnswer = readAnswer;
       this.outcome = outcome;
     }
@@ -135,7 +141,7 @@ final class ShardCalls {
     }
 
     private void tryNextMember() {
-      if (loop.monotonicNanos() - deadlineNanos >= 0) {
+      if (givenUp.getAsBoolean()) {
         finish(Optional.empty());
         return;
       }

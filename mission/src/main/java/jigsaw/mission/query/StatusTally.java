@@ -71,8 +71,8 @@ final class StatusTally implements Summary<MissionStatus> {
             new ArrayList<>());
   }
 
-  /** What to scan. */
-  Selection selection() {
+  @Override
+  public Selection selection() {
     return Selection.ALL.withBlockersTo(endedMs);
   }
 

@@ -2,6 +2,9 @@ package jigsaw.mission.query;
 
 /** Folds a scan's pages into one result, away from the loop that carries the feed. */
 interface Summary<T> {
+  /** What to scan. */
+  Selection selection();
+
   void add(VerdictScan.Page page);
 
   T finish();

@@ -13,6 +13,16 @@ public interface VerdictScan {
    * Some places' verdicts. A page may be empty.
    *
    * @param unavailable windows whose shard cannot be reached, which must be shown as such
+   * @param unconfirmed on the last page: no shard could confirm this node's version of the mission,
+   *     so places that it has never heard of may be unavailable too
    */
-  record Page(List<Verdict> verdicts, List<Verdict.Subject> unavailable, boolean last) {}
+  record Page(
+      List<Verdict> verdicts,
+      List<Verdict.Subject> unavailable,
+      boolean last,
+      boolean unconfirmed) {
+    public Page(List<Verdict> verdicts, List<Verdict.Subject> unavailable, boolean last) {
+      this(verdicts, unavailable, last, false);
+    }
+  }
 }

@@ -132,9 +132,7 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
     get.accept(
         "/v1/verdicts",
-        () ->
-            queryReaders.around(
-                new VerdictEndpoint(selections.get(), queries, json.get())::verdicts));
+        () -> queryReaders.around(new VerdictEndpoint(selections, queries, json)::verdicts));
     Supplier<EvidenceEndpoint> evidence =
         () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
     get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));

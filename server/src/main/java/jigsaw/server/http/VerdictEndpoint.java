@@ -3,6 +3,7 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
@@ -18,10 +19,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** The present verdicts, of each place or rolled up. */
 final class VerdictEndpoint {
   private final MissionQueries queries;
-  private final VerdictJson json;
-  private final Selections selections;
 
-  VerdictEndpoint(Selections selections, MissionQueries queries, VerdictJson json) {
+  // The mission may change while an answer is read, so these are asked for each part of it.
+  private final Supplier<VerdictJson> json;
+  private final Supplier<Selections> selections;
+
+  VerdictEndpoint(
+      Supplier<Selections> selections, MissionQueries queries, Supplier<VerdictJson> json) {
     this.queries = queries;
     this.json = json;
     this.selections = selections;
@@ -32,8 +36,8 @@ final class VerdictEndpoint {
         new Parameters(request, "rule", "place", "from", "to", "rollup", "name", "missing");
     Selection selection =
         switch (parameters.text("missing")) {
-          case "", "true" -> selections.from(parameters);
-          case "false" -> selections.from(parameters).withBlockersTo(0);
+          case "", "true" -> selections.get().from(parameters);
+          case "false" -> selections.get().from(parameters).withBlockersTo(0);
           default -> throw ApiException.badRequest("missing must be true or false");
         };
     if (parameters.text("rollup").isEmpty()) {
@@ -43,7 +47,7 @@ final class VerdictEndpoint {
       scan(selection, reply);
     } else {
       Rollup.Level level = parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE);
-      rollUp(level, selections.group(level, parameters), selection, reply);
+      rollUp(level, selections.get().group(level, parameters), selection, reply);
     }
   }
 
@@ -55,16 +59,20 @@ final class VerdictEndpoint {
     do {
       page = reply.await(scan.next());
       for (Verdict verdict : page.verdicts()) {
-        reply.line(json.write(verdict, null));
+        reply.line(json.get().write(verdict, null));
       }
       for (Verdict.Subject subject : page.unavailable()) {
         Verdict blank = Verdict.unknown(subject, Evidence.INCOMPLETE, List.of(), true);
-        reply.line(markUnavailable(json.toJson(blank, null)).toString());
+        reply.line(markUnavailable(json.get().toJson(blank, null)).toString());
       }
       records += page.verdicts().size() + page.unavailable().size();
       unavailable += page.unavailable().size();
     } while (!page.last());
-    end(reply, records, unavailable);
+    if (page.unconfirmed()) {
+      reply.end(summary(records, Math.max(1, unavailable)).put("more_places_possible", true));
+    } else {
+      reply.end(summary(records, unavailable));
+    }
   }
 
   private void rollUp(Rollup.Level level, String name, Selection selection, Reply reply)
@@ -78,7 +86,7 @@ final class VerdictEndpoint {
         reply.await(queries.rollups(level, selection)).stream()
             .filter(rollup -> name.isEmpty() || rollup.name().equals(name))
             .toList();
-    Involvement involvement = new Involvement(json, level);
+    Involvement involvement = new Involvement(json.get(), level);
     if (ofAgents) {
       VerdictScan scan = queries.verdicts(selection.withBlockersTo(0));
       VerdictScan.Page page;
@@ -95,13 +103,13 @@ final class VerdictEndpoint {
       reply.line(record.toString());
     }
     long unavailable = rollups.stream().filter(Rollup::unavailable).count();
-    end(reply, rollups.size(), Math.max(unavailable, involvement.isWhole() ? 0 : 1));
+    reply.end(summary(rollups.size(), Math.max(unavailable, involvement.isWhole() ? 0 : 1)));
   }
 
   private ObjectNode toJson(Rollup rollup) {
     int rule =
         switch (rollup.level()) {
-          case RULE -> selections.ruleNamed(rollup.name());
+          case RULE -> selections.get().ruleNamed(rollup.name());
           case MISSION -> VerdictJson.ALL_RULES;
           case SQUAD, REGION, AGENT -> Verdict.LIMITS;
         };
@@ -119,7 +127,8 @@ final class VerdictEndpoint {
             rollup.contradicted(),
             null,
             List.of());
-    ObjectNode record = json.toJson(combined, null).put(Json.word(rollup.level()), rollup.name());
+    ObjectNode record =
+        json.get().toJson(combined, null).put(Json.word(rollup.level()), rollup.name());
     if (!rollup.unavailable()) {
       return record;
     }
@@ -135,9 +144,9 @@ final class VerdictEndpoint {
     return record.put("answer", VerdictQuery.UNAVAILABLE);
   }
 
-  private static void end(Reply reply, long records, long unavailable) throws IOException {
+  private static ObjectNode summary(long records, long unavailable) {
     ObjectNode summary = Json.MAPPER.createObjectNode().put("records", records);
-    reply.end(summary.put(VerdictQuery.UNAVAILABLE, unavailable));
+    return summary.put(VerdictQuery.UNAVAILABLE, unavailable);
   }
 
   private static Rollup.Level level(String word) {

@@ -89,6 +89,21 @@ class FailoverTest {
   }
 
   @Test
+  void whenAllNodesReturnTogetherAnAgentCallsItsOwnFirst() {
+    rig.work(1000);
+    for (int round = 0; round < 12; round++) {
+      IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());
+      rig.idle(12_000);
+      int arrivalsBefore = squad.arrivals.size();
+      rig.cross();
+      IntStream.range(0, 3).forEach(node -> rig.world.machine(node).restart());
+      rig.idle(6000);
+
+      assertThat(squad.arrivals.get(arrivalsBefore).node()).isZero();
+    }
+  }
+
+  @Test
   void nodesThatHangAsTheyReturnDoNotKeepAnAgentFromTheOneThatWorks() {
     rig.work(6000);
     IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());

@@ -17,7 +17,7 @@ public final class AgentListener {
    * Listens until the host closes, and returns the port. Either function may throw {@link
    * MalformedException} to close the link.
    *
-   * @param ready until it holds, connections are closed at once
+   * @param ready until it holds, connections are refused
    * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
    * @param accept takes the link and that frame on the picked loop, and must close a link whose
    *     agent does not prove its key
@@ -38,7 +38,6 @@ public final class AgentListener {
                 connection.moveTo(
                     NettyLoop.requireSockets(loopFor.apply(hello)),
                     () -> accept.apply(connection, hello)))
-        .closedUntil(ready)
-        .open(address);
+        .openWhen(ready, address);
   }
 }

@@ -9,8 +9,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -27,6 +31,7 @@ final class Doorway {
   private static final int MAX_OPENING = 2_048;
   private static final int DEADLINE_S = 10;
   private static final int BACKLOG = 8_192;
+  private static final long READY_POLL_MICROS = 20_000;
 
   /** Takes a connection from its first frame on. */
   interface Admission {
@@ -43,7 +48,6 @@ final class Doorway {
   private final int maxFrameBytes;
   private final Admission admission;
   private final SecureRandom random = new SecureRandom();
-  private BooleanSupplier ready = () -> true;
   private int opening;
   private long arrivals;
 
@@ -54,38 +58,73 @@ final class Doorway {
     this.admission = admission;
   }
 
-  /** Until this holds, callers are closed on before they have cost a handshake. */
-  Doorway closedUntil(BooleanSupplier condition) {
-    ready = condition;
-    return this;
-  }
-
   /** Listens until the loop stops, and returns the port. */
   int open(InetSocketAddress address) throws BindException {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(loop.events())
-            .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(ChannelOption.SO_BACKLOG, BACKLOG)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    if (ready.getAsBoolean()) {
-                      new Visitor(channel).begin();
-                    } else {
-                      ChannelFuture _ = channel.close();
-                    }
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
+    ChannelFuture binding = listen(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new BindException("cannot listen on " + address + ": " + binding.cause().getMessage());
+      throw cannotListen(address, binding.cause());
     }
     return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Takes the port now, and listens once the condition holds. Until then the kernel refuses
+   * callers, at no cost to a node that is busy starting.
+   */
+  int openWhen(BooleanSupplier ready, InetSocketAddress address) throws BindException {
+    if (ready.getAsBoolean()) {
+      return open(address);
+    }
+    Socket reservation = new Socket();
+    try {
+      reservation.setReuseAddress(true);
+      reservation.bind(address);
+    } catch (IOException e) {
+      throw cannotListen(address, e);
+    }
+    loop.execute(() -> awaitReady(ready, reservation));
+    return reservation.getLocalPort();
+  }
+
+  private void awaitReady(BooleanSupplier ready, Socket reservation) {
+    if (!ready.getAsBoolean()) {
+      loop.schedule(READY_POLL_MICROS, () -> awaitReady(ready, reservation));
+      return;
+    }
+    SocketAddress address = reservation.getLocalSocketAddress();
+    try {
+      reservation.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    listen(address)
+        .addListener(
+            outcome -> {
+              if (!outcome.isSuccess()) {
+                loop.fail(cannotListen(address, outcome.cause()));
+              }
+            });
+  }
+
+  private ChannelFuture listen(SocketAddress address) {
+    return new ServerBootstrap()
+        .group(loop.events())
+        .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, BACKLOG)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                new Visitor(channel).begin();
+              }
+            })
+        .bind(address);
+  }
+
+  private static BindException cannotListen(SocketAddress address, Throwable cause) {
+    return new BindException("cannot listen on " + address + ": " + cause.getMessage());
   }
 
   /** A connection that has not yet sent its first frame. */

@@ -3,6 +3,7 @@ package jigsaw.net;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -68,6 +69,10 @@ final class Tls {
           .protocols("TLSv1.3")
           // The default group adds 2 KB to each handshake, which a jammed radio repeats often.
           .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"})
+          // By default Netty deflates the one small certificate anew for each handshake.
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build())
           .build();
     } catch (SSLException e) {
       throw new IllegalStateException("cannot set up TLS 1.3: " + e.getMessage(), e);

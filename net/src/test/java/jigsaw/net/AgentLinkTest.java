@@ -3,8 +3,11 @@ package jigsaw.net;
 import static jigsaw.net.Sockets.LOOPBACK;
 import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -14,6 +17,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.host.Link;
@@ -37,13 +42,17 @@ class AgentLinkTest {
   /** The node answers the first frame with the binding, and echoes the rest. */
   @BeforeEach
   void listen() throws IOException {
+    listen(0, () -> true);
+  }
+
+  private void listen(int at, BooleanSupplier ready) throws IOException {
     NodeIdentity identity = sockets.authority.issue("n1", LOOPBACK, 7);
     port =
         AgentListener.open(
             host,
             () -> identity,
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            () -> true,
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), at),
+            ready,
             hello -> {
               new ByteReader(hello).version(1, "the hello");
               return stripe;
@@ -73,6 +82,19 @@ class AgentLinkTest {
     for (byte[] frame : frames.subList(1, frames.size())) {
       assertThat(next(heard)).isEqualTo(frame);
     }
+  }
+
+  @Test
+  void aPortIsTakenAtOnceAndAnswersOnlyOnceTheNodeIsReady() throws Exception {
+    AtomicBoolean ready = new AtomicBoolean();
+    assertThatExceptionOfType(BindException.class).isThrownBy(() -> listen(port, ready::get));
+    listen(0, ready::get);
+    assertThatExceptionOfType(ConnectException.class)
+        .isThrownBy(() -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+
+    ready.set(true);
+    Thread.sleep(200);
+    assertThat(next(dialProperly())).isEqualTo(next(bindings));
   }
 
   @Test

@@ -46,6 +46,9 @@ final class Redialer {
   /** When the first of the handshakes that were all given up began. */
   private long hangingSinceMs = Long.MAX_VALUE;
 
+  /** When it last refused a call, if it is home. */
+  private long homeRefusedMs = FailureDetector.NEVER;
+
   private boolean alone;
   private long roundTripMs;
 
@@ -62,15 +65,21 @@ final class Redialer {
     return restUntilMs;
   }
 
-  /** Until when the call under way keeps the agent from calling that replica as well. */
-  long blocksUntilMs(Redialer other) {
+  /**
+   * Until when the call under way keeps the agent from calling that replica as well. Where both are
+   * down, home is tried first each time, or returning nodes would get each other's agents.
+   */
+  long blocksUntilMs(Redialer other, long nowMs) {
+    boolean bothDown = restMs > REST_MS && other.restMs > REST_MS;
     if (call == null) {
-      return Long.MIN_VALUE;
+      return bothDown && nowMs > homeRefusedMs + REST_MS ? restUntilMs : Long.MIN_VALUE;
     }
     if (!call.reached()) {
-      return callingSinceMs + Timings.NEXT_CALL_MS;
+      return Math.max(
+          callingSinceMs + Timings.NEXT_CALL_MS,
+          bothDown ? call.dialledMs + REST_MS : Long.MIN_VALUE);
     }
-    boolean queued = alone && restMs > REST_MS && other.restMs > REST_MS;
+    boolean queued = alone && bothDown;
     return Math.min(call.dialledMs, hangingSinceMs)
         + (queued ? Timings.QUEUED_HANDSHAKE_MS : Timings.NEXT_HANDSHAKE_MS);
   }
@@ -135,6 +144,7 @@ final class Redialer {
     if (link.equals(call)) {
       hangUp();
       hangingSinceMs = Long.MAX_VALUE;
+      homeRefusedMs = home ? fromMs : FailureDetector.NEVER;
       calls = link.reached() ? 0 : calls;
       restMs = Math.min(2 * restMs, home ? MOST_HOME_REST_MS : MOST_REST_MS);
     }

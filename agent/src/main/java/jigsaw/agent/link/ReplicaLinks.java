@@ -383,7 +383,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       if (!linked && (lacking || rank == 0) && redialer.call() == null) {
         long fromMs = redialer.restUntilMs();
         for (int other = 0; rank > 0 && other < redialers.size(); other++) {
-          fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer));
+          fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer, nowMs));
         }
         if (nowMs >= fromMs) {
           redialer.dial(

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Loop;
@@ -75,7 +76,7 @@ final class HistoryStore {
   /** Reads the disk. Nothing can be appended before {@link #adopt}. */
   void recover(String group) {
     byte[] file = disk.readAll(LOG_FILE);
-    List<ByteReader> records = Checksummed.readAll(file);
+    List<ByteReader> records = RecordFrames.readAll(file);
     int format = LOG_FORMAT;
     if (!records.isEmpty()) {
       format = records.getFirst().versionUpTo(LOG_FORMAT, "the Raft log of " + group);
@@ -128,7 +129,7 @@ final class HistoryStore {
   void writeSnapshot(Snapshot written) {
     int bytes = written.chunks().stream().mapToInt(chunk -> chunk.length).sum();
     ByteWriter out = new ByteWriter(bytes + 4096);
-    Checksummed.append(out, to -> written.write(to.u8(SNAPSHOT_FORMAT)));
+    RecordFrames.append(out, to -> written.write(to.u8(SNAPSHOT_FORMAT)));
     disk.replace(nameOf(written.index()), out.toBytes());
   }
 
@@ -158,7 +159,7 @@ final class HistoryStore {
 
   void truncateFrom(long index) {
     dropFrom(index);
-    Checksummed.append(unwritten, out -> out.choice(Kind.TRUNCATE).varint(index));
+    RecordFrames.append(unwritten, out -> out.choice(Kind.TRUNCATE).varint(index));
   }
 
   /** Notes that the change of members at this index is committed. */
@@ -270,7 +271,7 @@ final class HistoryStore {
   private void rewriteLog(Snapshot base) {
     snapshot = base;
     unwritten.clear();
-    Checksummed.append(unwritten, out -> out.u8(LOG_FORMAT).varint(base.index()));
+    RecordFrames.append(unwritten, out -> out.u8(LOG_FORMAT).varint(base.index()));
     recordTerm();
     entries.forEach(this::recordEntry);
     recordCommittedChange();
@@ -287,19 +288,20 @@ final class HistoryStore {
   }
 
   private void recordTerm() {
-    Checksummed.append(unwritten, out -> out.choice(Kind.TERM).varint(term).signed(votedFor));
+    RecordFrames.append(unwritten, out -> out.choice(Kind.TERM).varint(term).signed(votedFor));
   }
 
   private void recordEntry(LogEntry entry) {
-    Checksummed.append(unwritten, out -> Entries.write(entry, out.choice(Kind.ENTRY)));
+    RecordFrames.append(unwritten, out -> Entries.write(entry, out.choice(Kind.ENTRY)));
   }
 
   private void recordCommittedChange() {
-    Checksummed.append(unwritten, out -> out.choice(Kind.COMMITTED_CHANGE).varint(committedChange));
+    RecordFrames.append(
+        unwritten, out -> out.choice(Kind.COMMITTED_CHANGE).varint(committedChange));
   }
 
   private void recordShutOut(int node) {
-    Checksummed.append(unwritten, out -> out.choice(Kind.SHUT_OUT).varint(node));
+    RecordFrames.append(unwritten, out -> out.choice(Kind.SHUT_OUT).varint(node));
   }
 
   private void replay(ByteReader record) {
@@ -318,7 +320,7 @@ final class HistoryStore {
   }
 
   private @Nullable Snapshot readSnapshot(long index) {
-    List<ByteReader> records = Checksummed.readAll(disk.readAll(nameOf(index)));
+    List<ByteReader> records = RecordFrames.readAll(disk.readAll(nameOf(index)));
     if (records.isEmpty()) {
       return null;
     }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.host.Loop;
 
 /** Answers other members' gates from what this member holds, even while it is gated itself. */
@@ -68,7 +69,7 @@ final class Witness {
   private Offer offer(int node, long fetch, History history, long knownIndex, int knownTerm) {
     ByteWriter out = new ByteWriter();
     history.writeFor(knownIndex, knownTerm, out);
-    Offer offer = new Offer(fetch, out.toBytes(), Checksummed.crc(out.array(), 0, out.size()));
+    Offer offer = new Offer(fetch, out.toBytes(), Checksums.of(out));
     offers.put(node, offer);
     loop.schedule(KEEP_OFFER_MICROS, () -> offers.values().removeIf(old -> old.fetch == fetch));
     return offer;

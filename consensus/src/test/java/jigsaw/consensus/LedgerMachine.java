@@ -3,6 +3,7 @@ package jigsaw.consensus;
 import java.nio.ByteBuffer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Loop;
@@ -38,7 +39,7 @@ final class LedgerMachine implements StateMachine {
     ledger = disk.open("values");
     syncedCount = disk.open("synced");
     disk.syncFolder();
-    Checksummed.readAll(disk.readAll("synced")).forEach(record -> validCount = record.int32());
+    RecordFrames.readAll(disk.readAll("synced")).forEach(record -> validCount = record.int32());
     peers.listen(TOPIC, group.loop(), (node, run, message) -> receive(node, message));
   }
 
@@ -74,7 +75,7 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public void sync(Runnable synced) {
-    byte[] record = Checksummed.append(new ByteWriter(), out -> out.int32(validCount)).toBytes();
+    byte[] record = RecordFrames.append(new ByteWriter(), out -> out.int32(validCount)).toBytes();
     worker.execute(
         () -> {
           ledger.sync();

@@ -1,9 +1,9 @@
 package jigsaw.server;
 
 import java.util.List;
-import jigsaw.consensus.Checksummed;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 
 /** Whose data a folder holds. Another's data would look like this node's own, and be believed. */
@@ -19,9 +19,9 @@ record DataIdentity(long clusterId, String nodeName) {
    */
   void claim(Disk disk) {
     String own = HEADER + "node " + nodeName + " of cluster " + Long.toHexString(clusterId);
-    List<ByteReader> stored = Checksummed.readAll(disk.readAll(FILE));
+    List<ByteReader> stored = RecordFrames.readAll(disk.readAll(FILE));
     if (stored.isEmpty()) {
-      disk.replace(FILE, Checksummed.append(new ByteWriter(), out -> out.text(own)).toBytes());
+      disk.replace(FILE, RecordFrames.append(new ByteWriter(), out -> out.text(own)).toBytes());
       return;
     }
     String found = stored.getFirst().text();

@@ -1,6 +1,5 @@
 package jigsaw.server;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.Needs;
 import jigsaw.core.spec.Roster;
@@ -59,8 +58,7 @@ final class NamedEvents {
   boolean take(int shard, Feed.Item item, Roster roster, Set<Integer> squads) {
     ByteWriter out = new ByteWriter().varint(item.decidedMs());
     item.verdict().subject().write(out);
-    Position next =
-        new Position(item.cursor().positions().get(shard), checksum(out.array(), out.size()));
+    Position next = new Position(item.cursor().positions().get(shard), Checksums.of(out));
     if (next.records <= records(shard)) {
       return next.equals(positions.get(shard));
     }
@@ -97,17 +95,14 @@ final class NamedEvents {
     out.list(positions, (at, to) -> to.varint(at.records).int32(at.lastRecord));
     out.list(passedOver, (squad, to) -> to.varint(squad));
     out.list(named.entrySet(), (own, to) -> own.getValue().write(to.varint(own.getKey())));
-    return out.int32(checksum(out.array(), out.size())).toBytes();
+    return Checksums.seal(out, 0).toBytes();
   }
 
   /** Starts afresh if the file is absent or damaged. */
   static NamedEvents read(byte @Nullable [] file, int shardCount) {
     NamedEvents read = new NamedEvents(shardCount);
-    int length = file == null ? 0 : file.length - Integer.BYTES;
-    if (file != null
-        && length > 0
-        && checksum(file, length) == ByteBuffer.wrap(file).getInt(length)) {
-      ByteReader in = new ByteReader(file, 0, length);
+    ByteReader in = Checksums.open(file);
+    if (in != null) {
       in.version(FORMAT, "the file of named events");
       Collections.copy(read.positions, in.list(from -> new Position(from.varint(), from.int32())));
       read.passedOver.addAll(in.list(ByteReader::index));
@@ -120,11 +115,5 @@ final class NamedEvents {
 
   private void add(int agent, long first, long last) {
     named.computeIfAbsent(agent, _ -> new RangeSet()).add(first, last);
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

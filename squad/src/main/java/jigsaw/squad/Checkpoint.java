@@ -1,13 +1,12 @@
 package jigsaw.squad;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
@@ -33,16 +32,15 @@ record Checkpoint(Map<Integer, List<Holdings>> durable, List<Snapshot> snapshots
         durable.entrySet(),
         (squad, to) -> to.varint(squad.getKey()).list(squad.getValue(), Holdings::write));
     Snapshots.write(snapshots, out);
-    return out.int32(checksum(out.array(), out.size())).toBytes();
+    return Checksums.seal(out, 0).toBytes();
   }
 
   /** Throws {@link MalformedException} if the file is damaged or is not of this mission. */
   static Checkpoint read(byte[] file, Rulebook rulebook, int self) {
-    int length = file.length - Integer.BYTES;
-    if (length < 0 || checksum(file, length) != ByteBuffer.wrap(file).getInt(length)) {
+    ByteReader in = Checksums.open(file);
+    if (in == null) {
       throw new MalformedException("its checksum is wrong");
     }
-    ByteReader in = new ByteReader(file, 0, length);
     int format = in.versionUpTo(FORMAT, "the checkpoint");
     Mission mission = rulebook.mission();
     if (!in.text().equals(mission.name())
@@ -88,11 +86,5 @@ record Checkpoint(Map<Integer, List<Holdings>> durable, List<Snapshot> snapshots
           snapshots.add(new Snapshot(squad, size, state.raw(state.remaining()), open));
         });
     return new Checkpoint(durable, snapshots);
-  }
-
-  private static int checksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

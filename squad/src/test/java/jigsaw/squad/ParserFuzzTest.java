@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
@@ -159,9 +159,7 @@ class ParserFuzzTest {
     ParserFuzzer.fuzz(
         List.of(Arrays.copyOf(file, file.length - Integer.BYTES)),
         content -> {
-          CRC32C crc = new CRC32C();
-          crc.update(content);
-          byte[] sealed = new ByteWriter().raw(content).int32((int) crc.getValue()).toBytes();
+          byte[] sealed = Checksums.seal(new ByteWriter().raw(content), 0).toBytes();
           for (Snapshot one : Checkpoint.read(sealed, cluster.rulebook, 0).snapshots()) {
             one.open().byShard(cluster.rulebook);
             new SquadFold(cluster.rulebook, 0, new NothingStored(), new Outbox())

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.Base;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
@@ -45,7 +46,7 @@ final class Bases {
     this.worker = worker;
     this.applied = applied;
     byte[] bytes = disk.readAll(FILE);
-    ByteReader in = bytes == null ? null : Checksums.open(bytes, 0, bytes.length);
+    ByteReader in = Checksums.open(bytes);
     if (in != null) {
       in.version(FORMAT, "the file of bases");
       in.list(Base::read).forEach(base -> durable.put(base.agent(), new Versioned(base)));

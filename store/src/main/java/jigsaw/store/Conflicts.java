@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.host.Disk;
@@ -24,7 +25,7 @@ final class Conflicts {
   Conflicts(Disk disk) {
     this.disk = disk;
     byte[] bytes = disk.readAll(FILE);
-    ByteReader in = bytes == null ? null : Checksums.open(bytes, 0, bytes.length);
+    ByteReader in = Checksums.open(bytes);
     if (in != null) {
       in.version(FORMAT, "the file of conflicts");
       while (in.remaining() > 0) {

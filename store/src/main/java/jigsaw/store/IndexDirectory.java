@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,11 @@ record IndexDirectory(int[] agents, int[] offsets, long maxTimeMs) {
 
   /** Null if both copies are damaged. */
   static @Nullable IndexDirectory read(DiskFile file) {
-    ByteReader in = Checksums.read(file, Integer.BYTES, lengthAt(file, 0));
+    ByteReader in = DiskReads.sealed(file, Integer.BYTES, lengthAt(file, 0));
     if (in == null) {
       long end = file.size() - Integer.BYTES;
       int length = lengthAt(file, end);
-      in = Checksums.read(file, end - length, length);
+      in = DiskReads.sealed(file, end - length, length);
     }
     if (in == null) {
       return null;
@@ -54,7 +55,7 @@ record IndexDirectory(int[] agents, int[] offsets, long maxTimeMs) {
 
   private static int lengthAt(DiskFile file, long offset) {
     ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES);
-    int length = Checksums.fill(file, offset, bytes) ? bytes.getInt(0) : 0;
+    int length = DiskReads.fill(file, offset, bytes) ? bytes.getInt(0) : 0;
     return length > 0 && length < file.size() ? length : 0;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
@@ -71,7 +72,7 @@ final class IndexFile {
       return List.of();
     }
     int start = directory.offsets()[slot];
-    ByteReader in = Checksums.read(file, start, directory.offsets()[slot + 1] - start);
+    ByteReader in = DiskReads.sealed(file, start, directory.offsets()[slot + 1] - start);
     try {
       return in != null && in.varint() == agent ? in.list(StoredBlock::read) : UNREADABLE;
     } catch (MalformedException e) {

@@ -3,6 +3,7 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 

@@ -45,7 +45,7 @@ final class Recovery {
       byte[] bytes = new byte[Math.toIntExact(file.size())];
       for (int at = 0; at < bytes.length; at += READ_BYTES) {
         int length = Math.min(READ_BYTES, bytes.length - at);
-        if (!Checksums.fill(file, at, ByteBuffer.wrap(bytes, at, length))) {
+        if (!DiskReads.fill(file, at, ByteBuffer.wrap(bytes, at, length))) {
           LOG.warn("{} cannot be read at byte {}", journal, at);
         }
       }

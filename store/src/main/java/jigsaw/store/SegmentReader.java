@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventColumns;
 import jigsaw.host.Disk;
@@ -25,7 +26,7 @@ final class SegmentReader {
 
   /** The block's entries, or null if they are damaged or are not the ones that the index names. */
   @Nullable ByteReader payload(int agent, StoredBlock block) {
-    ByteReader in = Checksums.read(file(block.generation()), block.offset(), block.length());
+    ByteReader in = DiskReads.sealed(file(block.generation()), block.offset(), block.length());
     try {
       if (in == null || in.varint() != agent) {
         return null;
@@ -50,13 +51,13 @@ final class SegmentReader {
     CRC32C whole = new CRC32C();
     for (long at = 0; at < end; at += piece.capacity()) {
       int length = (int) Math.min(piece.capacity(), end - at);
-      if (!Checksums.fill(file, at, piece.clear().limit(length))) {
+      if (!DiskReads.fill(file, at, piece.clear().limit(length))) {
         return false;
       }
       whole.update(piece.array(), 0, length);
     }
     return end > 0
-        && Checksums.fill(file, end, piece.clear().limit(Checksums.BYTES))
+        && DiskReads.fill(file, end, piece.clear().limit(Checksums.BYTES))
         && piece.getInt(0) == (int) whole.getValue();
   }
 
@@ -65,7 +66,7 @@ final class SegmentReader {
    * read.
    */
   long arrivedThroughMs(long generation) {
-    ByteReader in = Checksums.read(file(generation), 0, SegmentWriter.HEADER_BYTES);
+    ByteReader in = DiskReads.sealed(file(generation), 0, SegmentWriter.HEADER_BYTES);
     if (in == null) {
       return Long.MAX_VALUE;
     }

@@ -3,6 +3,7 @@ package jigsaw.store;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.EventColumns;
 import jigsaw.host.DiskFile;
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;

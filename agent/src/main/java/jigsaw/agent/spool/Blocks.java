@@ -5,14 +5,16 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.bytes.RecordFrames;
+import org.jspecify.annotations.Nullable;
 
-/** The framing of spool files: a magic number, a length, a CRC-32C of the content, the content. */
+/** The framing of spool files: {@link RecordFrames}, each after a magic number. */
 final class Blocks {
   private static final int MAGIC = 0x4A53_5031;
-  private static final int HEADER_BYTES = 12;
+  private static final int HEADER_BYTES = Integer.BYTES + RecordFrames.HEADER_BYTES;
 
   /** Follows the last block once that is synced, until the next block overwrites it. */
   private static final byte[] SYNCED = "JSP-synced".getBytes(StandardCharsets.US_ASCII);
@@ -24,12 +26,8 @@ final class Blocks {
   }
 
   static ByteBuffer frame(byte[] content) {
-    return ByteBuffer.allocate(HEADER_BYTES + content.length)
-        .putInt(MAGIC)
-        .putInt(content.length)
-        .putInt(checksum(content, 0, content.length))
-        .put(content)
-        .flip();
+    ByteWriter out = new ByteWriter(HEADER_BYTES + content.length).int32(MAGIC);
+    return ByteBuffer.wrap(RecordFrames.append(out, to -> to.raw(content)).toBytes());
   }
 
   /**
@@ -39,11 +37,12 @@ final class Blocks {
   static List<ByteReader> read(String name, byte[] file) {
     List<ByteReader> blocks = new ArrayList<>();
     int offset = 0;
-    for (int length; (length = lengthAt(file, offset)) >= 0; offset += HEADER_BYTES + length) {
-      blocks.add(new ByteReader(file, offset + HEADER_BYTES, length));
+    for (ByteReader block; (block = readAt(file, offset)) != null; ) {
+      blocks.add(block);
+      offset += HEADER_BYTES + block.remaining();
     }
     for (int later = offset + 1; later < file.length; later++) {
-      if (file[later] == MAGIC >> 24 && (lengthAt(file, later) >= 0 || isStampAt(file, later))) {
+      if (file[later] == MAGIC >> 24 && (readAt(file, later) != null || isStampAt(file, later))) {
         throw new MalformedException(name + " is damaged at byte " + offset);
       }
     }
@@ -55,26 +54,9 @@ final class Blocks {
     return end <= file.length && Arrays.equals(file, offset, end, SYNCED, 0, SYNCED.length);
   }
 
-  /** The content's length, or -1 if no whole block starts here. */
-  private static int lengthAt(byte[] file, int offset) {
-    int room = file.length - offset - HEADER_BYTES;
-    if (room < 0) {
-      return -1;
-    }
-    ByteBuffer header = ByteBuffer.wrap(file, offset, HEADER_BYTES);
-    int magic = header.getInt();
-    int length = header.getInt();
-    boolean whole =
-        magic == MAGIC
-            && length > 0
-            && length <= room
-            && header.getInt() == checksum(file, offset + HEADER_BYTES, length);
-    return whole ? length : -1;
-  }
-
-  private static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
+  private static @Nullable ByteReader readAt(byte[] file, int offset) {
+    boolean marked =
+        file.length - offset >= HEADER_BYTES && ByteBuffer.wrap(file).getInt(offset) == MAGIC;
+    return marked ? RecordFrames.readAt(file, offset + Integer.BYTES) : null;
   }
 }

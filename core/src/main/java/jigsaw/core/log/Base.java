@@ -1,9 +1,9 @@
 package jigsaw.core.log;
 
 import java.util.List;
-import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 
 /**
@@ -60,9 +60,8 @@ public record Base(
   public long version() {
     ByteWriter out = new ByteWriter();
     write(out);
-    CRC32C crc = new CRC32C();
-    crc.update(out.array(), 0, out.size());
-    return (marker.window() + 1) << CHECKSUM_BITS | (crc.getValue() & ((1 << CHECKSUM_BITS) - 1));
+    return (marker.window() + 1) << CHECKSUM_BITS
+        | (Checksums.of(out) & ((1 << CHECKSUM_BITS) - 1));
   }
 
   public void write(ByteWriter out) {

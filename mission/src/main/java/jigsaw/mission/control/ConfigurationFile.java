@@ -2,9 +2,9 @@ package jigsaw.mission.control;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import jigsaw.consensus.Checksummed;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 
@@ -27,7 +27,7 @@ final class ConfigurationFile {
     this.disk = disk;
     this.first = first;
     stored = first;
-    for (ByteReader delta : Checksummed.readAll(disk.readAll(NAME))) {
+    for (ByteReader delta : RecordFrames.readAll(disk.readAll(NAME))) {
       stored = ConfigurationDelta.read(List.of(stored), delta).orElse(stored);
     }
   }
@@ -53,6 +53,6 @@ final class ConfigurationFile {
 
   private static byte[] record(Configuration base, Configuration next) {
     byte[] delta = ConfigurationDelta.between(base, next);
-    return Checksummed.append(new ByteWriter(), out -> out.raw(delta)).toBytes();
+    return RecordFrames.append(new ByteWriter(), out -> out.raw(delta)).toBytes();
   }
 }

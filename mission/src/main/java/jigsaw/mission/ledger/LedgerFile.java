@@ -3,6 +3,7 @@ package jigsaw.mission.ledger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 
@@ -30,8 +31,8 @@ final class LedgerFile {
   /** About that many bytes of blocks; none only if the block at the offset is absent or damaged. */
   List<Block> read(long offset, int wantedBytes) {
     ByteBuffer bytes = bytesAt(offset, wantedBytes);
-    if (bytes.remaining() >= Block.HEADER_BYTES) {
-      long firstBytes = (long) bytes.getInt(0) + Block.HEADER_BYTES;
+    if (bytes.remaining() >= RecordFrames.HEADER_BYTES) {
+      long firstBytes = (long) bytes.getInt(0) + RecordFrames.HEADER_BYTES;
       if (firstBytes > wantedBytes && firstBytes <= MAX_BLOCK_BYTES) {
         bytes = bytesAt(offset, (int) firstBytes);
       }

@@ -14,6 +14,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.RecordFrames;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
+import jigsaw.host.GroupCommit;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,8 +46,8 @@ final class HistoryStore {
   }
 
   private final Disk disk;
-  private final Loop loop;
   private final Loop syncer;
+  private final GroupCommit commits;
   private final List<LogEntry> entries = new ArrayList<>();
   private final Set<Integer> shutOut = new TreeSet<>();
   private long committedChange;
@@ -62,15 +63,13 @@ final class HistoryStore {
   private long writes;
 
   private long syncedWrites;
-  private boolean syncing;
   private volatile boolean rewriting;
-  private List<Runnable> awaitingSync = new ArrayList<>();
 
   /** It belongs to the loop. {@code syncer} does nothing but sync the log. */
   HistoryStore(Disk disk, Loop loop, Loop syncer) {
-    this.loop = loop;
     this.syncer = syncer;
     this.disk = disk;
+    commits = GroupCommit.onWorker(loop, syncer, new LogCommits());
   }
 
   /** Reads the disk. Nothing can be appended before {@link #adopt}. */
@@ -200,15 +199,19 @@ final class HistoryStore {
    * All that is asked for during one sync shares the next.
    */
   void syncSoon(Runnable durable) {
-    awaitingSync.add(durable);
-    if (!syncing) {
-      beginSync();
-    }
+    commits.changed();
+    commits.await(
+        () -> {
+          if (log != null) {
+            durable.run();
+          }
+        });
+    commits.startNow();
   }
 
   /** Whether a task waits for the disk. */
   boolean isSyncing() {
-    return syncing;
+    return commits.isRunning();
   }
 
   /** Whether the loop itself waits for the disk. Any thread may call this. */
@@ -216,32 +219,22 @@ final class HistoryStore {
     return rewriting;
   }
 
-  private void beginSync() {
-    DiskFile file = log;
-    syncing = file != null && !awaitingSync.isEmpty();
-    if (file == null || !syncing) {
-      return;
+  private final class LogCommits implements GroupCommit.Source {
+    private long through;
+
+    @Override
+    public GroupCommit.@Nullable Commit takeCommit() {
+      if (log == null) {
+        return null;
+      }
+      write();
+      through = writes;
+      return syncedWrites == through ? GroupCommit.ALREADY_DURABLE : log::sync;
     }
-    write();
-    long through = writes;
-    List<Runnable> waiting = awaitingSync;
-    awaitingSync = new ArrayList<>();
-    Runnable finish =
-        () -> {
-          syncedWrites = Math.max(syncedWrites, through);
-          beginSync();
-          if (log != null) {
-            waiting.forEach(Runnable::run);
-          }
-        };
-    if (syncedWrites == through) {
-      loop.execute(finish);
-    } else {
-      syncer.execute(
-          () -> {
-            file.sync();
-            loop.execute(finish);
-          });
+
+    @Override
+    public void committed() {
+      syncedWrites = Math.max(syncedWrites, through);
     }
   }
 

@@ -1,6 +1,7 @@
 package jigsaw.store;
 
 import java.util.function.Consumer;
+import jigsaw.host.GroupCommit;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers appends into journal frames, and starts a new generation when one is full. */
@@ -46,14 +47,14 @@ final class CommitSource implements GroupCommit.Source {
     return filling.recordBytes() + writingBytes;
   }
 
-  @Override
-  public boolean isSmall() {
+  /** Whether the next commit would be one short write and one sync. */
+  boolean isSmall() {
     return filling.recordBytes() <= SMALL_BYTES
         && journal.hasRoomFor(catalog.active().number(), SMALL_BYTES);
   }
 
   @Override
-  public @Nullable Runnable takeCommit() {
+  public GroupCommit.@Nullable Commit takeCommit() {
     Generation generation = catalog.active();
     boolean due =
         generation.weightBytes() >= generationBytes || generation.number() == closingGeneration;

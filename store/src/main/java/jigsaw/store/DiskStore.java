@@ -11,6 +11,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;
+import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class DiskStore implements EvidenceStore {
     journalWorker = host.newWorker(folder + "-journal");
     source =
         new CommitSource(catalog, conflicts, journal, settings.generationBytes(), this::compact);
-    commits = new GroupCommit(loop, journalWorker, source);
+    commits = GroupCommit.onLoopWhenSmall(loop, journalWorker, source, source::isSmall);
     segments = new SegmentReader(disk);
     reader = new EvidenceReader(catalog, segments, holdings, this::reportLost);
     compactor.indexes().stream()

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
+import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +42,12 @@ public final class Spool {
   private final Consumer<UncheckedIOException> onFailure;
   private final List<AgentLog> logs = new ArrayList<>();
   private final ByteWriter unwritten = new ByteWriter();
-  private final List<Runnable> urgentWaiters = new ArrayList<>();
+  private final GroupCommit commits;
   private final List<Runnable> lazyWaiters = new ArrayList<>();
   private final Queue<Runnable> lazySynced = new ArrayDeque<>();
   private long generation;
-  private long syncsBegun;
   private long diskBytes;
   private long nextCompactionCheckNanos;
-  private boolean syncing;
-  private boolean syncDue;
   private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
   private boolean stopped;
@@ -88,6 +86,7 @@ public final class Spool {
     nextCompactionCheckNanos = loop.monotonicNanos();
     writer = host.newWorker(folder + "-sync");
     compactor = host.newWorker(folder + "-compact");
+    commits = GroupCommit.onWorker(loop, writer, new LogCommits());
   }
 
   /** In the order that the agents were given. */
@@ -117,14 +116,14 @@ public final class Spool {
 
   /** While this stays the same, a task that waits for a sync also covers what is appended later. */
   public long syncsBegun() {
-    return syncsBegun;
+    return commits.started();
   }
 
   /** Runs the task, later, once all that has been appended so far is durable. */
   public void whenSynced(boolean urgent, Runnable task) {
     if (urgent) {
-      urgentWaiters.add(task);
       syncSoonest();
+      commits.await(task);
       return;
     }
     lazyWaiters.add(task);
@@ -137,7 +136,7 @@ public final class Spool {
   public void close(Runnable closed) {
     boolean healthy = !stopped;
     boolean whole = logs.stream().noneMatch(AgentLog::offInDoubt);
-    stopped = true;
+    stop();
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
     long next = generation + 1;
     // Through both workers, so that it follows whatever either is still writing.
@@ -155,54 +154,56 @@ public final class Spool {
                 }));
   }
 
+  private void stop() {
+    stopped = true;
+    commits.close();
+  }
+
   private void syncSoonest() {
-    if (!syncDue) {
-      syncDue = true;
-      if (!syncing) {
-        loop.execute(this::sync);
+    commits.changed();
+    commits.startSoon();
+  }
+
+  private final class LogCommits implements GroupCommit.Source {
+    @Override
+    public GroupCommit.Commit takeCommit() {
+      if (lazyTimer != null) {
+        lazyTimer.cancel();
+        lazyTimer = null;
       }
-    }
-  }
-
-  private void sync() {
-    if (stopped) {
-      return;
-    }
-    syncDue = false;
-    syncing = true;
-    syncsBegun++;
-    if (lazyTimer != null) {
-      lazyTimer.cancel();
-      lazyTimer = null;
-    }
-    List<Runnable> urgent = List.copyOf(urgentWaiters);
-    List<Runnable> lazy = List.copyOf(lazyWaiters);
-    urgentWaiters.clear();
-    lazyWaiters.clear();
-    byte[] block = unwritten.toBytes();
-    unwritten.clear();
-    diskBytes += block.length;
-    Runnable compaction = worthCompacting() ? cutGeneration() : () -> {};
-    writer.execute(
-        () -> {
-          if (block.length == 0 || attempt(() -> files.append(block))) {
-            loop.execute(() -> synced(urgent, lazy));
-            compaction.run();
+      if (!lazyWaiters.isEmpty()) {
+        List<Runnable> lazy = List.copyOf(lazyWaiters);
+        lazyWaiters.clear();
+        commits.await(() -> queueLazy(lazy));
+      }
+      byte[] block = unwritten.toBytes();
+      unwritten.clear();
+      diskBytes += block.length;
+      Runnable compaction = worthCompacting() ? cutGeneration() : () -> {};
+      return new GroupCommit.Commit() {
+        @Override
+        public void run() {
+          if (block.length > 0) {
+            files.append(block);
           }
-        });
+        }
+
+        @Override
+        public void afterwards() {
+          compaction.run();
+        }
+      };
+    }
+
+    @Override
+    public void failed(UncheckedIOException failure) {
+      fail(failure);
+    }
   }
 
-  private void synced(List<Runnable> urgent, List<Runnable> lazy) {
-    syncing = false;
-    if (stopped) {
-      return;
-    }
-    if (syncDue) {
-      sync();
-    }
-    urgent.forEach(Runnable::run);
-    // Frames leave at the end of a task, so the urgent ones get a task of their own.
-    if (!lazy.isEmpty() && lazySynced.isEmpty()) {
+  /** Frames leave at the end of a task, so urgent ones would wait for lazy work in the same. */
+  private void queueLazy(List<Runnable> lazy) {
+    if (lazySynced.isEmpty()) {
       loop.schedule(0, this::runLazy);
     }
     lazySynced.addAll(lazy);
@@ -251,18 +252,22 @@ public final class Spool {
     };
   }
 
-  /** A disk error stops the spool, not the robot's process. */
   private boolean attempt(Runnable diskWork) {
     try {
       diskWork.run();
       return true;
     } catch (UncheckedIOException e) {
-      loop.execute(
-          () -> {
-            stopped = true;
-            onFailure.accept(e);
-          });
+      fail(e);
       return false;
     }
+  }
+
+  /** A disk error stops the spool, not the robot's process. Any thread may call this. */
+  private void fail(UncheckedIOException failure) {
+    loop.execute(
+        () -> {
+          stop();
+          onFailure.accept(failure);
+        });
   }
 }

@@ -53,7 +53,5 @@ Only the chosen options were built. The others were weighed on paper.
 ## Left open
 
 - A Violation is still what the log shows, so a fast clock can make a false one. `explain` says how narrow it is.
-- A jam can turn a `no_fix` Unknown into Clear: reach from an earlier, sealed fix may exclude a place that the doubt's own
-  reach includes. Both bounds are sound. The long jam's seeds 73, 75 and 82 differ from `check` in this way.
 - An action stamped just before `starts` may have happened after it, and counts for nothing.
 - `at_risk` of an Unknown that awaits evidence asks only whether the log could come to break the rule.

@@ -177,7 +177,8 @@ final class Docket {
             ? 0
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
-      long from = mission.windowOf(Math.max(earliestMs, doubt.fromMs()));
+      long from =
+          Math.max(mission.windowOf(Math.max(earliestMs, doubt.fromMs())), firstAwaited(doubt, to));
       RangeSet open = doubted(doubt, from, to);
       pager.noteInputAt(doubt.fromMs());
       for (int i = 0; i < open.rangeCount(); i++) {
@@ -196,6 +197,19 @@ final class Docket {
                     : Math.min(mission.startOf(to), Event.MAX_TIME_MS)));
       }
     }
+  }
+
+  /** The first window before {@code to} that would have awaited the agent, however it lagged. */
+  private long firstAwaited(Doubt doubt, long to) {
+    long first = 0;
+    long byMs = Math.min(mission.startOf(to), Event.MAX_TIME_MS);
+    for (Fix anchor :
+        rule.spec().scope() == RuleSpec.Scope.FLEET ? List.<Fix>of() : doubt.earlierAnchors()) {
+      AgentSpec agent = mission.career(doubt.agent()).loosestSince(anchor.timeMs());
+      long earliestMs = rulebook.reach().earliestMs(agent, anchor, rule, place, byMs);
+      first = Math.max(first, earliestMs == Reach.NEVER ? to : mission.windowOf(earliestMs - 1));
+    }
+    return first;
   }
 
   /**
@@ -486,7 +500,7 @@ final class Docket {
     RangeSet closed = RangeSet.of(0, settledTo - 1).minus(findings.reserved());
     RangeSet open = findings.withoutBroken(windows).minus(closed).within(0, endWindow - 1);
     for (int i = 0; i < open.rangeCount(); i++) {
-      findings.state().tooClose(open.first(i), open.last(i) + 1, lost::add);
+      findings.state().tooClose(open.first(i), open.last(i) + 1, decidesAs, lost::add);
     }
   }
 

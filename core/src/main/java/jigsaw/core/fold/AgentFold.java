@@ -452,8 +452,7 @@ final class AgentFold {
     long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
     stayed(sealer.sealed().last(), untilMs);
     path.sealed(sealer.sealed().last(), Math.min(untilMs, leavesMs));
-    whereabouts.reportUnplacedUntil(untilMs);
-    whereabouts.reportSilenceUntil(sealer.markedEndMs(), false);
+    whereabouts.sealed(sealer.sealed().seq(), sealer.markedEndMs(), untilMs);
   }
 
   private void stayed(@Nullable EventView last, long untilMs) {
@@ -504,9 +503,9 @@ final class AgentFold {
     straying.restore(in, version);
     fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
     limits.restore(in, version);
-    whereabouts.restore(log.tail(), in);
+    whereabouts.restore(log.tail(), in, version);
     sealer.restore(log.tail(), in);
-    lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from)));
+    lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from, version)));
     if (version > 2) {
       late.restore(in);
     }

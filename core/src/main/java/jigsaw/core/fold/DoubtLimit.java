@@ -46,7 +46,8 @@ final class DoubtLimit {
             doubt.cause(),
             doubt.fromMs(),
             throughMs,
-            doubt.anchor());
+            doubt.anchor(),
+            doubt.earlierAnchors());
     coverByRule[doubt.rule()] = cover;
     return cover;
   }

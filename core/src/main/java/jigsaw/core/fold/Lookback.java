@@ -167,11 +167,11 @@ final class Lookback {
     whereabouts.write(null, out.varint(wholeThroughSeq).varint(firstSeq));
   }
 
-  static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in) {
+  static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in, int version) {
     Lookback read =
         new Lookback(rulebook, agent, in.index(), in.index(), RangeSet.read(in), in.varint(), sink);
     read.firstSeq = in.varint();
-    read.whereabouts.restore(null, in);
+    read.whereabouts.restore(null, in, version);
     return read;
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
@@ -32,6 +33,7 @@ final class Whereabouts {
   private final long countsFromMs;
   private @Nullable DoubtLimit limit;
   private final MutableEvent lastFix = new MutableEvent();
+  private final EarlierAnchors earlier;
 
   /** The event since which the position has been unknown, or null while it is known. */
   private @Nullable Event unplacedSince;
@@ -46,6 +48,7 @@ final class Whereabouts {
     this.agent = agent;
     this.sink = sink;
     this.countsFromMs = rulebook.mission().countsFromMs(agent);
+    this.earlier = new EarlierAnchors(rulebook.mission(), agent);
   }
 
   long prefetch() {
@@ -129,6 +132,10 @@ final class Whereabouts {
         blindUntilMs = 0;
         unplacedSince = null;
       }
+      Mission mission = rulebook.mission();
+      if (!isCounted() || mission.windowOf(event.timeMs()) != mission.windowOf(lastFix.timeMs())) {
+        earlier.add(anchor());
+      }
       lastFix.set(event);
       if (!blind) {
         return;
@@ -163,8 +170,21 @@ final class Whereabouts {
     }
   }
 
+  /**
+   * The log is sealed through that event, and the next is not before that time. An event after it
+   * may have been taken already, and says nothing about the sealed windows.
+   */
+  void sealed(long lastSeq, long markedEndMs, long untilMs) {
+    if (unplacedSince != null && unplacedSince.seq() <= lastSeq) {
+      reportUnplacedUntil(untilMs);
+    }
+    if (lastFix.seq() <= lastSeq) {
+      reportSilenceUntil(markedEndMs, false);
+    }
+  }
+
   /** If the position is unknown now, it was unknown up to this time. */
-  void reportUnplacedUntil(long untilMs) {
+  private void reportUnplacedUntil(long untilMs) {
 
     for (Rule rule : rulebook.rules()) {
       if (unplacedSince != null && rule.countsPresence()) {
@@ -176,7 +196,7 @@ final class Whereabouts {
   }
 
   /** Under a tolerance, an agent that is not off has no fix once it has been silent too long. */
-  void reportSilenceUntil(long untilMs, boolean fixed) {
+  private void reportSilenceUntil(long untilMs, boolean fixed) {
     Mission mission = rulebook.mission();
     if (mission.tolerance().isNone() || unplacedSince != null) {
       return;
@@ -207,10 +227,14 @@ final class Whereabouts {
     if (throughMs < fromMs) {
       return;
     }
+    Fix anchor = lastKnown();
+    List<Fix> narrowing =
+        isCounted() && lastFix.timeMs() <= fromMs ? earlier.narrowing(anchor) : List.of();
     Doubt admitted =
         limit()
             .admit(
-                new Doubt(rule.index(), agent, since.seq(), cause, fromMs, throughMs, lastKnown()));
+                new Doubt(
+                    rule.index(), agent, since.seq(), cause, fromMs, throughMs, anchor, narrowing));
     if (admitted != null) {
       sink.doubt(admitted);
     }
@@ -239,14 +263,18 @@ final class Whereabouts {
         .list(
             overlongBlinds.entrySet(),
             (spell, to) -> to.varint(spell.getKey()).varint(spell.getValue()));
+    earlier.write(out);
   }
 
-  void restore(@Nullable EventView tail, ByteReader in) {
+  void restore(@Nullable EventView tail, ByteReader in, int version) {
     StoredEvents.read(lastFix, tail, in);
     unplacedSince = StoredEvents.readOptional(in);
     blindUntilMs = in.varint();
     for (int left = in.count(); left > 0; left--) {
       overlongBlinds.put(in.varint(), in.varint());
+    }
+    if (version > 3) {
+      earlier.restore(in);
     }
   }
 }

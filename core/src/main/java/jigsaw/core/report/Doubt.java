@@ -1,5 +1,7 @@
 package jigsaw.core.report;
 
+import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Fix;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param seq the event that began the doubt
  * @param throughMs the span's last instant
  * @param anchor the agent's last fix before the span, if any
+ * @param earlierAnchors those of earlier windows. A place beyond the reach of one is not in doubt
  */
 public record Doubt(
     int rule,
@@ -20,12 +23,24 @@ public record Doubt(
     Missing.Cause cause,
     long fromMs,
     long throughMs,
-    @Nullable Fix anchor) {
+    @Nullable Fix anchor,
+    List<Fix> earlierAnchors) {
   /**
    * With this cause it stands for a known piece, at the anchor, that the agent's own marker or its
    * retirement had ruled out. What is in doubt is then the Clears that have been given.
    */
   public static final Missing.Cause RULED_OUT = Missing.Cause.TWO_ACCOUNTS;
+
+  public Doubt(
+      int rule,
+      int agent,
+      long seq,
+      Missing.Cause cause,
+      long fromMs,
+      long throughMs,
+      @Nullable Fix anchor) {
+    this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of());
+  }
 
   /**
    * Whether it is about a known piece. With the cause {@code EXPIRED}, the total that the piece
@@ -42,7 +57,9 @@ public record Doubt(
         .choice(cause)
         .varint(fromMs)
         .varint(throughMs - fromMs);
-    Fix.write(anchor, out);
+    out.list(
+        Stream.concat(Stream.ofNullable(anchor), earlierAnchors.stream()).toList(),
+        Fix::writeFields);
   }
 
   public static Doubt read(ByteReader in) {
@@ -51,6 +68,18 @@ public record Doubt(
     long seq = in.varint();
     Missing.Cause cause = in.choice(Missing.Cause.values());
     long fromMs = in.varint();
-    return new Doubt(rule, agent, seq, cause, fromMs, fromMs + in.varint(), Fix.read(in));
+    long throughMs = fromMs + in.varint();
+    List<Fix> anchors = in.list(Fix::readFields);
+    return anchors.isEmpty()
+        ? new Doubt(rule, agent, seq, cause, fromMs, throughMs, null)
+        : new Doubt(
+            rule,
+            agent,
+            seq,
+            cause,
+            fromMs,
+            throughMs,
+            anchors.getFirst(),
+            anchors.subList(1, anchors.size()));
   }
 }

@@ -44,8 +44,10 @@ public interface PlaceState {
   /**
    * Gives the windows in {@code [fromWindow, toWindow)} that some history within the mission's
    * tolerance could break, once for each agent that would take part.
+   *
+   * @param version of the way in which the shard decides
    */
-  default void tooClose(long fromWindow, long toWindow, CloseWindows found) {}
+  default void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {}
 
   /**
    * False only if the suspects, within their limits, cannot break the rule in {@code [fromMs,

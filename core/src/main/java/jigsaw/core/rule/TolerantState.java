@@ -33,7 +33,7 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
-  public abstract void tooClose(long fromWindow, long toWindow, CloseWindows found);
+  public abstract void tooClose(long fromWindow, long toWindow, int version, CloseWindows found);
 
   /**
    * Names the pieces for those windows of {@code [fromWindow, toWindow)} that hold an instant from

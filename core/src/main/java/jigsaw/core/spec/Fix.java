@@ -9,11 +9,19 @@ public record Fix(long timeMs, int latE7, int lonE7) {
   public static void write(@Nullable Fix fix, ByteWriter out) {
     out.bool(fix != null);
     if (fix != null) {
-      out.varint(fix.timeMs).int32(fix.latE7).int32(fix.lonE7);
+      fix.writeFields(out);
     }
   }
 
   public static @Nullable Fix read(ByteReader in) {
-    return in.bool() ? new Fix(in.varint(), in.int32(), in.int32()) : null;
+    return in.bool() ? readFields(in) : null;
+  }
+
+  public void writeFields(ByteWriter out) {
+    out.varint(timeMs).int32(latE7).int32(lonE7);
+  }
+
+  public static Fix readFields(ByteReader in) {
+    return new Fix(in.varint(), in.int32(), in.int32());
   }
 }

@@ -55,9 +55,22 @@ class TruthPropertyTest {
         mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
     World world = new World(mission, roaming(random), true, random);
     List<Verdict> late = LongJam.settledRecords(world.trace(), 0);
-    assertThat(answers(mission, late)).isEqualTo(answers(mission, world.check()));
+    List<Verdict> inOrder = world.check();
+    assertThat(answers(mission, late)).hasSameSizeAs(answers(mission, inOrder));
+    assertThat(differing(mission, late, inOrder))
+        .as("in order these were %s", differing(mission, inOrder, late))
+        .isEmpty();
     return late.stream()
         .flatMap(record -> record.missing().stream().map(gap -> record.rule() + " " + gap.cause()));
+  }
+
+  /** The records of which some window has another answer among the others. */
+  private static List<Verdict> differing(
+      Mission mission, List<Verdict> records, List<Verdict> others) {
+    Set<Map.Entry<List<Long>, String>> known = answers(mission, others).entrySet();
+    return records.stream()
+        .filter(record -> !known.containsAll(answers(mission, List.of(record)).entrySet()))
+        .toList();
   }
 
   private static Map<List<Long>, String> answers(Mission mission, List<Verdict> records) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -71,12 +72,18 @@ final class World {
   long showsByMs(RuleSpec rule, Shape place, long limit, long timeMs) {
     if (rule.type().equals("occupancy")) {
       int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
-      long inside =
-          paths.stream()
-              .map(path -> path.get(step))
-              .filter(at -> place.holds(at.latE7(), at.lonE7()))
-              .count();
-      return inside > limit ? timeMs : 0;
+      int[] inside =
+          IntStream.range(0, paths.size())
+              .filter(
+                  agent ->
+                      place.holds(
+                          paths.get(agent).get(step).latE7(), paths.get(agent).get(step).lonE7()))
+              .toArray();
+      return inside.length > limit
+          ? IntStream.of(inside)
+              .mapToLong(agent -> returnStampMs(agent, timeMs))
+              .reduce(timeMs, Math::max)
+          : 0;
     }
     boolean budget = rule.type().equals("budget");
     if (budget && (timeMs + STEP_MS) % 1000 != 0) {
@@ -99,6 +106,19 @@ final class World {
             ? pieces.stream().mapToLong(act -> act.truth.value()).sum() >= limit
             : pieces.stream().map(act -> act.truth.label()).toList().containsAll(rule.kinds());
     return broken ? pieces.stream().mapToLong(Act::stampMs).reduce(timeMs, Math::max) : 0;
+  }
+
+  /** The stamp of the agent's last return from {@code off} by then, before which none shows it. */
+  private long returnStampMs(int agent, long timeMs) {
+    long stampMs = 0;
+    boolean off = false;
+    for (Act act : acts) {
+      if (act.agent == agent && act.truth.timeMs() <= timeMs) {
+        stampMs = off ? act.stampMs : stampMs;
+        off = act.truth.type() == EventType.OFF;
+      }
+    }
+    return stampMs;
   }
 
   private void live(int agent, Goals goals, boolean lapses) {

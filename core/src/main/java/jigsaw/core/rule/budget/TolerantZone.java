@@ -38,7 +38,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
   }
 
   @Override
-  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+  public void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
     long first = mission.startOf(fromWindow) / 1000 - 1;
     long end = mission.startOf(toWindow) / 1000;
     if (!reaches(first + 1 - lookbackSeconds, end)) {

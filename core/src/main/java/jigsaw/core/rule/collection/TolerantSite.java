@@ -15,19 +15,22 @@ final class TolerantSite extends TolerantState<SiteState> {
   private final int kindCount;
   private final long lookbackMs;
 
-  /** No true instant lies this late in a stretch of stamps that has all kinds. */
-  private final long overshootMs;
+  /**
+   * Version 3 left this much off the end of a stretch with all kinds, unless a sighting lay there.
+   * That made the answer depend on which repeats had been thinned out.
+   */
+  private final long formerTrimMs;
 
   TolerantSite(CollectionRule rule) {
     super(rule, new SiteState(rule), new SiteState(rule));
     long clockMs = mission.tolerance().clockMs();
     kindCount = rule.spec().kinds().size();
     lookbackMs = rule.spec().withinMs() + 2 * clockMs;
-    overshootMs = Math.min(clockMs, mission.windowMs() - 1);
+    formerTrimMs = Math.min(clockMs, mission.windowMs() - 1);
   }
 
   @Override
-  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+  public void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
     long toMs = mission.startOf(toWindow);
     for (long atMs = mission.startOf(fromWindow) - 1; atMs < toMs; ) {
       long lapsesMs = Long.MAX_VALUE;
@@ -44,7 +47,7 @@ final class TolerantSite extends TolerantState<SiteState> {
         atMs = nextMs;
         continue;
       }
-      long throughMs = Math.max(atMs, lapsesMs - overshootMs);
+      long throughMs = Math.max(atMs, lapsesMs - (version > 3 ? 0 : formerTrimMs));
       name(piecesAt(atMs), atMs, throughMs, fromWindow, toWindow, found);
       // Only a sighting that is later than these can add a window.
       atMs = Math.max(nextSightingMs(atMs), mission.endOf(mission.windowOf(throughMs)) - 1);

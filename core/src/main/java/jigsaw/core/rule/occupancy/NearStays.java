@@ -222,7 +222,9 @@ final class NearStays {
 
     /** {@code promised} says that no event of that time shows it. */
     private void add(double earliestMs, double latestMs, boolean promised) {
-      if (earliestMs <= latestMs && latestMs >= (double) countsFromMs) {
+      // Rounded first, or a stretch that ends with its window would lack what a longer one has
+      // there.
+      if (Math.floor(earliestMs) <= latestMs && latestMs >= (double) countsFromMs) {
         long fromMs = Math.max(countsFromMs, (long) earliestMs);
         long toMs = (long) latestMs + 1;
         Stay.addTo(

@@ -21,7 +21,7 @@ final class TolerantCell extends TolerantState<CellState> {
   }
 
   @Override
-  public void tooClose(long fromWindow, long toWindow, CloseWindows found) {
+  public void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {
     List<Visit> visits =
         near.visits(mission.startOf(fromWindow), mission.startOf(toWindow), Set.of());
     if (visits.size() <= atMost) {

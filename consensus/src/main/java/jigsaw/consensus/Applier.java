@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the last state that was captured, plus the entries since.
  */
 final class Applier implements io.microraft.statemachine.StateMachine {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** A backlog is applied in slices, or the others would take this member for dead meanwhile. */
   private static final long SLICE_NANOS = 2_000_000;
@@ -47,6 +47,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private long waitingBytes;
   private boolean sliceScheduled;
   private Goal goal = Goal.NONE;
+
+  /** The pieces so far of a large entry. */
+  private ByteWriter joined = new ByteWriter();
 
   /** The state of the restore that is not complete yet. */
   private byte @Nullable [] restoring;
@@ -165,6 +168,8 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     bytesSinceSnapshot += Entries.sizeOf(operation);
     if (operation instanceof byte[] data) {
       enqueue(new Committed(index, data));
+    } else if (operation instanceof Piece piece) {
+      join(index, piece);
     } else if (operation instanceof Goal proposed) {
       goal = goal.orNewer(proposed);
     }
@@ -183,6 +188,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
         () -> {
           ByteWriter head = new ByteWriter().u8(FORMAT);
           goal.write(head);
+          head.blob(joined.toBytes());
           head.list(
               Stream.concat(appliedSinceCapture.stream(), waiting.stream()).toList(),
               (entry, out) -> out.varint(entry.index).blob(entry.data));
@@ -199,8 +205,9 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           ByteWriter whole = new ByteWriter();
           chunks.forEach(chunk -> whole.raw((byte[]) chunk));
           ByteReader in = new ByteReader(whole.array(), 0, whole.size());
-          in.version(FORMAT, "a snapshot");
+          int format = in.versionUpTo(FORMAT, "a snapshot");
           goal = Goal.read(in);
+          joined = new ByteWriter().raw(format == 1 ? new byte[0] : in.blob());
           captures.abandon();
           unused = null;
           appliedSinceCapture.clear();
@@ -213,6 +220,17 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           captured = Chunks.of(restoring);
           restoresAsked++;
         });
+  }
+
+  /** A leader may fail after some pieces. The next first piece then takes their place. */
+  private void join(long index, Piece piece) {
+    if (piece.offset() == 0) {
+      joined = new ByteWriter();
+    }
+    if (piece.offset() == joined.size() && joined.raw(piece.bytes()).size() == piece.wholeBytes()) {
+      enqueue(new Committed(index, joined.toBytes()));
+      joined = new ByteWriter();
+    }
   }
 
   private void enqueue(Committed entry) {

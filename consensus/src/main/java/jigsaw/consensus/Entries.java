@@ -16,7 +16,8 @@ final class Entries {
     DATA,
     NEW_TERM,
     GOAL,
-    MEMBERS
+    MEMBERS,
+    PIECE
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -25,13 +26,19 @@ final class Entries {
   private Entries() {}
 
   static int sizeOf(Object operation) {
-    return OVERHEAD_BYTES + (operation instanceof byte[] data ? data.length : 0);
+    return OVERHEAD_BYTES
+        + switch (operation) {
+          case byte[] data -> data.length;
+          case Piece piece -> piece.bytes().length;
+          default -> 0;
+        };
   }
 
   static void write(LogEntry entry, ByteWriter out) {
     out.varint(entry.getIndex()).varint(entry.getTerm());
     switch (entry.getOperation()) {
       case byte[] data -> out.choice(Kind.DATA).blob(data);
+      case Piece piece -> piece.write(out.choice(Kind.PIECE));
       case Goal goal -> goal.write(out.choice(Kind.GOAL));
       case UpdateRaftGroupMembersOp change ->
           Members.of(entry.getIndex(), change).write(out.choice(Kind.MEMBERS));
@@ -48,6 +55,7 @@ final class Entries {
             switch (in.choice(KINDS)) {
               case DATA -> in.blob();
               case NEW_TERM -> Kind.NEW_TERM;
+              case PIECE -> Piece.read(in);
               case GOAL -> Goal.read(in);
               case MEMBERS -> Members.read(in).toChange();
             })

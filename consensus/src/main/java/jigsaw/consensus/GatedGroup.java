@@ -75,9 +75,6 @@ final class GatedGroup implements Group {
 
   @Override
   public void propose(byte[] entry, Consumer<Boolean> committed) {
-    if (entry.length > MAX_ENTRY_BYTES) {
-      throw new IllegalArgumentException(entry.length + " bytes are too many for one entry");
-    }
     if (member == null) {
       loop.execute(() -> committed.accept(false));
     } else {

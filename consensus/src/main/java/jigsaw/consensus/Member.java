@@ -13,6 +13,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -124,11 +125,28 @@ final class Member {
   }
 
   void propose(Object operation, Consumer<Boolean> committed) {
-    int bytes = Entries.sizeOf(operation);
     if (!leading() || proposals >= MAX_PROPOSALS || proposedBytes >= MAX_PROPOSED_BYTES) {
       tasks.execute(() -> committed.accept(false));
-      return;
+    } else if (operation instanceof byte[] data && data.length > Group.MAX_ENTRY_BYTES) {
+      List<Piece> pieces = Piece.of(data);
+      List<Boolean> outcomes = new ArrayList<>();
+      for (Piece piece : pieces) {
+        replicate(
+            piece,
+            outcome -> {
+              outcomes.add(outcome);
+              if (outcomes.size() == pieces.size()) {
+                committed.accept(!outcomes.contains(false));
+              }
+            });
+      }
+    } else {
+      replicate(operation, committed);
     }
+  }
+
+  private void replicate(Object operation, Consumer<Boolean> committed) {
+    int bytes = Entries.sizeOf(operation);
     proposals++;
     proposedBytes += bytes;
     Consumer<Boolean> finish =

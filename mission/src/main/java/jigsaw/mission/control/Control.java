@@ -253,9 +253,7 @@ public final class Control implements Administration {
 
   private void propose(byte[] entry) {
     Group group = member;
-    if (entry.length > Group.MAX_ENTRY_BYTES) {
-      LOG.error("A change of {} bytes is too large for the control group's log", entry.length);
-    } else if (group != null && group.leading()) {
+    if (group != null && group.leading()) {
       group.loop().execute(() -> group.propose(entry, _ -> {}));
     }
   }

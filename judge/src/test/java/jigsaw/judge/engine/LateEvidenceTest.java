@@ -154,8 +154,12 @@ class LateEvidenceTest {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
     shard.follow(Amendment.end(shard.mission(), "a", at(20), true));
     shard.record(OTHER, emit(11, 60));
-    shard.run(20, 600, OTHER);
+    for (long second = 20; second <= 600; second += 10) {
+      shard.record(OTHER, position(second - 5, 30));
+      shard.run(second, second, OTHER);
+    }
     shard.expire();
+    assertThat(shard.expired(OTHER).nextPresent(1)).isBetween(2L, 60L);
     shard.refill();
     shard.run(610, 620, OTHER);
 

@@ -1,6 +1,9 @@
 package jigsaw.core.rule.collection;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
@@ -17,6 +20,7 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Unicode;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -29,8 +33,30 @@ public final class CollectionRule extends Rule {
   /** A repeat sighting can wait only if the one before it outlasts the wait. */
   private static final long LAPSE_MARGIN_MS = 2000;
 
+  /** By site, since when its name has meant this very shape, in earlier versions of the rule too. */
+  private final long[] knownFromMs;
+
   public CollectionRule(Mission mission, int index) {
     super(mission, index);
+    Map<String, List<PlaceSpec>> earlier =
+        mission.rules().subList(0, index).stream()
+            .filter(rule -> rule.name().equals(spec().name()) && rule.type().equals(spec().type()))
+            .flatMap(rule -> rule.places().stream())
+            .collect(Collectors.groupingBy(PlaceSpec::name));
+    knownFromMs =
+        spec().places().stream()
+            .mapToLong(site -> knownFromMs(site, earlier.getOrDefault(site.name(), List.of())))
+            .toArray();
+  }
+
+  private static long knownFromMs(PlaceSpec site, List<PlaceSpec> namesakes) {
+    long fromMs = site.span().fromMs();
+    for (PlaceSpec before : namesakes.reversed()) {
+      if (before.span().toMs() == fromMs && before.shape().equalsExact(site.shape())) {
+        fromMs = before.span().fromMs();
+      }
+    }
+    return fromMs;
   }
 
   @Override
@@ -163,7 +189,7 @@ public final class CollectionRule extends Rule {
   private int[] inForce(String name, long timeMs) {
     int[] named = places().named(name);
     for (int site : named) {
-      if (span(site).holds(timeMs)) {
+      if (knownFromMs[site] <= timeMs && timeMs < span(site).toMs()) {
         return named.length == 1 ? named : new int[] {site};
       }
     }

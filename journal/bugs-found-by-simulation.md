@@ -158,3 +158,16 @@ The table is of the 30 on `0ac9b9a`. The seed is the lowest that failed.
 A seed cost 67 ms of CPU in the second sweep, on a machine that other work had overloaded. The aim was 20 ms. The profile
 is flat: Ed25519 takes 9%, and no other method more than 5%. What would save most is simulating less, and that was not done.
 A second profile, at 71 ms a seed on busy cores, was as flat.
+
+## 60,000 retention seeds on 0.3.0
+
+The earlier sweeps had only 1,500 seeds with retention. Forty times as many found these, besides those of expiry and the gate.
+
+- **A false Clear in a changed rule** (seed 1420303169). A change of a collection rule's kinds makes a new version of the rule, whose
+  sites counted as added. A `collect` with no fix that named such a site in the lookback was only doubt there. For a retired agent that
+  worked on, the doubt marked nothing, and the Clear stood. A site that keeps its name and shape is now known since it first had them
+  (`ChangedRuleTest`).
+- **A run hid its causes** (seeds 400800112 and 1400700784). Both looked like missed Violations. In the first, evidence had expired and
+  the feed said so; in the second the Violation came 2 ms after the check. In both a query had joined lost windows that had the same
+  agents, and showed only the last one's causes. The earlier fix had covered one pair of causes. Runs now need the same causes for each
+  agent (`LostRunTest`).

@@ -33,7 +33,8 @@ class ChangedRuleTest {
     shard.run(20, 40, 0);
 
     assertThat(shard.verdict(NEW_VERSION, 20))
-        .matches(verdict -> retired ? verdict.contradicted() : verdict.answer() == Answer.VIOLATION);
+        .matches(
+            verdict -> retired ? verdict.contradicted() : verdict.answer() == Answer.VIOLATION);
   }
 
   private static Mission wantingOnlyA(Mission now) {

@@ -33,7 +33,9 @@ public final class CollectionRule extends Rule {
   /** A repeat sighting can wait only if the one before it outlasts the wait. */
   private static final long LAPSE_MARGIN_MS = 2000;
 
-  /** By site, since when its name has meant this very shape, in earlier versions of the rule too. */
+  /**
+   * By site, since when its name has meant this very shape, in earlier versions of the rule too.
+   */
   private final long[] knownFromMs;
 
   public CollectionRule(Mission mission, int index) {

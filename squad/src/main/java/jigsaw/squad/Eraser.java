@@ -33,7 +33,8 @@ final class Eraser {
         next.memberships().keySet().stream()
             .filter(squad -> next.stripeOf(squad) == stripe.index())
             .filter(squad -> next.membership(squad).releases(stripe.peers().self()))
-            .filter(squad -> agentsOf(squad).stream().anyMatch(logs::storesAnythingOf))
+            .filter(
+                squad -> agentsOf(squad).stream().anyMatch(logs.store().expiry()::hasAnythingOf))
             .collect(Collectors.toSet());
   }
 

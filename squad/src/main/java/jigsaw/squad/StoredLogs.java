@@ -1,7 +1,6 @@
 package jigsaw.squad;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Base;
@@ -53,11 +52,6 @@ final class StoredLogs {
   /** What counts as held and cannot be read. Do not change the set. */
   RangeSet expired(int agent, Log log) {
     return log == Log.EVENTS ? store.expiry().events(agent) : store.expiry().windows(agent);
-  }
-
-  boolean storesAnythingOf(int agent) {
-    return Arrays.stream(Log.values())
-        .anyMatch(log -> !held(agent, log).minus(expired(agent, log)).isEmpty());
   }
 
   boolean hasExpired(Parcel parcel) {

@@ -1,5 +1,6 @@
 package jigsaw.store;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,13 @@ final class Catalog {
     spent = compacting;
     compacting = null;
     indexes = newIndexes;
+  }
+
+  /** Whether there is any block of the agent, even an unreadable one. It reads no file. */
+  boolean lists(int agent) {
+    return active.has(agent)
+        || (compacting != null && compacting.has(agent))
+        || indexes.stream().anyMatch(index -> Arrays.binarySearch(index.agents(), agent) >= 0);
   }
 
   /**

@@ -115,8 +115,10 @@ final class Compactor {
     List<IndexFile> replaced = new ArrayList<>();
     indexes.replaceAll(
         index -> {
-          if (!generations.intersects(index.firstGeneration(), index.lastGeneration())
-              && IntStream.of(index.agents()).noneMatch(agents::contains)) {
+          // A damaged index stays, to show that something is missing.
+          if (!index.isReadable()
+              || (!generations.intersects(index.firstGeneration(), index.lastGeneration())
+                  && IntStream.of(index.agents()).noneMatch(agents::contains))) {
             return index;
           }
           replaced.add(index);

@@ -276,6 +276,10 @@ public final class DiskStore implements EvidenceStore {
     return batch.lastSeq();
   }
 
+  boolean lists(int agent) {
+    return catalog.lists(agent);
+  }
+
   void audit(int agent, StoredBlock damaged) {
     reader.audit(agent, damaged);
   }

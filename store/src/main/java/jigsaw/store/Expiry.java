@@ -28,6 +28,7 @@ public final class Expiry {
   private final Compactor compactor;
   private final ByAgent<Holding> holdings;
   private final Bases bases;
+  private final SegmentAges ages;
 
   /** The passes that delete segments. They take turns, and the first is under way. */
   private final Deque<Runnable> passes = new ArrayDeque<>();
@@ -49,6 +50,7 @@ public final class Expiry {
     this.upkeep = upkeep;
     this.compactor = compactor;
     this.holdings = holdings;
+    ages = new SegmentAges(disk, upkeep.worker());
     bases = new Bases(disk, loop, upkeep.worker(), this::apply);
     apply(bases.all());
   }
@@ -145,6 +147,14 @@ public final class Expiry {
   }
 
   /**
+   * Whether {@link #erase} would find anything of the agent. What has expired or is damaged counts,
+   * since the next start might take it as held.
+   */
+  public boolean hasAnythingOf(int agent) {
+    return store.lists(agent);
+  }
+
+  /**
    * Durably forgets the agents' events and markers, and deletes the segments that were mostly
    * theirs. Their bases and proofs stay. Append nothing for them until it is done.
    */
@@ -203,21 +213,7 @@ public final class Expiry {
     listener.accept(adopted);
   }
 
-  /** A segment whose header is damaged counts as new. */
   private long generationBefore(long timeMs) {
-    RangeSet present = compactor.segments();
-    SegmentReader segments = new SegmentReader(disk);
-    long before = 0;
-    for (long after = present.max() + 1; after - before > 1; ) {
-      long middle = (before + after) >>> 1;
-      long generation = present.nextPresent(middle);
-      if (generation < after && segments.arrivedThroughMs(generation) < timeMs) {
-        before = generation;
-      } else {
-        after = middle;
-      }
-    }
-    segments.close();
-    return before;
+    return ages.lastBefore(timeMs, compactor.segments());
   }
 }

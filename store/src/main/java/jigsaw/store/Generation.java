@@ -102,7 +102,7 @@ final class Generation implements JournalFrame.Records {
     return complete(new AgentBlocks(), agent);
   }
 
-  private boolean has(int agent) {
+  boolean has(int agent) {
     return agent < latest.length && latest[agent] > 0;
   }
 

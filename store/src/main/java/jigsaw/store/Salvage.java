@@ -54,9 +54,9 @@ final class Salvage {
       List<Base> bases, List<IndexFile> indexes, RangeSet present, long staleGeneration) {
     Salvage salvage = new Salvage(bases, Set.of(), staleGeneration);
     for (IndexFile index : indexes) {
-      if (index.isReadable()
-          && !salvage.examine(index, present)
-          && index.lastGeneration() > staleGeneration) {
+      if (!index.isReadable()) {
+        salvage.abandon(index, present);
+      } else if (!salvage.examine(index, present) && index.lastGeneration() > staleGeneration) {
         break;
       }
     }
@@ -70,6 +70,15 @@ final class Salvage {
         .filter(IndexFile::isReadable)
         .forEach(index -> salvage.examine(index, present));
     return salvage.plan;
+  }
+
+  /** Nothing can be read from a damaged index's segments, and repair has had time to replace it. */
+  private void abandon(IndexFile index, RangeSet present) {
+    for (long generation = present.nextPresent(index.firstGeneration());
+        generation <= Math.min(index.lastGeneration(), staleGeneration);
+        generation = present.nextPresent(generation + 1)) {
+      plan.segments.put(generation, List.of());
+    }
   }
 
   /** Returns false if the index lists evidence, but none up to a base. */

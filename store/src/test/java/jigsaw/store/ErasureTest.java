@@ -50,6 +50,21 @@ class ErasureTest {
     }
   }
 
+  @Test
+  void anAgentWhoseOnlyBlockIsDamagedStillHasSomethingToErase() {
+    StoreRig rig = new StoreRig(1, 4096);
+    rig.fill(1, 1, 1);
+    rig.machine.restart();
+    rig.machine.disk().flipBit(StoreRig.FOLDER, rig.files("segment").getFirst(), 30);
+    assertThat(rig.verified(0)).isEqualTo(new RangeSet());
+    assertThat(rig.store().expiry().hasAnythingOf(0)).isTrue();
+
+    erase(rig, Set.of(0));
+    assertThat(rig.store().expiry().hasAnythingOf(0)).isFalse();
+    rig.machine.restart();
+    assertThat(rig.store().heldEvents(0)).isEqualTo(new RangeSet());
+  }
+
   private static StoreRig filled(long seed) {
     StoreRig rig = new StoreRig(seed, 4096);
     rig.fill(AGENTS, 1, LAST_SEQ);

@@ -50,6 +50,47 @@ class ExpiryTest {
     }
   }
 
+  @Test
+  void aDamagedHeaderHoldsBackNoOtherSegmentsAge() {
+    for (int damaged = 0; damaged < 8; damaged++) {
+      StoreRig rig = new StoreRig(damaged, 4096);
+      rig.fill(AGENTS, 1, 600);
+      List<String> segments = rig.files("segment");
+      rig.machine.disk().flipBit(StoreRig.FOLDER, segments.get(damaged % segments.size()), 5);
+      rig.world.runFor(2000);
+      agedGeneration(rig);
+      rig.world.runFor(2000);
+
+      assertThat(agedGeneration(rig)).isEqualTo(segments.size());
+    }
+  }
+
+  @Test
+  void theSegmentsOfADamagedIndexGoOnceTheyAreStale() {
+    StoreRig rig = filled(1);
+    String index = rig.files("index").getFirst();
+    String segment = rig.files("segment").getFirst();
+    rig.disk().replace(index, new byte[100]);
+    rig.machine.restart();
+
+    rig.store().expiry().reclaim(0, () -> {});
+    rig.world.runFor(2000);
+    assertThat(rig.files("segment")).contains(segment);
+
+    rig.store().expiry().reclaim(rig.world.wallMs(), () -> {});
+    rig.world.runFor(2000);
+    assertThat(rig.files("segment")).isNotEmpty().doesNotContain(segment);
+    assertThat(rig.verified(0).contains(LAST_SEQ)).isTrue();
+  }
+
+  /** The last one that is a second old. */
+  private static long agedGeneration(StoreRig rig) {
+    long[] found = {-1};
+    rig.store().expiry().findGenerationBefore(rig.world.wallMs() - 1000, last -> found[0] = last);
+    assertThat(rig.world.runUntil(() -> found[0] >= 0, 1000)).isTrue();
+    return found[0];
+  }
+
   private static StoreRig filled(long seed) {
     StoreRig rig = new StoreRig(seed, 4096);
     rig.fill(AGENTS, 1, LAST_SEQ);

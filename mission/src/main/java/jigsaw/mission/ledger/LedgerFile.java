@@ -15,10 +15,16 @@ final class LedgerFile {
   private static final int MAX_BLOCK_BYTES = 64 << 20;
 
   private final DiskFile file;
+  private final CheckedExtent checked;
 
   LedgerFile(Disk disk) {
     file = disk.open("verdicts.ledger");
     disk.syncFolder();
+    checked = new CheckedExtent(disk);
+  }
+
+  CheckedExtent checked() {
+    return checked;
   }
 
   /** Writes blocks that follow one another. */

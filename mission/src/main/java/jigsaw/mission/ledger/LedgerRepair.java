@@ -14,15 +14,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks a ledger's file from its start, and fetches from the other members whatever is missing or
- * damaged. It also answers their requests, even while this member does not serve. Call it on the
- * shard's loop; the work is done on the worker, a slice at a time.
+ * Checks a ledger's file, and fetches from the other members whatever is missing or damaged. It
+ * also answers their requests, even while this member does not serve. Call it on the shard's loop;
+ * the work is done on the worker, a slice at a time.
  */
 public final class LedgerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepair.class);
   private static final int FORMAT = 1;
   private static final int SLICE_BYTES = 1 << 20;
   private static final long RETRY_MICROS = 300_000;
+
+  /**
+   * A start always reads this much of the end, which is what a crash or an old snapshot affects.
+   */
+  private static final long TAIL_BYTES = 16 << 20;
+
+  /** Between slices of a check that nobody waits for. */
+  private static final long PAUSE_MICROS = 20_000;
 
   private final Ledger ledger;
   private final LedgerFile file;
@@ -56,22 +64,31 @@ public final class LedgerRepair {
 
   /**
    * Makes the file complete and durable through the ledger's present end, in place of any check in
-   * progress. {@code complete} runs on the worker.
+   * progress. {@code complete} runs on the worker. What an earlier check found whole is read only
+   * after that, so the wait does not grow with the mission's age.
    */
   public void complete(Runnable complete) {
     Extent target = ledger.extent();
-    worker.execute(() -> begin(target, complete));
+    worker.execute(() -> begin(new Pass(target, checkedWithin(target), complete)));
   }
 
-  /** Checks the file, unless a check is in progress. */
+  /** Checks the whole file at once, or hurries the check in progress. */
   public void scrub() {
     Extent target = ledger.extent();
     worker.execute(
         () -> {
-          if (pass == null) {
-            begin(target, () -> {});
+          beginRoutine(target);
+          Pass now = pass;
+          if (now != null) {
+            now.pauseMicros = 0;
           }
         });
+  }
+
+  /** Checks the whole file slowly, unless a check is in progress. */
+  public void scrubSlowly() {
+    Extent target = ledger.extent();
+    worker.execute(() -> beginRoutine(target));
   }
 
   /** How far a check in progress has come, for a person, or empty. Any thread may call this. */
@@ -86,8 +103,25 @@ public final class LedgerRepair {
             + " bytes";
   }
 
-  private void begin(Extent target, Runnable complete) {
-    Pass started = new Pass(target, complete);
+  private Extent checkedWithin(Extent target) {
+    Extent checked = file.checked().read();
+    if (checked.bytes() <= Math.min(target.bytes(), file.sizeBytes())) {
+      return checked;
+    }
+    // That part is about to be written again, perhaps with another history.
+    file.checked().write(Extent.EMPTY);
+    return Extent.EMPTY;
+  }
+
+  private void beginRoutine(Extent target) {
+    if (pass == null) {
+      Pass routine = new Pass(target, Extent.EMPTY, () -> {});
+      routine.pauseMicros = PAUSE_MICROS;
+      begin(routine);
+    }
+  }
+
+  private void begin(Pass started) {
     pass = started;
     started.step();
   }
@@ -150,7 +184,13 @@ public final class LedgerRepair {
   private final class Pass {
     private final Extent target;
     private final Runnable complete;
-    private volatile Extent checked = Extent.EMPTY;
+    private volatile Extent checked;
+
+    /** The most that is checked and lies before the tail. */
+    private Extent settled;
+
+    private boolean skippedSome;
+    private long pauseMicros;
     private Loop.@Nullable Timer retry;
     private boolean trustOwnFile = true;
     private int source;
@@ -158,7 +198,10 @@ public final class LedgerRepair {
     private int misfits;
     private long fetchedBytes;
 
-    Pass(Extent target, Runnable complete) {
+    Pass(Extent target, Extent from, Runnable complete) {
+      checked = from;
+      settled = from;
+      skippedSome = from.bytes() > 0;
       this.target = target;
       this.complete = complete;
     }
@@ -228,9 +271,15 @@ public final class LedgerRepair {
     }
 
     private void startOver() {
-      LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+      // If a part was skipped, the note may be what is wrong.
+      trustOwnFile = skippedSome;
+      if (!trustOwnFile) {
+        LOG.warn("{} holds another history than the shard's; fetching all of it", topic);
+      }
+      file.checked().write(Extent.EMPTY);
       checked = Extent.EMPTY;
-      trustOwnFile = false;
+      settled = Extent.EMPTY;
+      skippedSome = false;
       misfits = 0;
       source++;
     }
@@ -245,16 +294,27 @@ public final class LedgerRepair {
         reached = reached.plus(block);
       }
       checked = reached;
-      worker.execute(this::step);
+      if (reached.bytes() <= target.bytes() - TAIL_BYTES) {
+        settled = reached;
+      }
+      if (pauseMicros > 0 && !reached.equals(target)) {
+        worker.schedule(pauseMicros, this::step);
+      } else {
+        worker.execute(this::step);
+      }
     }
 
     private void finish() {
       file.sync();
+      file.checked().write(settled);
       if (fetchedBytes > 0) {
         LOG.info("{} is complete, with {} bytes fetched from peers", topic, fetchedBytes);
       }
       pass = null;
       complete.run();
+      if (skippedSome) {
+        beginRoutine(target);
+      }
     }
   }
 }

@@ -115,6 +115,63 @@ class LedgerTest {
     assertThat(feed(ledgers.get(1), 0)).isEqualTo(written);
   }
 
+  @Test
+  void aStartReadsOnlyTheEndOfALongLedgerAndTheRestIsRepairedAfterwards() {
+    long first = archive(ledgers.get(0), 1);
+    archive(ledgers.get(2), 1);
+    repairs.get(0).scrub();
+    world.runFor(2000);
+    world.machine(0).disk().flipBit("ledger", "verdicts.ledger", 100);
+    world.network().isolate(0);
+
+    assertThat(completes(0)).isTrue();
+    assertThatThrownBy(() -> ledgers.get(0).archived(first))
+        .isInstanceOf(DamagedLedgerException.class);
+    world.network().heal();
+    world.runFor(3000);
+    assertThat(ledgers.get(0).archived(first)).startsWith(1);
+  }
+
+  @Test
+  void aLongLedgerOfAnotherHistoryIsReplacedThoughItWasChecked() {
+    long first = archive(ledgers.get(0), 1);
+    archive(ledgers.get(1), 2);
+    repairs.get(1).scrub();
+    world.runFor(2000);
+    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))));
+
+    assertThat(completes(1)).isTrue();
+    assertThat(ledgers.get(1).archived(first)).startsWith(1);
+  }
+
+  @Test
+  void aCheckedLedgerThatHasBeenCutShortIsFetchedBeforeItServes() {
+    archive(ledgers.get(0), 1);
+    repairs.get(0).scrub();
+    world.runFor(2000);
+    world.machine(0).host().disk("ledger").open("verdicts.ledger").truncate(1000);
+
+    assertThat(completes(0)).isFalse();
+  }
+
+  private boolean completes(int node) {
+    CompletableFuture<Boolean> complete = new CompletableFuture<>();
+    repairs.get(node).complete(() -> complete.complete(true));
+    return world.runUntil(complete::isDone, 10_000);
+  }
+
+  /** Appends 20 MB of pages that begin with the byte, and returns the first one's address. */
+  private static long archive(Ledger ledger, int mark) {
+    long first = ledger.sizeBytes();
+    byte[] page = new byte[500_000];
+    page[0] = (byte) mark;
+    for (int count = 0; count < 40; count++) {
+      ledger.append(page);
+    }
+    ledger.append(List.of(), 0);
+    return first;
+  }
+
   private static List<Verdict> fill(Ledger ledger, long seed) {
     Random random = new Random(seed);
     List<Verdict> written = new ArrayList<>();

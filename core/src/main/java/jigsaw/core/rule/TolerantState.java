@@ -5,9 +5,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;
@@ -78,6 +80,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   public boolean endServices() {
     boolean shortened = near.endServices();
     return logged.endServices() || shortened;
+  }
+
+  @Override
+  public void boundStays(IntFunction<Coverage> coverageOf) {
+    logged.boundStays(coverageOf);
   }
 
   @Override

@@ -73,13 +73,14 @@ Seed 7200902 with `--retention 1` fails `VIOLATION_IS_PROMPT` there too, and is 
 budget window stayed Unknown with the cause `expired`. The check excuses that cause, but read a longer run, which names
 only its last window's blockers. Whether that evidence should have been kept was not traced.
 
-Four more seeds fail with `--retention 1`, and their checks are unchanged:
+Four more seeds failed with `--retention 1` on 0.3.0. [Retention](retention.md#after-030) has the fixes.
 
-- 303001214 on `aa74b2f`: an agent crept past a top speed of 0, and the Violation named an earlier fix that had expired. Keeping
-  every fix that could still be named would keep much of a parked agent's log.
-- 1282000537 on `163afc5`: a marker was acknowledged and not stored. A later one had sealed its window, which had expired.
-- 351001040 on `86f6fc1` is open. After many old disks and flipped bits, a node kept one event of a squad that had left.
-- 1295000220 on `1fbfe15` is open. After damage on its disks, a replica's base for one agent did not advance.
+- 303001214 on `aa74b2f`: an agent crept past a top speed of 0, and the Violation named an earlier fix that had expired.
+- 1282000537 on `163afc5` was a false alarm. A marker was acknowledged and not stored, as a later one had sealed its window, which had
+  expired. The check now accepts that only if a stored base covers the window and the base's marker is on two machines.
+- 351001040 on `86f6fc1`: a squad had left, and its only event on the node was damaged. It was not held, so nothing was erased, and
+  each start took it as held again.
+- 1295000220 on `1fbfe15`: a segment with a damaged header counted as new, and the binary search for old ones never passed it.
 
 ## Sabotage
 

@@ -74,3 +74,32 @@ rule hold that.
 
 One race is left open. An agent that backdates an emission into expired time, while an old disk reports totals of that
 time, could start an inquiry that no replica can answer. Its zone would then stay Unknown.
+
+## After 0.3.0
+
+### A breach that builds up for longer than the retention
+
+A mast with a top speed of 0 can break it against a fix of any age. The Violation then named an expired fix, and a replica that
+started from a base missed it.
+
+| option | why not, or why |
+|---|---|
+| Keep every fix that no later one implies | For a mast with noise that is all of them |
+| Keep what the active fold remembers | Folds thin their fixes at different moments, so another replica could name another |
+| Have folds forget fixes behind the base | It hides true breaches, and a breach can be on its way while the base is made |
+| **Keep the outermost fix on each of 256 bearings, and name only those** | They depend on the log alone, so folds and the cutter agree without talking |
+
+Only the last was built. With 32 bearings, as in a fold's thinning, a breach could fall 0.5% short of every kept fix, and the oracle
+owes a Violation from 0.01%. A mast with 0.5 m of noise kept under 100 of 600 fixes, and new records get rarer as the log grows.
+Two cases can still name an expired fix: a breach within 0.01% of its limit, and one under a top speed that was raised since. The
+Violation is then true, and `explain` lists the fix as expired.
+
+The cutter used to read only two windows past a base, because the setting and the shards' needs were one number. They are now apart,
+or a drone near its top speed would have kept a window in many rounds. The first try also stopped reading where a stay in a cell
+began, which kept the fix before every stay; `LateEvidenceTest` caught that.
+
+### Starts and the archive
+
+The archive cannot expire while a late piece of any age must mark the Clear that it breaks. It is a 200th of the evidence, so only the
+start was changed: it reads the ledger's last 16 MiB and what came since the last hourly check. Trusting the member's own snapshot
+would have needed no note, but a snapshot may be a peer's whose file was still being fetched.

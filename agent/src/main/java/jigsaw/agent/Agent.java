@@ -3,13 +3,13 @@ package jigsaw.agent;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.agent.link.Alarm;
-import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Route;
 import jigsaw.agent.link.Uplink;
 import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -281,7 +281,7 @@ public final class Agent {
 
   private final class Answers implements Uplink.Listener {
     @Override
-    public void acknowledged(Items items) {
+    public void acknowledged(Holdings items) {
       RangeSet events = items.events();
       for (int i = 0; i < events.rangeCount(); i++) {
         group.listener().acknowledged(log.agent(), events.first(i), events.last(i));
@@ -289,7 +289,7 @@ public final class Agent {
     }
 
     @Override
-    public void rejected(ToAgent.Reject.Cause cause, Items items) {
+    public void rejected(ToAgent.Reject.Cause cause, Holdings items) {
       String reason =
           switch (cause) {
             case CONFLICT -> "the cluster holds another account of them";

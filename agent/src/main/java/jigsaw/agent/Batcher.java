@@ -1,9 +1,9 @@
 package jigsaw.agent;
 
 import jigsaw.agent.link.Alarm;
-import jigsaw.agent.link.Items;
 import jigsaw.agent.link.Uplink;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +23,14 @@ final class Batcher {
   /** What is this far behind the present belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
-  /** Items that wait for the sync after this many, which later ones of their sort may join. */
+  /** Holdings that wait for the sync after this many, which later ones of their sort may join. */
   private final class Flush implements Runnable {
     private final boolean urgent;
     private final boolean live;
     private final long sync;
-    private Items items;
+    private Holdings items;
 
-    Flush(Items items, boolean urgent, boolean live, long sync) {
+    Flush(Holdings items, boolean urgent, boolean live, long sync) {
       this.items = items;
       this.urgent = urgent;
       this.live = live;
@@ -119,7 +119,7 @@ final class Batcher {
     Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
     if (overtaken != null) {
       flush.items.addAll(overtaken.items);
-      overtaken.items = new Items();
+      overtaken.items = Holdings.none();
     } else if (waiting != null && waiting.isLike(flush)) {
       waiting.items.addAll(flush.items);
       return;
@@ -133,10 +133,10 @@ final class Batcher {
     alarm.stop();
   }
 
-  private Items takeGathered() {
+  private Holdings takeGathered() {
     alarm.clear();
     RangeSet events = count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1);
-    Items items = new Items(events, windows);
+    Holdings items = new Holdings(events, windows);
     count = 0;
     windows = new RangeSet();
     timedFor = null;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Missing;
 import jigsaw.store.EncodedBatch;
@@ -90,7 +91,7 @@ final class AgentReplica {
   }
 
   void markUnconfirmed(EncodedBatch batch) {
-    unconfirmed.of(Log.of(batch)).add(batch.first(), batch.last());
+    unconfirmed.of(batch.log()).add(batch.first(), batch.last());
     squad.hasUnconfirmed = true;
   }
 

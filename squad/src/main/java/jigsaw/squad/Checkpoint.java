@@ -8,6 +8,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;

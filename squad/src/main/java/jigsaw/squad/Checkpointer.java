@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Holdings;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
 import org.slf4j.Logger;

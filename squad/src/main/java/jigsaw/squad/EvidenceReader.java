@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 

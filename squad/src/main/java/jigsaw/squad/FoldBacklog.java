@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 

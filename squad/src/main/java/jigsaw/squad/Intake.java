@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventReader;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;

@@ -26,7 +26,7 @@ final class LocalCopy {
 
   /** Stores the batch if none of its numbers is held, and says whether it did. */
   boolean storeIfNew(EncodedBatch batch) {
-    if (logs.held(batch.agent(), Log.of(batch)).intersects(batch.first(), batch.last())) {
+    if (logs.held(batch.agent(), batch.log()).intersects(batch.first(), batch.last())) {
       return false;
     }
     logs.store().append(batch);
@@ -100,7 +100,7 @@ final class LocalCopy {
     RangeSet differing = agent.contested ? logs.differing(Parcel.of(batch)) : NONE;
     if (differing == null
         || agent.squad.dropped
-        || !logs.held(agent.index, Log.of(batch)).containsAll(batch.first(), batch.last())) {
+        || !logs.held(agent.index, batch.log()).containsAll(batch.first(), batch.last())) {
       agent.markUnconfirmed(batch);
       return null;
     }
@@ -116,7 +116,7 @@ final class LocalCopy {
 
   private void markDurable(
       AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
-    RangeSet durable = agent.durable.of(Log.of(batch));
+    RangeSet durable = agent.durable.of(batch.log());
     long first = batch.first();
     long last = batch.last();
     long known = durable.intersects(first, last) ? durable.within(first, last).size() : 0;

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Base;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import jigsaw.core.log.Holdings;
 import jigsaw.wire.Membership;
 
 /**

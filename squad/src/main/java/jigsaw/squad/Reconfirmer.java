@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import jigsaw.core.log.Holdings;
+import jigsaw.core.log.Log;
 
 /**
  * Fetches what is durable on a peer and missing here. The replica that lacks something asks for it,

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.log.Holdings;
+import jigsaw.core.log.Log;
 import jigsaw.store.EncodedBatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

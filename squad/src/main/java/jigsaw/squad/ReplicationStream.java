@@ -3,6 +3,7 @@ package jigsaw.squad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Loop;
 import jigsaw.store.EncodedBatch;
@@ -246,7 +247,7 @@ final class ReplicationStream {
     if (superseded == null) {
       return false;
     }
-    Log log = Log.of(batch);
+    Log log = batch.log();
     if (superseded.isEmpty()) {
       entry.outcome.durable(entry, log, batch.first(), batch.last());
     } else {
@@ -266,7 +267,7 @@ final class ReplicationStream {
     }
     RangeSet contradicted = entry.contradicted;
     if (contradicted != null && !contradicted.isEmpty()) {
-      entry.outcome.contradicted(entry, Log.of(buffer.view(entry, view)), contradicted);
+      entry.outcome.contradicted(entry, buffer.view(entry, view).log(), contradicted);
     }
     finish(entry, contradicted != null);
   }

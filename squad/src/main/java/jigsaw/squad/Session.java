@@ -1,5 +1,7 @@
 package jigsaw.squad;
 
+import jigsaw.core.log.Holdings;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.host.Link;

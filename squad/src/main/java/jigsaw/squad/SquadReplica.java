@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Holdings;
 import jigsaw.wire.Membership;
 import org.jspecify.annotations.Nullable;
 

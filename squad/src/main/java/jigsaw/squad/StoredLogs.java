@@ -6,6 +6,8 @@ import java.util.Objects;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Holdings;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.store.Conflict;

@@ -1,6 +1,7 @@
 package jigsaw.squad;
 
 import java.util.List;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package jigsaw.squad;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import jigsaw.core.log.Holdings;
 
 /**
  * Tells peers what is durable here, and notices what is durable there and stays missing here. A

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;
 

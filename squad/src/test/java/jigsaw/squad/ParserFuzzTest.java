@@ -18,6 +18,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Inquiry;

@@ -3,6 +3,7 @@ package jigsaw.store;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.EventRun;
+import jigsaw.core.log.Log;
 
 /** Sorts one agent's batches, in their order of arrival, into blocks of consecutive entries. */
 final class AgentBlocks {

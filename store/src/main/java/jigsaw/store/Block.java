@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import jigsaw.core.log.Log;
+
 /** Consecutive entries of one log. Where two blocks overlap, the newer one counts. */
 sealed interface Block permits OpenBlock, StoredBlock {
   Log log();

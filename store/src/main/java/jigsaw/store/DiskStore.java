@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.host.Disk;

@@ -4,6 +4,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 
 /**
@@ -109,7 +110,7 @@ public final class EncodedBatch {
     return Marker.read(agent, new ByteReader(bytes, offset, length));
   }
 
-  Log log() {
+  public Log log() {
     return isMarker ? Log.MARKERS : Log.EVENTS;
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventRun;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import org.jspecify.annotations.Nullable;

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import jigsaw.core.log.Base;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.AgedLog;
 import jigsaw.host.Disk;

@@ -1,6 +1,7 @@
 package jigsaw.store;
 
 import jigsaw.core.log.Base;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 
 /**

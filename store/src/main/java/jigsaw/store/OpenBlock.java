@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EventRun;
+import jigsaw.core.log.Log;
 
 /** A block in memory, in the form that its segment will hold unless it is packed. */
 final class OpenBlock implements Block {

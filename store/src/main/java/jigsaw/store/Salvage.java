@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import jigsaw.core.log.Base;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.RangeSet;
 
 /**

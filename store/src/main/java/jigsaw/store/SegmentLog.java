@@ -11,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Base;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Log;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.retain.AgedLog;

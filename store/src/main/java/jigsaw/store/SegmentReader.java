@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.Log;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import java.util.zip.CRC32C;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
 import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.Log;
 import jigsaw.host.DiskFile;
 
 /**

@@ -2,6 +2,7 @@ package jigsaw.store;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Log;
 
 /** An index entry: what a block holds, and where it lies in the segment of its generation. */
 record StoredBlock(

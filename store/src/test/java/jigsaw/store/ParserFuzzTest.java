@@ -9,6 +9,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.Log;
 import jigsaw.host.sim.ParserFuzzer;
 import org.junit.jupiter.api.Test;
 

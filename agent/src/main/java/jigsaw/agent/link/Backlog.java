@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
@@ -20,7 +21,7 @@ final class Backlog {
   private static final int MAX_FRAME_BYTES = 8 << 10;
   private static final int MARKER_BYTES = 105;
 
-  final Items waiting = new Items();
+  final Holdings waiting = Holdings.none();
 
   private final AgentLog log;
   private final Stretches urgent = new Stretches(8);

@@ -25,7 +25,7 @@ final class Stretches {
   }
 
   void remove(RangeSet gone) {
-    Items.remove(events, gone);
+    events.removeAll(gone);
   }
 
   /** The first run that is in both, or an empty set. */

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.agent.spool.AgentLog;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Holdings;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
@@ -35,10 +36,10 @@ public final class Uplink {
 
   /** What the replicas said. Called on the loop. */
   public interface Listener {
-    void acknowledged(Items items);
+    void acknowledged(Holdings items);
 
     /** These will never be acknowledged as they are. */
-    void rejected(ToAgent.Reject.Cause cause, Items items);
+    void rejected(ToAgent.Reject.Cause cause, Holdings items);
 
     void refused(int node, ToAgent.Refused refusal);
 
@@ -64,16 +65,16 @@ public final class Uplink {
   private final BriefingFetch briefing;
   private final Alarm alarm;
   private final Alarm starter;
-  private final Items unanswered = new Items();
+  private final Holdings unanswered = Holdings.none();
   private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
   private boolean running;
 
   /** The items that went live in this period of {@link #LIVE_FOR_MS}, and in the last. */
-  private Items newerLive = new Items();
+  private Holdings newerLive = Holdings.none();
 
-  private Items olderLive = new Items();
+  private Holdings olderLive = Holdings.none();
   private long livePeriod;
   private long lastUrgentSeq;
 
@@ -165,7 +166,7 @@ public final class Uplink {
    *
    * @param live false for the past, which takes the replay lane and is not timed
    */
-  public void send(Items items, boolean urgent, boolean live) {
+  public void send(Holdings items, boolean urgent, boolean live) {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
     backlog.waiting.addAll(items);
@@ -214,8 +215,8 @@ public final class Uplink {
   /** Sends the unanswered live items that the link does not have, in as few frames as can be. */
   private void copyLive(ReplicaLink link, long nowMs) {
     ageLive(nowMs);
-    Items live = olderLive.common(unanswered);
-    live.addAll(newerLive.common(unanswered));
+    Holdings live = olderLive.sharedWith(unanswered);
+    live.addAll(newerLive.sharedWith(unanswered));
     live.removeAll(link.outstanding);
     transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
   }
@@ -223,14 +224,14 @@ public final class Uplink {
   private void ageLive(long nowMs) {
     long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
     if (period != livePeriod) {
-      olderLive = period == livePeriod + 1 ? newerLive : new Items();
-      newerLive = new Items();
+      olderLive = period == livePeriod + 1 ? newerLive : Holdings.none();
+      newerLive = Holdings.none();
       livePeriod = period;
     }
   }
 
   /** Sends what the link has credit for, and takes that out of the backlog. */
-  private void transmit(ReplicaLink link, Items items, Lane lane, boolean urgent, long nowMs) {
+  private void transmit(ReplicaLink link, Holdings items, Lane lane, boolean urgent, long nowMs) {
     if (link.gate.holding()) {
       return;
     }
@@ -248,7 +249,7 @@ public final class Uplink {
               .filter(marker -> windows.contains(marker.window()))
               .toList();
       link.send(new FromAgent.Markers(lane, markers), nowMs);
-      Items.remove(backlog.waiting.windows(), windows);
+      backlog.waiting.windows().removeAll(windows);
     }
   }
 
@@ -297,13 +298,13 @@ public final class Uplink {
   }
 
   /** Puts those of the items back in the backlog that are unanswered, and that no open link has. */
-  private void requeue(Items items) {
-    Items lost = items.common(unanswered);
+  private void requeue(Holdings items) {
+    Holdings lost = items.sharedWith(unanswered);
     links.open().forEach(link -> lost.removeAll(link.outstanding));
     backlog.waiting.addAll(lost);
   }
 
-  private void settle(Items items) {
+  private void settle(Holdings items) {
     unanswered.removeAll(items);
     backlog.waiting.removeAll(items);
     backlog.acknowledged(items.events());
@@ -314,7 +315,7 @@ public final class Uplink {
     public void heard(ReplicaLink link, ToAgent message) {
       switch (message) {
         case ToAgent.Ack ack -> {
-          acknowledge(new Items(ack.events(), ack.windows()));
+          acknowledge(new Holdings(ack.events(), ack.windows()));
           if (link.health() == Health.GOOD && link.equals(links.active()) && !hasBacklog()) {
             alarm.ringBy(link.detector.nextChangeMs(Alarm.nowMs(loop)));
             return;
@@ -359,8 +360,8 @@ public final class Uplink {
       }
     }
 
-    private void acknowledge(Items named) {
-      Items items = named.common(unanswered);
+    private void acknowledge(Holdings named) {
+      Holdings items = named.sharedWith(unanswered);
       if (!items.isEmpty()) {
         settle(items);
         log.acknowledge(items.events(), items.windows());
@@ -369,7 +370,7 @@ public final class Uplink {
     }
 
     private void reject(ToAgent.Reject reject) {
-      Items items = new Items(reject.events(), reject.windows()).common(unanswered);
+      Holdings items = new Holdings(reject.events(), reject.windows()).sharedWith(unanswered);
       if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
         requeue(items);
       } else if (!items.isEmpty()) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.verdict.Answer;
@@ -133,22 +132,17 @@ final class PeerReport {
     figures.put(
         "events for each CPU-second of the cluster",
         workload.agents() * workload.eventsPerS() / cores);
-    figures.put("live wait during the replay, p99, ms", worst(waits.duringReplay, Spread::p99Ms));
+    figures.put(
+        "live wait during the replay, p99, ms", Spread.worst(waits.duringReplay, Spread::p99Ms));
     figures.put("CPU of the brokers and Flink, cores", cores);
     figures.put(
-        "late wait after the replay, worst, ms", worst(waits.blockedByReplay, Spread::worstMs));
-    figures.put("live wait after a fault, p99, ms", worst(waits.afterFaults, Spread::p99Ms));
-    figures.put("live wait after a fault, worst, ms", worst(waits.afterFaults, Spread::worstMs));
-    figures.put("live wait, p99 of the worst rule, ms", worst(waits.live, Spread::p99Ms));
+        "late wait after the replay, worst, ms",
+        Spread.worst(waits.blockedByReplay, Spread::worstMs));
+    figures.put("live wait after a fault, p99, ms", Spread.worst(waits.afterFaults, Spread::p99Ms));
+    figures.put(
+        "live wait after a fault, worst, ms", Spread.worst(waits.afterFaults, Spread::worstMs));
+    figures.put("live wait, p99 of the worst rule, ms", Spread.worst(waits.live, Spread::p99Ms));
     return figures;
-  }
-
-  private static double worst(List<Spread> spreads, ToDoubleFunction<Spread> figure) {
-    return spreads.stream()
-        .filter(spread -> spread.samples() > 0)
-        .mapToDouble(figure)
-        .max()
-        .orElse(Double.NaN);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

@@ -96,6 +96,12 @@ public final class RangeSet {
     }
   }
 
+  public void removeAll(RangeSet other) {
+    for (int i = 0; i < other.rangeCount(); i++) {
+      remove(other.first(i), other.last(i));
+    }
+  }
+
   public boolean contains(long number) {
     return containsAll(number, number);
   }
@@ -138,6 +144,15 @@ public final class RangeSet {
       result.remove(other.first(i), other.last(i));
     }
     return result;
+  }
+
+  /** A new set of what both have. It is quickest if this one has the fewer ranges. */
+  public RangeSet sharedWith(RangeSet other) {
+    RangeSet both = new RangeSet();
+    for (int i = 0; i < rangeCount(); i++) {
+      both.addAll(other.within(first(i), last(i)));
+    }
+    return both;
   }
 
   public RangeSet copy() {

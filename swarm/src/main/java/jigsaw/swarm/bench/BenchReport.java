@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import jigsaw.files.Json;
 import jigsaw.files.VerdictJson;
@@ -129,23 +128,23 @@ public final class BenchReport {
     add(
         "replay_live_p99_ms",
         "live wait during the replay, p99, ms",
-        worst(waits.duringReplay, Spread::p99Ms),
+        Spread.worst(waits.duringReplay, Spread::p99Ms),
         "twice the normal");
     add("cluster_cores", "CPU of the whole cluster, cores", usage.clusterCores(), "0.9");
     add(
         "replay_late_ms",
         "late wait after the replay, worst, ms",
-        worst(waits.blockedByReplay, Spread::worstMs),
+        Spread.worst(waits.blockedByReplay, Spread::worstMs),
         "300; a region 2500");
     add(
         "fault_p99_ms",
         "live wait after a fault, p99, ms",
-        worst(waits.afterFaults, Spread::p99Ms),
+        Spread.worst(waits.afterFaults, Spread::p99Ms),
         "");
     add(
         "fault_worst_ms",
         "live wait after a fault, worst, ms",
-        worst(waits.afterFaults, Spread::worstMs),
+        Spread.worst(waits.afterFaults, Spread::worstMs),
         "300");
     add(
         "late_violation_ms",
@@ -155,12 +154,12 @@ public final class BenchReport {
     add(
         "live_p50_ms",
         "live wait, median of the worst rule, ms",
-        worst(waits.live, Spread::p50Ms),
+        Spread.worst(waits.live, Spread::p50Ms),
         "4");
     add(
         "live_p99_ms",
         "live wait, p99 of the worst rule, ms",
-        worst(waits.live, Spread::p99Ms),
+        Spread.worst(waits.live, Spread::p99Ms),
         "12");
     if (workload.preset() == Preset.LONG) {
       figures.removeIf(
@@ -316,14 +315,6 @@ public final class BenchReport {
 
   private void add(String key, String label, double value, String target) {
     figures.add(new Figure(key, label, value, target));
-  }
-
-  private static double worst(List<Spread> spreads, ToDoubleFunction<Spread> figure) {
-    return spreads.stream()
-        .filter(spread -> spread.samples() > 0)
-        .mapToDouble(figure)
-        .max()
-        .orElse(Double.NaN);
   }
 
   private static @Nullable Double rounded(double value) {

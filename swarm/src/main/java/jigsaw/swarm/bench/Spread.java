@@ -1,5 +1,7 @@
 package jigsaw.swarm.bench;
 
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import jigsaw.judge.Timing;
 
@@ -8,6 +10,15 @@ public record Spread(String of, int samples, double p50Ms, double p99Ms, double 
   public static Spread of(String of, Stream<Timing.Wait> waits) {
     double[] ms = waits.mapToDouble(Timing.Wait::ms).sorted().toArray();
     return new Spread(of, ms.length, rank(ms, 50), rank(ms, 99), rank(ms, 100));
+  }
+
+  /** The largest of that figure among those that have samples, or NaN. */
+  public static double worst(List<Spread> spreads, ToDoubleFunction<Spread> figure) {
+    return spreads.stream()
+        .filter(spread -> spread.samples() > 0)
+        .mapToDouble(figure)
+        .max()
+        .orElse(Double.NaN);
   }
 
   private static double rank(double[] sorted, int percent) {

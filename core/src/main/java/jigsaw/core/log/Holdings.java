@@ -1,33 +1,32 @@
-package jigsaw.squad;
+package jigsaw.core.log;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.log.RangeSet;
 
-/** A mutable set of entries of one agent's two logs. */
-record Holdings(RangeSet events, RangeSet windows) {
-  static Holdings none() {
+/** A mutable set of one agent's events, by number, and markers, by window. */
+public record Holdings(RangeSet events, RangeSet windows) {
+  public static Holdings none() {
     return new Holdings(new RangeSet(), new RangeSet());
   }
 
-  RangeSet of(Log log) {
+  public RangeSet of(Log log) {
     return log == Log.EVENTS ? events : windows;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return events.isEmpty() && windows.isEmpty();
   }
 
-  long size() {
+  public long size() {
     return events.size() + windows.size();
   }
 
-  void addAll(Holdings other) {
+  public void addAll(Holdings other) {
     events.addAll(other.events);
     windows.addAll(other.windows);
   }
 
-  boolean containsAll(Holdings other) {
+  public boolean containsAll(Holdings other) {
     return containsAll(events, other.events) && containsAll(windows, other.windows);
   }
 
@@ -40,20 +39,26 @@ record Holdings(RangeSet events, RangeSet windows) {
     return true;
   }
 
-  Holdings minus(Holdings other) {
+  public Holdings minus(Holdings other) {
     return new Holdings(events.minus(other.events), windows.minus(other.windows));
   }
 
-  Holdings sharedWith(Holdings other) {
-    return minus(minus(other));
+  public void removeAll(Holdings other) {
+    events.removeAll(other.events);
+    windows.removeAll(other.windows);
   }
 
-  void write(ByteWriter out) {
+  /** A new set of what both have. It is quickest if this one has the fewer ranges. */
+  public Holdings sharedWith(Holdings other) {
+    return new Holdings(events.sharedWith(other.events), windows.sharedWith(other.windows));
+  }
+
+  public void write(ByteWriter out) {
     events.write(out);
     windows.write(out);
   }
 
-  static Holdings read(ByteReader in) {
+  public static Holdings read(ByteReader in) {
     return new Holdings(RangeSet.read(in), RangeSet.read(in));
   }
 }

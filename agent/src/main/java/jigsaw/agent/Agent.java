@@ -1,7 +1,6 @@
 package jigsaw.agent;
 
 import java.util.List;
-import java.util.Objects;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Route;
 import jigsaw.agent.link.Uplink;
@@ -45,7 +44,7 @@ public final class Agent {
   private final Batcher batcher;
   private final Recorder recorder;
   private final Feeds feeds;
-  private final @Nullable Timekeeper timekeeper;
+  private final ClusterTime time;
   private final Alarm stagedAlarm;
   private final Notary notary;
   private final Alarm markerAlarm;
@@ -94,8 +93,10 @@ public final class Agent {
     recorder = new Recorder(group, log, monitor, batcher::add);
     feeds = new Feeds(group, log, recorder);
     RobotClock clock = group.robotClock();
-    timekeeper =
-        clock == null ? null : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
+    time =
+        clock == null
+            ? ClusterTime.OF_A_TRACE
+            : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
     stagedAlarm = new Alarm(group.loop(), () -> group.spool().whenSynced(false, () -> {}));
     notary = new Notary(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
@@ -134,8 +135,8 @@ public final class Agent {
 
   /** Takes a robot's line, whose times are on its steady clock. */
   Receipt take(Line line) {
-    boolean wasSure = clockIsSure();
-    Receipt receipt = Objects.requireNonNull(timekeeper).take(line);
+    boolean wasSure = time.isSure();
+    Receipt receipt = time.take(line);
     boolean full = receipt.equals(Receipt.FULL);
     noteRoom(full);
     if (full && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
@@ -155,10 +156,6 @@ public final class Agent {
     return !log.staging().isEmpty();
   }
 
-  private boolean clockIsSure() {
-    return group.robotClock() == null || group.robotClock().isSure();
-  }
-
   private void noteRoom(boolean full) {
     if (full && !refusing) {
       report(Trouble.Kind.SPOOL_FULL, "the spool takes no events after number " + log.lastSeq());
@@ -175,10 +172,10 @@ public final class Agent {
 
   /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
   public void markEndedWindows() {
-    if (group.robotClock() != null && group.robotClock().wantsSample()) {
+    if (time.wantsSample()) {
       uplink.askTime();
     }
-    if (clockIsSure()) {
+    if (time.isSure()) {
       feeds.release();
       recorder.markEndedWindows();
       scheduleMarker();
@@ -224,9 +221,7 @@ public final class Agent {
   void close() {
     markerAlarm.stop();
     stagedAlarm.stop();
-    if (timekeeper != null) {
-      timekeeper.close();
-    }
+    time.close();
     batcher.close();
     uplink.close();
   }
@@ -331,13 +326,10 @@ public final class Agent {
 
     @Override
     public void timed(long clusterMs, long roundTripMs) {
-      if (timekeeper == null) {
-        return;
-      }
-      boolean wasSure = clockIsSure();
-      if (timekeeper.heard(clusterMs, roundTripMs) && !wasSure) {
+      boolean wasSure = time.isSure();
+      if (time.heard(clusterMs, roundTripMs) && !wasSure) {
         markEndedWindows();
-      } else if (!clockIsSure()) {
+      } else if (!time.isSure()) {
         markerAlarm.ringWithin(ASK_TIME_MS);
       }
     }

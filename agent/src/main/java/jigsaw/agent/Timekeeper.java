@@ -11,7 +11,7 @@ import jigsaw.host.Loop;
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
  * because a stamp in the log cannot be taken back.
  */
-final class Timekeeper {
+final class Timekeeper implements ClusterTime {
   /** A sign of life must not pass events that are on their way, unless they take longer. */
   private static final long MAX_LAG_MS = 2000;
 
@@ -66,8 +66,18 @@ final class Timekeeper {
     feeds.begin(startSteadyMs);
   }
 
-  /** Takes a line whose times are on the steady clock. */
-  Receipt take(Line line) {
+  @Override
+  public boolean isSure() {
+    return clock.isSure();
+  }
+
+  @Override
+  public boolean wantsSample() {
+    return clock.wantsSample();
+  }
+
+  @Override
+  public Receipt take(Line line) {
     long nowMs = clock.steadyMs();
     if (line.ownTime() && line.timeMs() > nowMs + RobotClock.SLACK_MS) {
       if (line.kind() == Line.Kind.EVENT) {
@@ -90,7 +100,8 @@ final class Timekeeper {
     return pass(line.at(Math.max(0, timeMs)));
   }
 
-  void close() {
+  @Override
+  public void close() {
     stalls.close();
   }
 
@@ -105,8 +116,8 @@ final class Timekeeper {
         : Receipt.refused("it has no time, and waited up to " + (untilMs - fromMs) + " ms");
   }
 
-  /** Returns whether the clock is sure now. */
-  boolean heard(long clusterMs, long roundTripMs) {
+  @Override
+  public boolean heard(long clusterMs, long roundTripMs) {
     long oldOffsetMs = clock.offsetMs();
     long staleFromMs = clock.staleFromMs();
     RobotClock.Reading reading = clock.sample(clusterMs, roundTripMs);

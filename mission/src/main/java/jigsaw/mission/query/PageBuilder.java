@@ -23,13 +23,6 @@ import jigsaw.mission.ledger.RecordCodec;
  */
 final class PageBuilder {
   private static final int PAGE_PLACES = 8192;
-  private static final int PAGE_MISSING = 100_000;
-  private static final int PAGE_BYTES = 512 << 10;
-
-  /** A silent fleet blocks millions of times over. The status counts no further in one page. */
-  static final int MOST_COUNTED_MISSING = 300_000;
-
-  private static final int STATUS_PAGE_BYTES = 4 * PAGE_BYTES;
 
   private record Copy(
       Verdict.Subject span,
@@ -38,6 +31,7 @@ final class PageBuilder {
       Supplier<List<Verdict>> settled) {}
 
   private final Question.Scan scan;
+  private final PageLimits limits;
   private final Selector selector;
   private final int shard;
   private final List<Selector.Place> chosen;
@@ -47,6 +41,7 @@ final class PageBuilder {
 
   PageBuilder(Question.Scan scan, Selector selector, int shard) {
     this.scan = scan;
+    this.limits = PageLimits.of(scan.detail());
     this.selector = selector;
     this.shard = shard;
     this.chosen = selector.chosen(scan.selection(), shard);
@@ -79,14 +74,13 @@ final class PageBuilder {
     for (int i = 0; i < copies.size(); i++) {
       long reachedMs = 0;
       for (Verdict run : runsOf(copies.get(i))) {
-        if (page.sizeBytes() >= (isForStatus() ? STATUS_PAGE_BYTES : PAGE_BYTES)
-            && run.fromMs() >= reachedMs) {
+        if (page.sizeBytes() >= limits.bytes() && run.fromMs() >= reachedMs) {
           ScanPage.write(
               fenced, page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
-        page.add(isForStatus() ? forStatus(run, copies.get(i).span) : run);
+        page.add(limits.allEvents() ? run : withFewEvents(run, copies.get(i).span));
       }
     }
     ScanPage.write(
@@ -96,8 +90,8 @@ final class PageBuilder {
         out);
   }
 
-  /** The status needs only which agents have a part in a Violation that goes on. */
-  private Verdict forStatus(Verdict run, Verdict.Subject span) {
+  /** Keeps one range for each agent of a Violation that goes on, and no other events. */
+  private Verdict withFewEvents(Verdict run, Verdict.Subject span) {
     Set<Integer> agents = new HashSet<>();
     boolean latest = run.toMs() >= Math.min(span.toMs(), scan.selection().blockersToMs());
     return run.over(
@@ -108,17 +102,13 @@ final class PageBuilder {
             : List.of());
   }
 
-  private boolean isForStatus() {
-    return scan.detail() == Question.Detail.FOR_STATUS;
-  }
-
   private int nextIndex() {
     return scan.from().index() + copies.size();
   }
 
   private boolean hasRoom() {
     return copies.size() < PAGE_PLACES
-        && (copiedMissing < PAGE_MISSING || isForStatus())
+        && copiedMissing < limits.blockersThatEndIt()
         && nextIndex() < chosen.size();
   }
 
@@ -159,7 +149,7 @@ final class PageBuilder {
 
   /** The span's last part, which may be empty or all of it. */
   private Verdict.Subject withoutBlockers(Verdict.Subject span) {
-    if (isForStatus() && copiedMissing >= MOST_COUNTED_MISSING) {
+    if (copiedMissing >= limits.blockersListed()) {
       return span;
     }
     long fromMs = Math.min(span.toMs(), Math.max(span.fromMs(), scan.selection().blockersToMs()));

@@ -128,7 +128,7 @@ final class StatusTally implements Summary<MissionStatus> {
       }
     }
     List<MissionStatus.Blocker> blockers = new ArrayList<>();
-    boolean cut = countedMissing >= PageBuilder.MOST_COUNTED_MISSING;
+    boolean cut = countedMissing >= PageLimits.FOR_STATUS.blockersListed();
     if (cut) {
       unsealed.keySet().removeAll(blocking.keySet());
       unsealed.forEach(

@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import jigsaw.core.rule.RuleSyntax;
+import jigsaw.core.rule.RuleType;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -18,6 +21,12 @@ import jigsaw.core.spec.Unicode;
 
 /** Reads the mission file and the files that it names. */
 final class MissionReader {
+  private static final List<RuleSyntax> RULE_TYPES =
+      RuleTypes.ALL.stream().map(RuleType::syntax).toList();
+
+  /** Areas are read as the places of a rule with no settings. */
+  private static final RuleSyntax AREAS = new RuleSyntax("area", false, false, "", 0, false);
+
   private static final long DEFAULT_WINDOW_MS = 10_000;
   private static final double DEFAULT_POSITION_ERROR_M = 30;
   private static final List<String> KEYS =
@@ -68,9 +77,7 @@ final class MissionReader {
     top.sections("rules").forEach(section -> rule(section, windowMs).ifPresent(rules::add));
     Path areasFile = top.file("areas");
     List<PlaceSpec> areas =
-        areasFile == null
-            ? List.of()
-            : places.read(areasFile, RuleShape.AREAS, PlacesReader.NO_LIMIT);
+        areasFile == null ? List.of() : places.read(areasFile, AREAS, PlacesReader.NO_LIMIT);
     boolean areasSound =
         areasFile == null ? !top.mentions("areas") : !findings.anyErrorIn(areasFile);
 
@@ -90,14 +97,24 @@ final class MissionReader {
         .withTolerance(tolerance);
   }
 
+  private static RuleSyntax syntaxOf(String type) {
+    for (RuleSyntax syntax : RULE_TYPES) {
+      if (syntax.type().equalsIgnoreCase(type)) {
+        return syntax;
+      }
+    }
+    throw new IllegalArgumentException(
+        Spelling.unknown("rule type", type, RULE_TYPES.stream().map(RuleSyntax::type).toList()));
+  }
+
   private Optional<RuleSpec> rule(YamlSection rule, long windowMs) {
-    RuleShape shape = rule.optional("type", RuleShape::named, RuleShape.AREAS);
-    boolean typed = RuleShape.ALL.contains(shape);
+    RuleSyntax syntax = rule.optional("type", MissionReader::syntaxOf, AREAS);
+    boolean typed = RULE_TYPES.contains(syntax);
     if (typed) {
-      rule.allowOnly(shape.keys(), shape.type() + " rule key");
+      rule.allowOnly(syntax.keys(), syntax.type() + " rule key");
     } else {
       rule.allowOnly(
-          RuleShape.ALL.stream().flatMap(each -> each.keys().stream()).distinct().toList(),
+          RULE_TYPES.stream().flatMap(each -> each.keys().stream()).distinct().toList(),
           "rule key");
       rule.require("type");
     }
@@ -111,9 +128,9 @@ final class MissionReader {
             word -> Json.constant(RuleSpec.Scope.values(), word, "scope"),
             RuleSpec.Scope.REACH);
     long withinMs =
-        shape.hasWithin() ? rule.required("within", Values::wholeSecondsMs, windowMs) : 0;
+        syntax.hasWithin() ? rule.required("within", Values::wholeSecondsMs, windowMs) : 0;
     List<String> kinds = List.of();
-    if (shape.hasKinds()) {
+    if (syntax.hasKinds()) {
       kinds = kinds(rule);
       if (withinMs < windowMs) {
         rule.error(
@@ -121,27 +138,33 @@ final class MissionReader {
       }
     }
     long limit = PlacesReader.NO_LIMIT;
-    if (shape.hasLimit() && rule.mentions(shape.limitKey())) {
-      limit = rule.optional(shape.limitKey(), text -> Values.integer(text, shape.minLimit()), 1L);
+    if (syntax.hasLimit() && rule.mentions(syntax.limitKey())) {
+      limit = rule.optional(syntax.limitKey(), text -> Values.integer(text, syntax.minLimit()), 1L);
     }
     rule.require("places");
     Path file = rule.file("places");
-    List<PlaceSpec> rulePlaces = file == null ? List.of() : places.read(file, shape, limit);
+    List<PlaceSpec> rulePlaces = file == null ? List.of() : places.read(file, syntax, limit);
     rulePlaces.stream()
         .filter(place -> place.limit() == PlacesReader.NO_LIMIT)
         .findFirst()
         .ifPresent(
             place ->
                 rule.error(
-                    shape.limitKey(),
+                    syntax.limitKey(),
                     "'"
-                        + shape.limitKey()
+                        + syntax.limitKey()
                         + "' is missing, and the feature '"
                         + place.name()
                         + "' has none of its own"));
     return Optional.of(
         new RuleSpec(
-            name, shape.type(), scope, rulePlaces, withinMs, kinds, shape.hasLimit() ? limit : 0));
+            name,
+            syntax.type(),
+            scope,
+            rulePlaces,
+            withinMs,
+            kinds,
+            syntax.hasLimit() ? limit : 0));
   }
 
   private List<String> kinds(YamlSection rule) {

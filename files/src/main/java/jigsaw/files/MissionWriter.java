@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import jigsaw.core.rule.RuleSyntax;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -61,7 +63,7 @@ final class MissionWriter {
   }
 
   private void writeRule(RuleSpec rule, ObjectNode json) throws IOException {
-    RuleShape shape = RuleShape.named(rule.type());
+    RuleSyntax syntax = RuleTypes.named(rule.type()).syntax();
     json.put("name", rule.name())
         .put("type", rule.type())
         .put(
@@ -69,17 +71,17 @@ final class MissionWriter {
             save(
                 rule.name(),
                 ".geojson",
-                features(rule.places(), shape.limitKey(), rule.defaultLimit())));
+                features(rule.places(), syntax.limitKey(), rule.defaultLimit())));
     if (rule.scope() != RuleSpec.Scope.REACH) {
       json.put("scope", Json.word(rule.scope()));
     }
-    if (shape.hasKinds()) {
+    if (syntax.hasKinds()) {
       rule.kinds().forEach(json.putArray("kinds")::add);
     }
-    if (shape.hasLimit() && rule.defaultLimit() != RuleSpec.NO_LIMIT) {
-      json.put(shape.limitKey(), rule.defaultLimit());
+    if (syntax.hasLimit() && rule.defaultLimit() != RuleSpec.NO_LIMIT) {
+      json.put(syntax.limitKey(), rule.defaultLimit());
     }
-    if (shape.hasWithin()) {
+    if (syntax.hasWithin()) {
       json.put("within", Durations.format(rule.withinMs()));
     }
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.rule.RuleSyntax;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
@@ -30,7 +31,7 @@ final class PlacesReader {
     this.findings = findings;
   }
 
-  List<PlaceSpec> read(Path file, RuleShape rule, long ruleLimit) {
+  List<PlaceSpec> read(Path file, RuleSyntax rule, long ruleLimit) {
     List<FeatureFile.Feature> features;
     try {
       features = FeatureFile.read(file);
@@ -142,7 +143,7 @@ final class PlacesReader {
         "it has no name; give it an 'id', or the property 'id' or 'name'");
   }
 
-  private static long limit(JsonNode properties, RuleShape rule, long ruleLimit) {
+  private static long limit(JsonNode properties, RuleSyntax rule, long ruleLimit) {
     if (!rule.hasLimit()) {
       return 0;
     }

@@ -3,6 +3,7 @@ package jigsaw.files;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -134,13 +135,8 @@ public final class VerdictText {
     }
     RuleSpec rule = mission.rules().get(verdict.rule());
     long limit = rule.places().get(verdict.place()).limit();
-    String within = " within " + Durations.format(rule.withinMs());
-    return switch (rule.type()) {
-      case "collection" -> String.join(", ", rule.kinds()) + " were all collected" + within;
-      case "budget" -> "emissions added up to " + limit + " or more" + within;
-      case "occupancy" -> "more agents than the " + limit + " allowed were inside at once";
-      default -> "";
-    };
+    return RuleTypes.named(rule.type())
+        .describeViolation(rule, limit, Durations.format(rule.withinMs()));
   }
 
   private static String breach(Limit limit, AgentSpec agent) {

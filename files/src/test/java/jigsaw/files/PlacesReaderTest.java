@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.PlaceSpec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -192,7 +193,8 @@ class PlacesReaderTest {
 
   private List<PlaceSpec> read(Path places) {
     Findings findings = new Findings(notes::add);
-    List<PlaceSpec> read = new PlacesReader(findings).read(places, RuleShape.named("occupancy"), 3);
+    List<PlaceSpec> read =
+        new PlacesReader(findings).read(places, RuleTypes.named("occupancy").syntax(), 3);
     findings.throwIfAny();
     return read;
   }

@@ -8,9 +8,6 @@ import jigsaw.core.geo.Shape;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
-import jigsaw.core.rule.budget.BudgetRule;
-import jigsaw.core.rule.collection.CollectionRule;
-import jigsaw.core.rule.occupancy.OccupancyRule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
@@ -110,12 +107,6 @@ public final class Rulebook implements Fact.Reader {
   }
 
   private static Rule compile(Mission mission, int index) {
-    String type = mission.rules().get(index).type();
-    return switch (type) {
-      case "collection" -> new CollectionRule(mission, index);
-      case "budget" -> new BudgetRule(mission, index);
-      case "occupancy" -> new OccupancyRule(mission, index);
-      default -> throw new MalformedException("unknown rule type " + type);
-    };
+    return RuleTypes.named(mission.rules().get(index).type()).compile(mission, index);
   }
 }

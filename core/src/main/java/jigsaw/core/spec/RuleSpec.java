@@ -5,9 +5,9 @@ import java.util.List;
 /**
  * A rule as the mission states it.
  *
- * @param type collection, budget or occupancy
+ * @param type the name of a rule type, such as {@code budget}
  * @param withinMs the lookback, or 0 for a type without one
- * @param kinds a collection rule's kinds, and otherwise empty
+ * @param kinds empty for a type without kinds
  * @param defaultLimit the limit of a place that states none of its own, or {@link #NO_LIMIT}
  */
 public record RuleSpec(

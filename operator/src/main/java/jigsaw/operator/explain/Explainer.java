@@ -13,6 +13,7 @@ import jigsaw.client.VerdictQuery;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.budget.BudgetRule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
@@ -198,7 +199,7 @@ public final class Explainer {
               if (ExpiredLine.matches(event)) {
                 document.withArray("expired").add(event);
               } else if (rule == null
-                  || !rule.raisesInquiries()
+                  || !(rule instanceof BudgetRule)
                   || emitsInside(event, rule, verdict.place())) {
                 events.addObject().put("squad", squad).set("event", event);
               }

@@ -11,6 +11,9 @@ import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.budget.BudgetRule;
+import jigsaw.core.rule.collection.CollectionRule;
+import jigsaw.core.rule.occupancy.OccupancyRule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Missing;
@@ -45,7 +48,7 @@ final class Margin {
             .filter(gap -> gap.cause() == Missing.Cause.TOO_CLOSE && gap.last() != Missing.OPEN)
             .toList();
     List<Piece> pieces = new ArrayList<>();
-    if (named.size() <= MOST_AGENTS) {
+    if (named.size() <= MOST_AGENTS && isMeasurable()) {
       long earlierMs = rule.countsPresence() ? tolerance.silenceMs() : rule.lookbackMs();
       ClusterClient.Period period =
           new ClusterClient.Period(Math.max(0, verdict.fromMs() - earlierMs), verdict.toMs());
@@ -74,10 +77,17 @@ final class Margin {
     return Optional.of(rule.countsPresence() ? ofStays(pieces) : ofActions(pieces));
   }
 
+  /** A rule of another type is explained without a margin. */
+  private boolean isMeasurable() {
+    return rule instanceof CollectionRule
+        || rule instanceof BudgetRule
+        || rule instanceof OccupancyRule;
+  }
+
   private Optional<Piece> pieceOf(int agent, JsonNode event) {
     String type = event.path("type").asString("");
     long timeMs = event.path("t").asLong(0);
-    if (!rule.countsPresence() && !type.equals(rule.raisesInquiries() ? "emit" : "collect")) {
+    if (!rule.countsPresence() && !type.equals(rule instanceof BudgetRule ? "emit" : "collect")) {
       return Optional.empty();
     }
     if (type.equals("collect")
@@ -137,7 +147,7 @@ final class Margin {
           nameOf(furthest),
           String.format(
               Locale.ROOT,
-              rule.raisesInquiries()
+              rule instanceof BudgetRule
                   ? "emitted %,.1f m outside the zone"
                   : "collected %,.1f m beyond its range",
               furthest.outsideM),

@@ -16,6 +16,8 @@ import jigsaw.core.geo.Shape;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.budget.BudgetRule;
+import jigsaw.core.rule.occupancy.OccupancyRule;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
@@ -60,10 +62,10 @@ final class Measure {
       return violation.broke() == Limit.SPEED ? speed(violation) : Optional.empty();
     }
     Rule rule = rulebook.rules().get(violation.rule());
-    if (rule.raisesInquiries()) {
+    if (rule instanceof BudgetRule) {
       return budget(violation, rule);
     }
-    return rule.countsPresence() ? crowd(violation, rule) : Optional.empty();
+    return rule instanceof OccupancyRule ? crowd(violation, rule) : Optional.empty();
   }
 
   private Optional<Result> budget(Verdict violation, Rule rule) {

@@ -1,0 +1,23 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.ServiceLoader;
+import jigsaw.core.bytes.MalformedException;
+
+/** The types of rule on the class path. All nodes and agents of a mission must have its types. */
+public final class RuleTypes {
+  public static final List<RuleType> ALL =
+      ServiceLoader.load(RuleType.class, RuleType.class.getClassLoader()).stream()
+          .map(ServiceLoader.Provider::get)
+          .toList();
+
+  private RuleTypes() {}
+
+  /** Throws {@link MalformedException} if there is no such type. */
+  public static RuleType named(String type) {
+    return ALL.stream()
+        .filter(each -> each.syntax().type().equals(type))
+        .findFirst()
+        .orElseThrow(() -> new MalformedException("unknown rule type " + type));
+  }
+}

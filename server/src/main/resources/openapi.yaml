@@ -253,7 +253,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [routes, delivered, through, more]
+                required: [routes, delivered, delivered_ms, through, more]
                 properties:
                   routes: {type: array, items: {type: object, required: [name, format, host, rules, regions, failure, able]}}
         default: {$ref: "#/components/responses/Error"}
@@ -428,7 +428,7 @@ components:
       type: object
       required: [id, kind, regions, agents, missing, from, to, found, resolved, summary, open, episode, notes]
       properties:
-        kind: {enum: [breach, limits, contradiction, blocked, lost]}
+        kind: {enum: [breach, limits, contradiction, blocked, lost, too_close]}
         found: {type: string, format: date-time}
         resolved: {type: [string, "null"], format: date-time}
         renewed: {type: string, format: date-time, description: When it last came back or gained a new cause}

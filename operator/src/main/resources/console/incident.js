@@ -37,7 +37,7 @@ export function incidentPage(now, id, chosenMs) {
       answered(found, (shown) => summary(now, shown)),
       // Outside the answer, so that a failure does not grey out what is being typed.
       incident && acknowledgement(incident),
-      incident?.missing?.length ? missingSection(incident) : null,
+      incident?.squad && incident.missing?.length ? missingSection(incident) : null,
       about &&
         about.rule !== LIMITS &&
         history(now, { rule: about.rule, place: about.place }, atMs),

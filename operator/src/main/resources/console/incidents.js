@@ -17,6 +17,7 @@ export const KINDS = {
   contradiction: "Contradicted Clears",
   blocked: "Squads that block",
   lost: "Lost evidence",
+  too_close: "Too close to call",
 };
 
 /** @type {Record<string, [state: string, word: string]>} */
@@ -26,6 +27,7 @@ const LOOKS = {
   contradiction: ["contradicted", "Contradicted"],
   blocked: ["risk", "Blocked"],
   lost: ["risk", "Evidence lost"],
+  too_close: ["risk", "Too close"],
 };
 
 /** @param {Incident} incident */

@@ -27,7 +27,8 @@ final class IncidentsCommand implements Callable<Integer> {
   @Option(
       names = "--kind",
       paramLabel = "KINDS",
-      description = "Some of breach, limits, contradiction, blocked and lost, with commas.")
+      description =
+          "Some of breach, limits, contradiction, blocked, lost and too_close, with commas.")
   private String kinds = "";
 
   @Option(names = "--rule", paramLabel = "R", description = "Only this rule's.")

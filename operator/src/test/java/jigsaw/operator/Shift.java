@@ -13,6 +13,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.Names;
 import jigsaw.mission.control.AuditEntry;
@@ -60,11 +61,15 @@ public final class Shift {
   /** Restarts the book after every record, so that each test also covers its saved form. */
   public void hear(Verdict... records) {
     for (Verdict record : records) {
-      book.accept(MISSION, new Names(MISSION), record, ++nowMs);
-      ByteWriter saved = new ByteWriter();
-      book.write(saved);
-      book = IncidentBook.read(new ByteReader(saved.toBytes()));
+      hear(0, record, ++nowMs);
     }
+  }
+
+  public void hear(int shard, Verdict record, long decidedMs) {
+    book.accept(MISSION, new Names(MISSION), shard, record, decidedMs);
+    ByteWriter saved = new ByteWriter();
+    book.write(saved);
+    book = IncidentBook.read(new ByteReader(saved.toBytes()));
   }
 
   public void acknowledge(String id, String who) {
@@ -99,6 +104,12 @@ public final class Shift {
         Evidence.COMPLETE,
         List.of(new EventRange(0, 1, 1)),
         List.of());
+  }
+
+  public static Verdict tooClose(long window) {
+    List<Missing> edge =
+        List.of(new Missing(1, 5, 6, MISSION.startOf(window), Missing.Cause.TOO_CLOSE));
+    return Verdict.unknown(window(CELLS, 0, window), Evidence.LOST, edge, true);
   }
 
   public static Verdict clear(long window) {

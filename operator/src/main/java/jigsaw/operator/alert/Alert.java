@@ -27,6 +27,8 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   /** Only for Alertmanager: an incident gains regions, but a label must not change. */
   private static final String REGION_LABEL = "region";
 
+  private static final String SEVERITY = "severity";
+
   /** Receivers drop an id that they have seen, so each episode of an incident has its own. */
   static String idOf(Incident incident, int episode) {
     return episode == 1 ? incident.id() : incident.id() + "-" + episode;
@@ -45,6 +47,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         .toJson()
         .put("id", idOf(incident, episode))
         .put("incident", incident.id())
+        .put(SEVERITY, incident.kind().isProved() ? "critical" : "warning")
         .put(REGION_LABEL, String.join(",", incident.firstRegions()));
   }
 
@@ -60,7 +63,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
 
   private static ObjectNode aboutNode(String id, String node, String summary) {
     ObjectNode content = Json.MAPPER.createObjectNode().put("id", id).put("kind", "node");
-    return content.put("node", node).put("summary", summary);
+    return content.put(SEVERITY, "warning").put("node", node).put("summary", summary);
   }
 
   static Alert heartbeat(Route route, long nowMs) {
@@ -71,6 +74,11 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         .put("summary", "The monitor is judging and can reach this route");
     return new Alert(
         content, true, route.addedMs(), nowMs + MISSED_HEARTBEATS * route.heartbeatMs());
+  }
+
+  /** For one that 0.3.0 fired. With a new label it would be another alert, and never end. */
+  Alert unrated() {
+    return new Alert(content.deepCopy().without(SEVERITY), firing, startsMs, endsMs);
   }
 
   String id() {
@@ -100,7 +108,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
     labels.put("mission", mission);
     ObjectNode annotations = alert.putObject("annotations").set("summary", content.get("summary"));
     if (!kind.equals("heartbeat")) {
-      Stream.of("id", "rule", "place", "squad", "node")
+      Stream.of("id", "rule", "place", "squad", "node", SEVERITY)
           .filter(content::has)
           .forEach(label -> labels.set(label, content.get(label)));
     }

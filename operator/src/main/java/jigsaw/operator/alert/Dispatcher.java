@@ -170,7 +170,7 @@ public final class Dispatcher {
                 .get()
                 .documentOf(
                     member, "alerts", "after", copiedThrough.getOrDefault(member, 0L).toString());
-        answer.path("delivered").forEach(key -> deliveries.add(key.asString()));
+        deliveries.addAll(answer);
         copiedThrough.put(member, answer.path("through").asLong());
       } while (answer.path("more").asBoolean());
       return answer.path("routes");

@@ -15,12 +15,8 @@ final class Outbox {
   private final Route route;
   private final Deliveries deliveries;
 
-  /**
-   * When this node first knew each alert to be firing at the receiver, and when it last told it.
-   */
-  private final Map<String, Told> firing = new HashMap<>();
-
-  private record Told(long firstMs, long lastMs) {}
+  /** When this node last told the receiver of each alert that fires. */
+  private final Map<String, Long> toldMs = new HashMap<>();
 
   Outbox(Route route, Deliveries deliveries) {
     this.route = route;
@@ -40,13 +36,13 @@ final class Outbox {
     if (news.judging() && !has(heartbeat.id(), true)) {
       due.add(heartbeat);
     }
+    due.replaceAll(alert -> firedMs(alert.id()) == Deliveries.UNDATED ? alert.unrated() : alert);
     return due;
   }
 
   void delivered(Alert alert, long nowMs) {
-    deliveries.add(keyOf(alert.id(), alert.firing()));
-    firing.computeIfPresent(
-        alert.id(), (_, told) -> alert.firing() ? new Told(told.firstMs(), nowMs) : null);
+    deliveries.add(keyOf(alert.id(), alert.firing()), nowMs);
+    toldMs.computeIfPresent(alert.id(), (_, _) -> alert.firing() ? nowMs : null);
   }
 
   private void addIncident(Incident incident, News news, List<Alert> due) {
@@ -66,7 +62,8 @@ final class Outbox {
         due.add(Alert.firing(incident, episode));
       }
     } else if (!has(id, false) && !incident.isMerged()) {
-      boolean tooYoung = incident.rule().isEmpty() && incident.waitedMs() < route.unknownAfterMs();
+      boolean tooYoung =
+          !incident.kind().isProved() && incident.waitedMs() < route.unknownAfterMs();
       if (!tooYoung && (closedMs == 0 || closedMs >= route.addedMs())) {
         due.add(Alert.firing(incident, episode));
       }
@@ -84,7 +81,7 @@ final class Outbox {
     if (downSinceMs != 0 && (!isFiring(id) || needsRefresh(id, nowMs))) {
       due.add(Alert.nodeDown(id, node, downSinceMs));
     } else if (downSinceMs == 0 && isFiring(id) && mayEnd(id, nowMs)) {
-      due.add(Alert.nodeBack(id, node, told(id, nowMs).firstMs(), nowMs));
+      due.add(Alert.nodeBack(id, node, Math.max(route.addedMs(), firedMs(id)), nowMs));
     }
   }
 
@@ -94,20 +91,21 @@ final class Outbox {
 
   /** Alertmanager pages only for what still fires when its group is next due. */
   private boolean mayEnd(String id, long nowMs) {
-    return nowMs - told(id, nowMs).firstMs() >= route.holdMs();
+    return nowMs - firedMs(id) >= route.holdMs();
   }
 
   private boolean needsRefresh(String id, long nowMs) {
     return route.format() == Route.Format.ALERTMANAGER
-        && nowMs - told(id, nowMs).lastMs() >= REFRESH_MS;
+        && nowMs - toldMs.computeIfAbsent(id, this::firedMs) >= REFRESH_MS;
   }
 
-  private Told told(String id, long nowMs) {
-    return firing.computeIfAbsent(id, _ -> new Told(nowMs, nowMs));
+  /** When any node first delivered it. */
+  private long firedMs(String id) {
+    return deliveries.atMs(keyOf(id, true));
   }
 
   private boolean has(String id, boolean fired) {
-    return deliveries.has(keyOf(id, fired));
+    return deliveries.atMs(keyOf(id, fired)) != Deliveries.NEVER;
   }
 
   private String keyOf(String id, boolean fired) {

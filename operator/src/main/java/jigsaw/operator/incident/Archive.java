@@ -3,13 +3,14 @@ package jigsaw.operator.incident;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ final class Archive {
     return byKind.values().stream().flatMap(ofKind -> ofKind.values().stream());
   }
 
+  boolean has(Incident incident) {
+    return ofKind(incident.kind()).containsKey(incident.id());
+  }
+
   void put(Incident incident) {
     SequencedMap<String, Incident> ofKind = ofKind(incident.kind());
     unlist(ofKind.put(incident.id(), incident));
@@ -47,19 +52,23 @@ final class Archive {
     }
   }
 
-  /** Takes out those of the incident's subject that lie within the gap of it, first found first. */
+  /** Takes out those that are {@link #near}. */
   List<Incident> takeNear(Incident incident, long gapMs) {
+    List<Incident> near = near(incident, gapMs);
+    near.forEach(this::forget);
+    return near;
+  }
+
+  /** Those of the incident's subject that lie within the gap of it, first found first. */
+  List<Incident> near(Incident incident, long gapMs) {
     NavigableMap<Long, Incident> ofSubject = bySubject.get(incident.subject());
     if (ofSubject == null) {
       return List.of();
     }
-    List<Incident> near =
-        ofSubject.headMap(incident.toMs() + gapMs, true).reversed().values().stream()
-            .takeWhile(held -> held.toMs() + gapMs >= incident.fromMs())
-            .sorted(Comparator.comparingLong(Incident::foundMs))
-            .toList();
-    near.forEach(held -> unlist(ofKind(held.kind()).remove(held.id())));
-    return near;
+    return ofSubject.headMap(incident.toMs() + gapMs, true).reversed().values().stream()
+        .takeWhile(held -> held.toMs() + gapMs >= incident.fromMs())
+        .sorted(Comparator.comparingLong(Incident::foundMs))
+        .toList();
   }
 
   /** The whole with the parts, whose own ids are kept to lead to it. */
@@ -73,13 +82,22 @@ final class Archive {
     return whole;
   }
 
-  void forgetOldest(Predicate<Incident> isOpen) {
-    for (SequencedMap<String, Incident> ofKind : byKind.values()) {
-      List<Incident> closed = ofKind.values().stream().filter(isOpen.negate()).toList();
-      closed.stream()
-          .limit(Math.max(0, closed.size() - MOST_CLOSED))
-          .forEach(old -> unlist(ofKind.remove(old.id())));
+  /** Forgets the oldest of these closed ones, which come newest first, with the parts of each. */
+  void forgetOldest(List<Incident> closed) {
+    Map<Incident.Kind, Integer> counts = new EnumMap<>(Incident.Kind.class);
+    Set<String> old = new HashSet<>();
+    for (Incident incident : closed) {
+      if (!incident.isMerged() && counts.merge(incident.kind(), 1, Integer::sum) > MOST_CLOSED) {
+        old.add(incident.id());
+      }
     }
+    closed.stream()
+        .filter(one -> old.contains(one.id()) || old.contains(one.course().mergedInto()))
+        .forEach(this::forget);
+  }
+
+  private void forget(Incident incident) {
+    unlist(ofKind(incident.kind()).remove(incident.id()));
   }
 
   private void unlist(@Nullable Incident incident) {

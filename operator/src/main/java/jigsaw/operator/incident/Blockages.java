@@ -1,11 +1,11 @@
 package jigsaw.operator.incident;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -14,20 +14,28 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.verdict.Verdict;
 
 /**
- * Which squads the Unknowns at risk wait for. A squad has one incident, however many places wait.
+ * Which squads the Unknowns at risk wait for. A squad has one incident in each shard, however many
+ * places wait.
  */
 final class Blockages {
   /** The ends of the first and the last window at risk in which one place waits for a squad. */
   private record Wait(long firstEndMs, long lastEndMs) {}
 
-  /** By place, then by squad. */
-  private final Map<Long, Map<String, Wait>> waits = new HashMap<>();
+  /** A squad, as one shard waits for it. */
+  private record Party(String squad, int shard) {
+    Party(Incident incident) {
+      this(incident.place(), incident.shard());
+    }
+  }
 
-  private final Map<String, Integer> placesWaiting = new HashMap<>();
-  private final Map<String, Incident> open = new TreeMap<>();
+  /** By place, then by squad. */
+  private final Map<Long, Map<Party, Wait>> waits = new HashMap<>();
+
+  private final Map<Party, Integer> placesWaiting = new HashMap<>();
+  private final Map<Party, Incident> open = new LinkedHashMap<>();
 
   Stream<Incident> incidents(long nowMs) {
-    Map<String, Long> oldestMs = new HashMap<>();
+    Map<Party, Long> oldestMs = new HashMap<>();
     waits
         .values()
         .forEach(
@@ -35,13 +43,13 @@ final class Blockages {
                 bySquad.forEach(
                     (squad, wait) -> oldestMs.merge(squad, wait.firstEndMs(), Math::min)));
     return open.values().stream()
-        .map(held -> held.having(nowMs - oldestMs.getOrDefault(held.place(), nowMs)));
+        .map(held -> held.having(nowMs - oldestMs.getOrDefault(new Party(held), nowMs)));
   }
 
   /** Takes an Unknown at risk, and the incident that it would open for one squad. */
   void waitFor(Incident fresh, Verdict unknown, long firstEndMs) {
-    String squad = fresh.place();
-    Map<String, Wait> bySquad = waits.computeIfAbsent(keyOf(unknown), _ -> new TreeMap<>());
+    Party squad = new Party(fresh);
+    Map<Party, Wait> bySquad = waits.computeIfAbsent(keyOf(unknown), _ -> new LinkedHashMap<>());
     Wait held = bySquad.get(squad);
     bySquad.put(squad, new Wait(held == null ? firstEndMs : held.firstEndMs(), unknown.toMs()));
     placesWaiting.merge(squad, held == null ? 1 : 0, Integer::sum);
@@ -57,9 +65,10 @@ final class Blockages {
 
   /** Whoever does not block a place's latest window blocks no earlier one either. */
   void waitOnlyFor(Set<String> squads, Verdict unknown, long nowMs, Consumer<Incident> ended) {
-    Map<String, Wait> bySquad = waits.getOrDefault(keyOf(unknown), Map.of());
-    for (Map.Entry<String, Wait> entry : Map.copyOf(bySquad).entrySet()) {
-      if (!squads.contains(entry.getKey()) && entry.getValue().lastEndMs() <= unknown.toMs()) {
+    Map<Party, Wait> bySquad = waits.getOrDefault(keyOf(unknown), Map.of());
+    for (Map.Entry<Party, Wait> entry : Map.copyOf(bySquad).entrySet()) {
+      if (!squads.contains(entry.getKey().squad())
+          && entry.getValue().lastEndMs() <= unknown.toMs()) {
         noteWait(entry.getKey(), entry.getValue(), nowMs);
         release(bySquad, entry.getKey(), nowMs, ended);
       }
@@ -68,12 +77,12 @@ final class Blockages {
 
   /** Takes a settled record, and gives the incidents that nothing waits on any more. */
   void settled(Verdict record, long windowMs, long nowMs, Consumer<Incident> ended) {
-    Map<String, Wait> bySquad = waits.get(keyOf(record));
+    Map<Party, Wait> bySquad = waits.get(keyOf(record));
     if (bySquad == null) {
       return;
     }
-    for (Map.Entry<String, Wait> entry : List.copyOf(bySquad.entrySet())) {
-      String squad = entry.getKey();
+    for (Map.Entry<Party, Wait> entry : List.copyOf(bySquad.entrySet())) {
+      Party squad = entry.getKey();
       Wait wait = entry.getValue();
       noteWait(squad, wait, nowMs);
       if (wait.lastEndMs() > record.toMs()) {
@@ -89,12 +98,12 @@ final class Blockages {
     }
   }
 
-  private void noteWait(String squad, Wait wait, long nowMs) {
+  private void noteWait(Party squad, Wait wait, long nowMs) {
     open.computeIfPresent(squad, (_, incident) -> incident.having(nowMs - wait.firstEndMs()));
   }
 
   private void release(
-      Map<String, Wait> bySquad, String squad, long nowMs, Consumer<Incident> ended) {
+      Map<Party, Wait> bySquad, Party squad, long nowMs, Consumer<Incident> ended) {
     bySquad.remove(squad);
     if (placesWaiting.merge(squad, -1, Integer::sum) == 0) {
       ended.accept(Objects.requireNonNull(open.remove(squad)).resolvedAt(nowMs));
@@ -111,17 +120,21 @@ final class Blockages {
         (place, bySquad) -> {
           out.varint(place).varint(bySquad.size());
           bySquad.forEach(
-              (squad, wait) -> out.text(squad).varint(wait.firstEndMs()).varint(wait.lastEndMs()));
+              (squad, wait) ->
+                  out.text(squad.squad())
+                      .varint(squad.shard())
+                      .varint(wait.firstEndMs())
+                      .varint(wait.lastEndMs()));
         });
   }
 
   void restore(ByteReader in, int version) {
     in.list(from -> Incident.read(from, version))
-        .forEach(incident -> open.put(incident.place(), incident));
+        .forEach(incident -> open.put(new Party(incident), incident));
     for (int places = in.count(); places > 0; places--) {
-      Map<String, Wait> bySquad = waits.computeIfAbsent(in.varint(), _ -> new TreeMap<>());
+      Map<Party, Wait> bySquad = waits.computeIfAbsent(in.varint(), _ -> new LinkedHashMap<>());
       for (int squads = in.count(); squads > 0; squads--) {
-        String squad = in.text();
+        Party squad = new Party(in.text(), version > 2 ? in.index() : 0);
         bySquad.put(squad, new Wait(in.varint(), in.varint()));
         placesWaiting.merge(squad, 1, Integer::sum);
       }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -62,6 +63,17 @@ final class Breaches {
     return open.values().stream().map(Open::incident);
   }
 
+  Optional<Incident> openAt(String rule, String place) {
+    return Optional.ofNullable(open.get(List.of(rule, place))).map(Open::incident);
+  }
+
+  /** Whether a Violation in those windows would belong to a breach that is known. */
+  boolean isPartOfOne(Incident windows) {
+    Open held = open.get(windows.ruleAndPlace());
+    return (held != null && windows.toMs() + QUIET_MS >= held.incident().fromMs())
+        || !archive.near(windows, QUIET_MS).isEmpty();
+  }
+
   /**
    * Takes a Violation, given as the incident that it would open.
    *
@@ -69,7 +81,7 @@ final class Breaches {
    *     new set of them is news; otherwise empty
    */
   void violated(Incident fresh, List<EventRange> pieces) {
-    List<String> key = List.of(fresh.rule(), fresh.place());
+    List<String> key = fresh.ruleAndPlace();
     long nowMs = fresh.foundMs();
     Open held = open.get(key);
     List<Incident> near = archive.takeNear(fresh, QUIET_MS);
@@ -170,7 +182,7 @@ final class Breaches {
               in.varint(),
               RangeSet.read(in),
               version > 1 ? in.list(EventRange::read) : List.of());
-      open.put(List.of(held.incident().rule(), held.incident().place()), held);
+      open.put(held.incident().ruleAndPlace(), held);
     }
     for (int left = version > 1 ? in.count() : 0; left > 0; left--) {
       clearedToMs.put(List.of(in.text(), in.text()), in.varint());

@@ -17,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param rule empty where the matter is a squad's
  * @param place the place, the agent or the squad
+ * @param shard for a squad's matter, the shard that found it; otherwise 0
  * @param firstRegions those of the agents in its first record, which never change
  * @param regions those of the agents in all its records
  */
@@ -25,6 +26,7 @@ public record Incident(
     Kind kind,
     String rule,
     String place,
+    int shard,
     List<String> firstRegions,
     List<String> regions,
     long fromMs,
@@ -45,11 +47,18 @@ public record Incident(
     /** Unknowns at risk that wait for a squad's agents. */
     BLOCKED,
     /** Unknowns at risk that a squad's lost evidence leaves undecided for good. */
-    LOST;
+    LOST,
+    /** Windows of one place that the log does not break, but the world within the tolerance may. */
+    TOO_CLOSE;
+
+    /** Whether the log proves that something is wrong. The others alert only once they are old. */
+    public boolean isProved() {
+      return this == BREACH || this == LIMITS || this == CONTRADICTION;
+    }
 
     /** Whether evidence can end it. The others end when an operator acknowledges them. */
     public boolean resolves() {
-      return this == BREACH || this == BLOCKED;
+      return this == BREACH || this == BLOCKED || this == TOO_CLOSE;
     }
   }
 
@@ -58,7 +67,7 @@ public record Incident(
    *
    * @param foundMs when its first record was decided
    * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
-   * @param waitedMs for a squad, the longest that a verdict at risk has waited for it
+   * @param waitedMs the longest that one of its verdicts has been undecided
    * @param reopenings how often it has come back after it was resolved
    * @param renewedMs when it last came back or gained a new cause, or 0
    * @param mergedInto the incident that late evidence made it a part of, or empty
@@ -80,11 +89,23 @@ public record Incident(
       long toMs,
       Grounds grounds,
       long foundMs) {
-    byte[] identity = new ByteWriter().choice(kind).text(rule).text(place).varint(fromMs).toBytes();
-    String id =
-        UUID.nameUUIDFromBytes(identity).toString().replace("-", "").substring(0, ID_DIGITS);
+    String id = idOf(new ByteWriter().choice(kind).text(rule).text(place).varint(fromMs));
     Course course = new Course(foundMs, 0, 0, 0, 0, "");
-    return new Incident(id, kind, rule, place, regions, regions, fromMs, toMs, grounds, course);
+    return new Incident(id, kind, rule, place, 0, regions, regions, fromMs, toMs, grounds, course);
+  }
+
+  /** The same as one shard's part of a squad's incident, with an id of its own. */
+  Incident foundBy(int finder) {
+    String own = finder == 0 ? id : idOf(new ByteWriter().text(id).varint(finder));
+    return new Incident(
+        own, kind, rule, place, finder, firstRegions, regions, fromMs, toMs, grounds, course);
+  }
+
+  private static String idOf(ByteWriter identity) {
+    return UUID.nameUUIDFromBytes(identity.toBytes())
+        .toString()
+        .replace("-", "")
+        .substring(0, ID_DIGITS);
   }
 
   public static ObjectNode countByKind(List<Incident> incidents) {
@@ -111,6 +132,22 @@ public record Incident(
     return !course.mergedInto.isEmpty();
   }
 
+  boolean isOfSquad() {
+    return rule.isEmpty();
+  }
+
+  List<String> ruleAndPlace() {
+    return List.of(rule, place);
+  }
+
+  boolean isNear(Incident other, long gapMs) {
+    return fromMs <= other.toMs + gapMs && other.fromMs <= toMs + gapMs;
+  }
+
+  boolean lacksAgentsOf(Incident other) {
+    return grounds.plus(other.grounds).agents().size() > grounds.agents().size();
+  }
+
   public boolean involves(String agent) {
     return grounds.agents().contains(agent) || (kind == Kind.LIMITS && place.equals(agent));
   }
@@ -122,12 +159,12 @@ public record Incident(
 
   /** What it is about. Incidents of one subject follow each other in time. */
   List<Object> subject() {
-    return List.of(kind, rule, place);
+    return List.of(kind, rule, place, shard);
   }
 
   Incident over(long newFromMs, long newToMs) {
     return new Incident(
-        id, kind, rule, place, firstRegions, regions, newFromMs, newToMs, grounds, course);
+        id, kind, rule, place, shard, firstRegions, regions, newFromMs, newToMs, grounds, course);
   }
 
   Incident including(Incident other) {
@@ -136,6 +173,7 @@ public record Incident(
         kind,
         rule,
         place,
+        shard,
         firstRegions,
         Stream.concat(regions.stream(), other.regions.stream()).distinct().sorted().toList(),
         Math.min(fromMs, other.fromMs),
@@ -146,7 +184,7 @@ public record Incident(
 
   Incident on(Grounds newGrounds) {
     return new Incident(
-        id, kind, rule, place, firstRegions, regions, fromMs, toMs, newGrounds, course);
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, newGrounds, course);
   }
 
   Incident resolvedAt(long timeMs) {
@@ -171,7 +209,8 @@ public record Incident(
   private Incident with(
       long resolvedMs, long waitedMs, int reopenings, long renewedMs, String mergedInto) {
     Course next = new Course(foundMs(), resolvedMs, waitedMs, reopenings, renewedMs, mergedInto);
-    return new Incident(id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, next);
+    return new Incident(
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, next);
   }
 
   /** One line for a person. */
@@ -186,6 +225,9 @@ public record Incident(
           case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
           case LOST ->
               "Verdicts at risk from %s stay in doubt: %s lost evidence".formatted(since, place);
+          case TOO_CLOSE ->
+              "Rule %s may be broken at %s from %s: it is too close to call"
+                  .formatted(rule, place, since);
         };
     if (course.renewedMs != 0) {
       matter += ", and again at " + Times.format(course.renewedMs);
@@ -201,7 +243,7 @@ public record Incident(
 
   public ObjectNode toJson() {
     ObjectNode json = Json.MAPPER.createObjectNode().put("id", id).put("kind", Json.word(kind));
-    if (rule.isEmpty()) {
+    if (isOfSquad()) {
       json.put("squad", place);
     } else {
       json.put("rule", rule).put("place", place);
@@ -225,7 +267,7 @@ public record Incident(
     out.text(id).choice(kind).text(rule).text(place).list(regions, (region, to) -> to.text(region));
     out.varint(fromMs).varint(toMs).varint(foundMs()).varint(resolvedMs()).varint(waitedMs());
     grounds.write(out.varint(course.reopenings).varint(course.renewedMs).text(course.mergedInto));
-    out.list(firstRegions, (region, to) -> to.text(region));
+    out.list(firstRegions, (region, to) -> to.text(region)).varint(shard);
   }
 
   static Incident read(ByteReader in, int version) {
@@ -243,7 +285,8 @@ public record Incident(
     Grounds grounds =
         version > 1 ? Grounds.read(in) : new Grounds(rule, place, fromMs, List.of(), List.of());
     List<String> firstRegions = version > 1 ? in.list(ByteReader::text) : regions;
+    int shard = version > 2 ? in.index() : 0;
     return new Incident(
-        id, kind, rule, place, firstRegions, regions, fromMs, toMs, grounds, course);
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, course);
   }
 }

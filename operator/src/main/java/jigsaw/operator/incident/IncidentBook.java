@@ -26,16 +26,14 @@ public final class IncidentBook {
   /** A shorter wait is routine under jamming, and is forgotten once it is over. */
   public static final long LEAST_WAIT_MS = 5000;
 
-  /** A squad's losses this close together are one incident. */
-  private static final long LOST_GAP_MS = 300_000;
-
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private final Archive archive = new Archive();
   private final Breaches breaches = new Breaches(archive);
   private final Blockages blockages = new Blockages();
+  private final CloseCalls closeCalls = new CloseCalls(archive);
 
-  public void accept(Mission mission, Names names, Verdict record, long decidedMs) {
+  public void accept(Mission mission, Names names, int shard, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
     String place = names.place(record.rule(), record.place());
     Function<Incident.Kind, Incident> fresh =
@@ -63,10 +61,20 @@ public final class IncidentBook {
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
           fresh.apply(Incident.Kind.BREACH), spec.kinds().isEmpty() ? List.of() : record.events());
+      breaches.openAt(rule, place).ifPresent(breach -> closeCalls.mergeInto(breach, decidedMs));
     } else if (record.isAllClear()) {
       breaches.cleared(rule, place, record, mission.endsMs(), decidedMs);
+      closeCalls.cleared(List.of(rule, place), record, decidedMs);
     } else if (record.atRisk() || record.answer() == Answer.CLEAR) {
-      acceptRisk(mission, names, record, decidedMs);
+      acceptRisk(mission, names, shard, record, decidedMs);
+      List<Missing> close =
+          record.missing().stream().filter(one -> one.cause() == Missing.Cause.TOO_CLOSE).toList();
+      if (record.settled()
+          && !close.isEmpty()
+          && !breaches.isPartOfOne(fresh.apply(Incident.Kind.BREACH))) {
+        closeCalls.noted(
+            ofGaps(Incident.Kind.TOO_CLOSE, rule, place, mission, names, record, close, decidedMs));
+      }
     }
     if (record.settled()) {
       blockages.settled(record, mission.windowMs(), decidedMs, this::keepIfLong);
@@ -74,8 +82,8 @@ public final class IncidentBook {
   }
 
   /**
-   * Ends the breaches at places that a mission change has removed, where no Clear will come, and
-   * forgets the oldest of the closed incidents.
+   * Ends what waits for a Clear that will never come, and forgets the oldest of the closed
+   * incidents.
    */
   public void tidy(Mission mission, Predicate<Incident> isOpen, long nowMs) {
     Set<List<String>> inForce = new HashSet<>();
@@ -85,27 +93,42 @@ public final class IncidentBook {
           .forEach(place -> inForce.add(List.of(rule.name(), place.name())));
     }
     breaches.endAllBut(inForce, nowMs);
-    archive.forgetOldest(isOpen);
+    closeCalls.end(
+        one ->
+            !inForce.contains(one.ruleAndPlace()) || nowMs - Breaches.QUIET_MS > mission.endsMs(),
+        nowMs);
+    archive.forgetOldest(incidents(nowMs).stream().filter(isOpen.negate()).toList());
   }
 
   /** Newest first, with those that have been merged into others. */
   public List<Incident> incidents(long nowMs) {
-    return Stream.of(breaches.incidents(), blockages.incidents(nowMs), archive.incidents())
-        .flatMap(some -> some)
-        .map(
-            incident ->
-                incident.kind() == Incident.Kind.LOST
-                    ? incident.having(nowMs - incident.fromMs())
-                    : incident)
+    return SquadIncidents.joined(
+            Stream.of(
+                    breaches.incidents(),
+                    blockages.incidents(nowMs),
+                    closeCalls.incidents(),
+                    archive.incidents())
+                .flatMap(some -> some)
+                .toList())
+        .map(incident -> aged(incident, nowMs))
         .sorted(Comparator.comparingLong(Incident::foundMs).reversed().thenComparing(Incident::id))
         .toList();
+  }
+
+  /** These verdicts stay undecided, so they have waited for as long as the incident has lasted. */
+  private static Incident aged(Incident incident, long nowMs) {
+    return incident.kind() == Incident.Kind.LOST || incident.kind() == Incident.Kind.TOO_CLOSE
+        ? incident.having(
+            (incident.resolvedMs() == 0 ? nowMs : incident.resolvedMs()) - incident.fromMs())
+        : incident;
   }
 
   /**
    * An open Unknown waits only for those who can still deliver; a settled one, or a Clear in
    * question, for nobody.
    */
-  private void acceptRisk(Mission mission, Names names, Verdict unknown, long decidedMs) {
+  private void acceptRisk(
+      Mission mission, Names names, int shard, Verdict unknown, long decidedMs) {
     Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
       boolean lost = unknown.answer() == Answer.CLEAR || Causes.isLoss(missing.cause());
@@ -117,18 +140,11 @@ public final class IncidentBook {
     }
     bySquad.forEach(
         (squad, missing) -> {
+          Incident.Kind kind = unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED;
           Incident fresh =
-              Incident.opened(
-                  unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED,
-                  "",
-                  squad,
-                  regionsOf(mission, missing.stream().mapToInt(Missing::agent)),
-                  unknown.fromMs(),
-                  unknown.toMs(),
-                  Grounds.ofGaps(names, unknown, missing),
-                  decidedMs);
+              ofGaps(kind, "", squad, mission, names, unknown, missing, decidedMs).foundBy(shard);
           if (unknown.settled()) {
-            join(fresh, LOST_GAP_MS, held -> namesMoreAgents(held, fresh));
+            join(fresh, SquadIncidents.LOST_GAP_MS, held -> held.lacksAgentsOf(fresh));
           } else {
             blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
           }
@@ -138,8 +154,24 @@ public final class IncidentBook {
     }
   }
 
-  private static boolean namesMoreAgents(Incident held, Incident fresh) {
-    return held.grounds().plus(fresh.grounds()).agents().size() > held.grounds().agents().size();
+  private static Incident ofGaps(
+      Incident.Kind kind,
+      String rule,
+      String place,
+      Mission mission,
+      Names names,
+      Verdict unknown,
+      List<Missing> missing,
+      long decidedMs) {
+    return Incident.opened(
+        kind,
+        rule,
+        place,
+        regionsOf(mission, missing.stream().mapToInt(Missing::agent)),
+        unknown.fromMs(),
+        unknown.toMs(),
+        Grounds.ofGaps(names, unknown, missing),
+        decidedMs);
   }
 
   /** A contradicted Clear names nobody. The limits record that follows it does. */
@@ -197,6 +229,7 @@ public final class IncidentBook {
     breaches.write(out.u8(VERSION));
     blockages.write(out);
     out.list(archive.incidents().toList(), Incident::write);
+    closeCalls.write(out);
   }
 
   public static IncidentBook read(ByteReader in) {
@@ -205,6 +238,9 @@ public final class IncidentBook {
     book.breaches.restore(in, version);
     book.blockages.restore(in, version);
     in.list(from -> Incident.read(from, version)).forEach(book.archive::put);
+    if (version > 2) {
+      book.closeCalls.restore(in, version);
+    }
     return book;
   }
 }

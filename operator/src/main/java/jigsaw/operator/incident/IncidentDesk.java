@@ -1,6 +1,7 @@
 package jigsaw.operator.incident;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,8 +98,7 @@ public final class IncidentDesk {
     long savedAtMs = clockMs.getAsLong();
     while (true) {
       Feed.Page page = feed.next().get();
-      List<Feed.Item> items = page.items();
-      accept(items, page.cursor());
+      List<Feed.Item> items = accept(page);
       long nowMs = clockMs.getAsLong();
       IntStream.range(0, page.cursor().positions().size())
           .filter(shard -> !page.unavailableShards().contains(shard))
@@ -123,11 +123,17 @@ public final class IncidentDesk {
     return clockMs.getAsLong() - timeMs < STALE_AFTER_MS;
   }
 
-  private synchronized void accept(List<Feed.Item> items, Cursor after) {
-    for (Feed.Item item : items) {
-      book.accept(mission.get(), names.get(), item.verdict(), item.decidedMs());
+  /** Returns the page's records. */
+  private synchronized List<Feed.Item> accept(Feed.Page page) {
+    List<Feed.Item> items = new ArrayList<>();
+    for (Feed.Part part : page.parts()) {
+      for (Feed.Item item : part.items().toList()) {
+        book.accept(mission.get(), names.get(), part.shard(), item.verdict(), item.decidedMs());
+        items.add(item);
+      }
     }
-    cursor = after;
+    cursor = page.cursor();
+    return items;
   }
 
   private synchronized ByteWriter tidyAndSnapshot() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -81,6 +82,46 @@ class CourierTest {
     assertThat(accepted)
         .map(alert -> alert.path("labels"))
         .containsOnly(accepted.getFirst().path("labels"));
+  }
+
+  @Test
+  void theHoldGoesOnWhenAnotherNodeTakesOver() {
+    Courier first = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(first, 0);
+    shift.hear(clear(2));
+    round(first, 300_000);
+    ObjectNode page = Json.MAPPER.createObjectNode();
+    deliveries.describeAfter(0, page);
+    Deliveries copied = new Deliveries();
+    copied.addAll(page);
+    Deliveries restarted = new Deliveries();
+    restarted.restore(new ByteReader(copied.snapshot().toBytes()));
+    Courier second = new Courier(Route.in(configuration).getFirst(), restarted, "m", "https://n2/");
+
+    round(second, 50_000);
+    assertThat(endOf(accepted.getLast())).isGreaterThan(shift.nowMs);
+    round(second, 10_000);
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs);
+  }
+
+  @Test
+  void aFlickeringEdgeIsOneWarningOnceItIsOldAndABreachIsCritical() {
+    Courier courier = route("webhook", url(""));
+    long first = Shift.MISSION.windowOf(shift.nowMs);
+    for (long window = first; window < first + 60; window++) {
+      shift.hear(window % 4 == 0 && window < first + 40 ? Shift.tooClose(window) : clear(window));
+      round(courier, 10_000);
+      assertThat(accepted.isEmpty()).isEqualTo(window < first + 5);
+    }
+    String id = shift.only().id();
+    shift.hear(crowded(1, first + 60));
+    round(courier, 0);
+
+    assertThat(told()).startsWith(id + " firing", id + " resolved");
+    assertThat(accepted)
+        .map(alert -> alert.path("severity").asString())
+        .containsExactly("warning", "warning", "critical");
   }
 
   @Test
@@ -209,10 +250,13 @@ class CourierTest {
             .formatted(url(""));
     Route route = Route.in(configuration.withSetting("alert-route-1/pager", stored)).getFirst();
     shift.hear(crowded(0, 1), crowded(1, 1));
-    deliveries.add(shift.incidents().getLast().id() + "+pager");
+    deliveries.add(shift.incidents().getLast().id() + "+pager", Deliveries.UNDATED);
     round(new Courier(route, deliveries, "m", "https://n1/"), 0);
 
-    assertThat(accepted).hasSize(1);
+    // The first is only refreshed, under the labels that it has had.
+    assertThat(accepted)
+        .map(alert -> alert.path("labels").has("severity"))
+        .containsExactly(false, true);
     assertThat(route.holdMs()).isEqualTo(360_000);
   }
 

@@ -118,7 +118,7 @@ class GroupingTest {
     IncidentBook book = new IncidentBook();
     Names names = new Names(Shift.MISSION);
     LongStream.range(0, 10_050)
-        .forEach(i -> book.accept(Shift.MISSION, names, speeding(i * 100), i));
+        .forEach(i -> book.accept(Shift.MISSION, names, 0, speeding(i * 100), i));
 
     book.tidy(Shift.MISSION, _ -> true, 0);
     assertThat(book.incidents(0)).hasSize(10_050);

@@ -110,7 +110,7 @@ class IncidentBookTest {
 
   /** Restarts the book after every record, so that each test also covers its saved form. */
   private void hear(Verdict record) {
-    book.accept(MISSION, new Names(MISSION), record, ++nowMs);
+    book.accept(MISSION, new Names(MISSION), 0, record, ++nowMs);
     ByteWriter saved = new ByteWriter();
     book.write(saved);
     book = IncidentBook.read(new ByteReader(saved.toBytes()));

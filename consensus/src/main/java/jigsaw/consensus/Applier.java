@@ -10,7 +10,7 @@ import jigsaw.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between MicroRaft and the {@link StateMachine}. Committed entries wait here until
+ * Stands between MicroRaft and the {@link StateMachine}. Proposal entries wait here until
  * MicroRaft's task is over, where an exception is not swallowed, and for as long as a restore is
  * still fetching the ledger.
  *
@@ -28,7 +28,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   /** A snapshot copies the entries since the capture, so large ones bring the next forward. */
   private static final long MAX_BYTES_BETWEEN_CAPTURES = 8 << 20;
 
-  private record Committed(long index, byte[] data) {}
+  private record Proposal(long index, byte[] data) {}
 
   /** The state after the first so many entries and bytes since the capture that is in use. */
   private record Capture(Chunks state, int entries, long bytes) {}
@@ -38,8 +38,8 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private final RaftTasks tasks;
   private final Runnable onInstall;
   private final Captures captures;
-  private final List<Committed> appliedSinceCapture = new ArrayList<>();
-  private final ArrayDeque<Committed> waiting = new ArrayDeque<>();
+  private final List<Proposal> appliedSinceCapture = new ArrayList<>();
+  private final ArrayDeque<Proposal> waiting = new ArrayDeque<>();
   private Chunks captured;
   private @Nullable Capture unused;
   private long bytesSinceCapture;
@@ -83,6 +83,12 @@ final class Applier implements io.microraft.statemachine.StateMachine {
 
   Goal goal() {
     return goal;
+  }
+
+  static Goal goalIn(byte[] firstChunkOfSnapshot) {
+    ByteReader in = new ByteReader(firstChunkOfSnapshot);
+    in.versionUpTo(FORMAT, "a snapshot");
+    return Goal.read(in);
   }
 
   long waitingBytes() {
@@ -167,7 +173,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   public Object runOperation(long index, Object operation) {
     bytesSinceSnapshot += Entries.sizeOf(operation);
     if (operation instanceof byte[] data) {
-      enqueue(new Committed(index, data));
+      enqueue(new Proposal(index, data));
     } else if (operation instanceof Piece piece) {
       join(index, piece);
     } else if (operation instanceof Goal proposed) {
@@ -215,7 +221,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
           bytesSinceSnapshot = 0;
           waiting.clear();
           waitingBytes = 0;
-          in.list(from -> new Committed(from.varint(), from.blob())).forEach(this::enqueue);
+          in.list(from -> new Proposal(from.varint(), from.blob())).forEach(this::enqueue);
           restoring = in.blob();
           captured = Chunks.of(restoring);
           restoresAsked++;
@@ -228,18 +234,18 @@ final class Applier implements io.microraft.statemachine.StateMachine {
       joined = new ByteWriter();
     }
     if (piece.offset() == joined.size() && joined.raw(piece.bytes()).size() == piece.wholeBytes()) {
-      enqueue(new Committed(index, joined.toBytes()));
+      enqueue(new Proposal(index, joined.toBytes()));
       joined = new ByteWriter();
     }
   }
 
-  private void enqueue(Committed entry) {
+  private void enqueue(Proposal entry) {
     waiting.add(entry);
     waitingBytes += entry.data.length;
   }
 
   private void applyNext() {
-    Committed next = waiting.remove();
+    Proposal next = waiting.remove();
     waitingBytes -= next.data.length;
     appliedSinceCapture.add(next);
     bytesSinceCapture += next.data.length;

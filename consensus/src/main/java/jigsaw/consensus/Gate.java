@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  * thus learns from the survivors whom else to ask, and that it need not wait for the dead.
  */
 final class Gate {
+  private static final long FIRST_PLACEMENT = 1;
+
   private final Channel channel;
   private final RandomGenerator random;
   private final History own;
-  private final Supplier<Summary> ownSummary;
+  private final Witness witness;
   private final Set<Integer> shutOutOnDisk;
   private final Consumer<History> open;
   private final Map<Integer, Summary> answers = new TreeMap<>();
+  private final Map<Integer, Standing> standings = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
   private final int self;
   private int highestTerm;
@@ -46,7 +49,7 @@ final class Gate {
       Channel channel,
       RandomGenerator random,
       History own,
-      Supplier<Summary> ownSummary,
+      Witness witness,
       Set<Integer> shutOutOnDisk,
       Consumer<History> open) {
     this.channel = channel;
@@ -55,8 +58,8 @@ final class Gate {
     this.shutOutOnDisk = shutOutOnDisk;
     this.open = open;
     self = channel.self();
-    this.ownSummary = ownSummary;
-    record(self, ownSummary.get());
+    this.witness = witness;
+    askSelf();
   }
 
   void start() {
@@ -70,7 +73,8 @@ final class Gate {
   }
 
   void tick() {
-    record(self, ownSummary.get());
+    askSelf();
+    candidates.addAll(awaited());
     if (fetch != null && !fetch.tick()) {
       answers.remove(fetch.node());
       fetch = null;
@@ -91,6 +95,11 @@ final class Gate {
     return best().members().voters();
   }
 
+  List<Integer> awaited() {
+    List<Integer> members = silentMembers();
+    return members.isEmpty() && isMember() ? silentSuccessors() : members;
+  }
+
   /**
    * The members that have not answered. One without a vote may have got it since, and committed
    * entries with this member alone. A group is founded only if its founders and its placed members
@@ -100,7 +109,7 @@ final class Gate {
    * since. A revoked one will never answer, and is needed unless this disk is from after the
    * revocation.
    */
-  List<Integer> awaited() {
+  private List<Integer> silentMembers() {
     Summary best = best();
     boolean committed =
         answers.values().stream()
@@ -114,6 +123,32 @@ final class Gate {
               Summary answer = answers.get(node);
               return answer == null || (best.holdsNothing() && !answer.equals(best));
             })
+        .toList();
+  }
+
+  /**
+   * The other nodes to which the group may have moved. Its former members may all have missed or
+   * forgotten that, and would then start a second group. Not so if a majority of them still runs,
+   * since any change of members is known to one of every majority.
+   */
+  private List<Integer> silentSuccessors() {
+    List<Integer> voters = voters();
+    Collection<Standing> heard = standings.values();
+    long running =
+        voters.stream().map(standings::get).filter(one -> one != null && one.running()).count();
+    if (running > voters.size() / 2) {
+      return List.of();
+    }
+    Goal goal = answers.values().stream().map(Summary::goal).reduce(Goal.NONE, Goal::orNewer);
+    long knownVersion = Math.max(FIRST_PLACEMENT, goal.placementVersion());
+    // No one records where the placements since that goal have put the group.
+    Stream<Integer> successors =
+        heard.stream().anyMatch(one -> one.placementVersion() > knownVersion)
+            ? IntStream.range(0, heard.stream().mapToInt(Standing::nodeCount).max().orElse(0))
+                .boxed()
+            : goal.members().stream();
+    return successors
+        .filter(node -> !answers.containsKey(node) && !channel.isShutOut(node))
         .toList();
   }
 
@@ -157,6 +192,7 @@ final class Gate {
   private void onSummary(int node, ByteReader message) {
     // Answers stand still during a fetch, or a busy group would outrun every copy.
     if (!ended && fetch == null) {
+      standings.put(node, Standing.read(message));
       record(node, Summary.read(message));
       advance();
     }
@@ -199,6 +235,11 @@ final class Gate {
   private void pass(History best) {
     ended = true;
     open.accept(own.continuedBy(best, highestTerm));
+  }
+
+  private void askSelf() {
+    standings.put(self, witness.standing());
+    record(self, witness.summary());
   }
 
   private void record(int node, Summary answer) {

@@ -27,6 +27,7 @@ final class GatedGroup implements Group {
   private @Nullable Member member;
   private final Set<Integer> revoked = new TreeSet<>();
   private Goal wanted = Goal.NONE;
+  private int nodeCount;
   private boolean closed;
   private volatile boolean leading;
   private volatile GroupStatus status;
@@ -112,11 +113,13 @@ final class GatedGroup implements Group {
   }
 
   @Override
-  public void moveTo(long placementVersion, List<Integer> members, Set<Integer> nowRevoked) {
+  public void moveTo(
+      long placementVersion, List<Integer> members, int nodes, Set<Integer> nowRevoked) {
     Goal goal = new Goal(placementVersion, List.copyOf(members));
     loop.execute(
         () -> {
           wanted = wanted.orNewer(goal);
+          nodeCount = Math.max(nodeCount, nodes);
           shutOut(nowRevoked);
         });
   }
@@ -169,12 +172,13 @@ final class GatedGroup implements Group {
             parts.channel(),
             loop,
             parts.store(),
-            () -> Summary.ofNothing(founders, wanted.members()));
+            () -> Summary.ofNothing(founders, wanted.members()),
+            () -> new Standing(member != null, wanted.placementVersion(), nodeCount));
     History own =
         Objects.requireNonNullElse(
-            parts.store().history(), new History(0, Snapshot.founding(founders), List.of(), 0));
-    gate =
-        new Gate(parts.channel(), parts.random(), own, witness::summary, shutOutOnDisk, this::pass);
+            parts.store().history(),
+            new History(0, Snapshot.founding(founders), List.of(), Committed.NOTHING));
+    gate = new Gate(parts.channel(), parts.random(), own, witness, shutOutOnDisk, this::pass);
     gate.alsoAsk(founders);
     gate.start();
     witness.start();

@@ -81,10 +81,11 @@ public interface Group {
    * then replaces members through committed changes; a newcomer votes once it has caught up. Any
    * thread.
    *
+   * @param nodeCount how many nodes that placement has, any of which may have been a member
    * @param revoked the nodes that are shut out for good. This member has no more exchange with
    *     them, and they leave the group at once, even if it is then short of a member
    */
-  void moveTo(long placementVersion, List<Integer> members, Set<Integer> revoked);
+  void moveTo(long placementVersion, List<Integer> members, int nodeCount, Set<Integer> revoked);
 
   /**
    * The operator's override: passes the gate on the answers heard so far. Any thread.
@@ -93,6 +94,9 @@ public interface Group {
    */
   void overrideGate(Consumer<String> outcome);
 
-  /** Stops this member for good, once the placement has dropped it. Any thread. */
+  /**
+   * Stops this member for good, once the placement has dropped it. It still answers other members'
+   * gates, and needs {@link #moveTo} for that. Any thread.
+   */
   void close();
 }

@@ -7,24 +7,34 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
-/**
- * All that a member holds: its term, a snapshot, and the entries that follow the snapshot.
- *
- * @param committedChange the index of the last change of members that it knows to be committed
- */
-record History(int term, Snapshot snapshot, List<LogEntry> entries, long committedChange) {
+/** All that a member holds: its term, a snapshot, and the entries that follow the snapshot. */
+record History(int term, Snapshot snapshot, List<LogEntry> entries, Committed committed) {
   Summary summary() {
     Members members = snapshot.members();
     List<Integer> leavers = new ArrayList<>();
     for (LogEntry entry : entries) {
       if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-        leavers = new ArrayList<>(entry.getIndex() == committedChange ? List.of() : members.all());
+        leavers =
+            new ArrayList<>(
+                entry.getIndex() == committed.changeIndex() ? List.of() : members.all());
         members = Members.of(entry.getIndex(), change);
         leavers.removeAll(members.all());
       }
     }
     int lastTerm = entries.isEmpty() ? snapshot.term() : entries.getLast().getTerm();
-    return new Summary(term, lastTerm, snapshot.index() + entries.size(), members, leavers);
+    return new Summary(
+        term, lastTerm, snapshot.index() + entries.size(), members, leavers, committed.goal());
+  }
+
+  /** For a log of format 1, which does not say what is committed. */
+  Committed allAsCommitted() {
+    Goal goal = snapshot.index() == 0 ? Goal.NONE : Applier.goalIn(snapshot.chunks().getFirst());
+    for (LogEntry entry : entries) {
+      if (entry.getOperation() instanceof Goal later) {
+        goal = goal.orNewer(later);
+      }
+    }
+    return new Committed(summary().members().index(), goal);
   }
 
   /**
@@ -38,12 +48,15 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries, long committ
       snapshot.write(out);
     }
     out.list(entries.subList(continues ? (int) skipped : 0, entries.size()), Entries::write);
-    out.varint(committedChange);
+    committed.write(out);
   }
 
   static History read(Snapshot known, ByteReader in) {
     return new History(
-        in.index(), in.bool() ? known : Snapshot.read(in), in.list(Entries::read), in.varint());
+        in.index(),
+        in.bool() ? known : Snapshot.read(in),
+        in.list(Entries::read),
+        Committed.read(in));
   }
 
   /**
@@ -51,15 +64,15 @@ record History(int term, Snapshot snapshot, List<LogEntry> entries, long committ
    * rebuilds a ledger that the other member may not have finished fetching.
    */
   History continuedBy(History other, int newTerm) {
-    long committed = Math.max(committedChange, other.committedChange);
+    Committed known = committed.orLater(other.committed);
     if (!holds(other.snapshot.index(), other.snapshot.term())
         || other.snapshot.index() <= snapshot.index()) {
-      return new History(newTerm, other.snapshot, List.copyOf(other.entries), committed);
+      return new History(newTerm, other.snapshot, List.copyOf(other.entries), known);
     }
     List<LogEntry> joined =
         new ArrayList<>(entries.subList(0, (int) (other.snapshot.index() - snapshot.index())));
     joined.addAll(other.entries);
-    return new History(newTerm, snapshot, joined, committed);
+    return new History(newTerm, snapshot, joined, known);
   }
 
   private boolean holds(long index, int entryTerm) {

@@ -41,7 +41,7 @@ final class HistoryStore {
     TERM,
     ENTRY,
     TRUNCATE,
-    COMMITTED_CHANGE,
+    COMMITTED,
     SHUT_OUT
   }
 
@@ -50,7 +50,7 @@ final class HistoryStore {
   private final GroupCommit commits;
   private final List<LogEntry> entries = new ArrayList<>();
   private final Set<Integer> shutOut = new TreeSet<>();
-  private long committedChange;
+  private Committed committed = Committed.NOTHING;
   private ByteWriter unwritten = new ByteWriter();
   private @Nullable Snapshot snapshot;
   private @Nullable DiskFile log;
@@ -85,8 +85,8 @@ final class HistoryStore {
       records.subList(1, records.size()).forEach(this::replay);
       term = Math.max(term, snapshot.term());
       if (format == 1) {
-        // It does not say, and the node that its last change removed may be long gone.
-        committedChange = Objects.requireNonNull(history()).summary().members().index();
+        // Or the gate would ask for nodes that may be long gone.
+        committed = Objects.requireNonNull(history()).allAsCommitted();
       }
     } else if (file != null) {
       LOG.warn("The stored state of group {} is damaged, and counts as an empty disk", group);
@@ -95,7 +95,7 @@ final class HistoryStore {
 
   /** What it holds, unsynced entries included, or null. Valid until the next change. */
   @Nullable History history() {
-    return snapshot == null ? null : new History(term, snapshot, entries, committedChange);
+    return snapshot == null ? null : new History(term, snapshot, entries, committed);
   }
 
   long snapshotIndex() {
@@ -109,7 +109,7 @@ final class HistoryStore {
       writeSnapshot(history.snapshot());
     }
     term = history.term();
-    committedChange = history.committedChange();
+    committed = history.committed();
     votedFor = vote;
     entries.clear();
     entries.addAll(adopted);
@@ -161,11 +161,12 @@ final class HistoryStore {
     RecordFrames.append(unwritten, out -> out.choice(Kind.TRUNCATE).varint(index));
   }
 
-  /** Notes that the change of members at this index is committed. */
-  void changeCommitted(long index) {
-    if (index > committedChange) {
-      committedChange = index;
-      recordCommittedChange();
+  /** Notes that the goal is committed, and the change of members at this index. */
+  void noteCommitted(long changeIndex, Goal goal) {
+    if (changeIndex > committed.changeIndex()
+        || goal.placementVersion() > committed.goal().placementVersion()) {
+      committed = committed.orLater(new Committed(changeIndex, goal));
+      recordCommitted();
       syncSoon(() -> {});
     }
   }
@@ -267,7 +268,7 @@ final class HistoryStore {
     RecordFrames.append(unwritten, out -> out.u8(LOG_FORMAT).varint(base.index()));
     recordTerm();
     entries.forEach(this::recordEntry);
-    recordCommittedChange();
+    recordCommitted();
     shutOut.forEach(this::recordShutOut);
     rewriting = true;
     disk.replace(LOG_FILE, unwritten.toBytes());
@@ -288,9 +289,8 @@ final class HistoryStore {
     RecordFrames.append(unwritten, out -> Entries.write(entry, out.choice(Kind.ENTRY)));
   }
 
-  private void recordCommittedChange() {
-    RecordFrames.append(
-        unwritten, out -> out.choice(Kind.COMMITTED_CHANGE).varint(committedChange));
+  private void recordCommitted() {
+    RecordFrames.append(unwritten, out -> committed.write(out.choice(Kind.COMMITTED)));
   }
 
   private void recordShutOut(int node) {
@@ -302,14 +302,16 @@ final class HistoryStore {
       case TERM -> term = record.index();
       case ENTRY -> entries.add(Entries.read(record));
       case TRUNCATE -> dropFrom(record.varint());
-      case COMMITTED_CHANGE -> committedChange = record.varint();
+      case COMMITTED -> committed = Committed.read(record);
       case SHUT_OUT -> shutOut.add(record.index());
     }
   }
 
   private void dropFrom(long index) {
     entries.subList((int) (index - snapshotIndex() - 1), entries.size()).clear();
-    committedChange = committedChange < index ? committedChange : 0;
+    if (committed.changeIndex() >= index) {
+      committed = new Committed(0, committed.goal());
+    }
   }
 
   private @Nullable Snapshot readSnapshot(long index) {

@@ -300,9 +300,8 @@ final class Member {
     }
     syncs.syncIfLeading();
     long changeIndex = node.state().effectiveGroupMembers().getLogIndex();
-    if (changeIndex <= node.state().commitIndex()) {
-      parts.store.changeCommitted(changeIndex);
-    }
+    parts.store.noteCommitted(
+        changeIndex <= node.state().commitIndex() ? changeIndex : 0, applier.goal());
     resignations.announce();
     SnapshotEntry snapshot = node.state().log().snapshotEntry();
     if (snapshots.isNew(snapshot)) {

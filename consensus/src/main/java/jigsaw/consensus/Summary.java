@@ -11,14 +11,16 @@ import jigsaw.core.bytes.ByteWriter;
  * placement wants by now: the group may have moved to those.
  *
  * @param leavers those whom the last change removed, unless it is known to be committed
+ * @param goal the last that is known to be committed
  */
-record Summary(int term, int lastTerm, long lastIndex, Members members, List<Integer> leavers) {
+record Summary(
+    int term, int lastTerm, long lastIndex, Members members, List<Integer> leavers, Goal goal) {
   private static final long NOTHING = -1;
 
   static Summary ofNothing(List<Integer> founders, List<Integer> placed) {
     List<Integer> all =
         Stream.concat(founders.stream(), placed.stream()).distinct().sorted().toList();
-    return new Summary(0, 0, NOTHING, new Members(0, all, founders), List.of());
+    return new Summary(0, 0, NOTHING, new Members(0, all, founders), List.of(), Goal.NONE);
   }
 
   boolean holdsNothing() {
@@ -32,10 +34,16 @@ record Summary(int term, int lastTerm, long lastIndex, Members members, List<Int
   void write(ByteWriter out) {
     members.write(out.varint(term).varint(lastTerm).signed(lastIndex));
     Members.writeNodes(leavers, out);
+    goal.write(out);
   }
 
   static Summary read(ByteReader in) {
     return new Summary(
-        in.index(), in.index(), in.signed(), Members.read(in), in.list(ByteReader::index));
+        in.index(),
+        in.index(),
+        in.signed(),
+        Members.read(in),
+        in.list(ByteReader::index),
+        Goal.read(in));
   }
 }

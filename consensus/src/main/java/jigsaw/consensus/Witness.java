@@ -19,9 +19,16 @@ final class Witness {
   private final Loop loop;
   private final HistoryStore store;
   private final Supplier<Summary> nothing;
+  private final Supplier<Standing> standing;
   private final Map<Integer, Offer> offers = new HashMap<>();
 
-  Witness(Channel channel, Loop loop, HistoryStore store, Supplier<Summary> nothing) {
+  Witness(
+      Channel channel,
+      Loop loop,
+      HistoryStore store,
+      Supplier<Summary> nothing,
+      Supplier<Standing> standing) {
+    this.standing = standing;
     this.channel = channel;
     this.loop = loop;
     this.store = store;
@@ -31,8 +38,17 @@ final class Witness {
   void start() {
     channel.on(
         Channel.Kind.PROBE,
-        (node, probe) -> channel.send(node, Channel.Kind.SUMMARY, summary()::write));
+        (node, probe) -> channel.send(node, Channel.Kind.SUMMARY, this::answer));
     channel.on(Channel.Kind.FETCH, this::sendChunk);
+  }
+
+  private void answer(ByteWriter out) {
+    standing().write(out);
+    summary().write(out);
+  }
+
+  Standing standing() {
+    return standing.get();
   }
 
   Summary summary() {

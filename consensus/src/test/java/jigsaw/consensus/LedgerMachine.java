@@ -51,6 +51,9 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry) {
+    int wholeBytes = 8 + cluster.entryPaddingBytes;
+    cluster.check(
+        wholeBytes <= Group.MAX_ENTRY_BYTES || entry.length == wholeBytes, "an entry lost bytes");
     cluster.applied(count, new ByteReader(entry).int64());
     ledger.write(8L * count++, ByteBuffer.wrap(entry, 0, 8));
     validCount = Math.max(validCount, count);

@@ -88,7 +88,7 @@ class RevokedMemberTest {
   void aRemovalThatNeverCommittedDoesNotExcuseTheRevokedNode() {
     Drive.Image old = world.machine(follower).disk().image();
     world.network().isolate(leader);
-    cluster.group(leader).moveTo(2, SimCluster.FOUNDERS, Set.of(third));
+    cluster.group(leader).moveTo(2, SimCluster.FOUNDERS, 3, Set.of(third));
     world.runFor(1500);
     assertThat(cluster.group(leader).status().voters()).doesNotContain(third);
     assertThat(cluster.commit(1)).isTrue();
@@ -103,7 +103,7 @@ class RevokedMemberTest {
   @Test
   void aMemberThatHasHeardOfTheRevocationCommitsNothingMoreWithThatNode() {
     world.network().isolate(third);
-    cluster.group(follower).moveTo(2, SimCluster.FOUNDERS, Set.of(leader));
+    cluster.group(follower).moveTo(2, SimCluster.FOUNDERS, 3, Set.of(leader));
     world.runFor(20);
 
     assertThat(cluster.commit(1)).isFalse();

@@ -49,7 +49,11 @@ final class SimCluster {
     LedgerMachine machine = new LedgerMachine(this, host, group);
     machines.put(host.peers().self(), machine);
     group.start(machine);
-    group.moveTo(placement.placementVersion(), placement.members(), Set.copyOf(revoked));
+    group.moveTo(
+        placement.placementVersion(),
+        placement.members(),
+        world.machines().size(),
+        Set.copyOf(revoked));
     if (skipGate) {
       group.overrideGate(outcome -> {});
     }
@@ -59,7 +63,13 @@ final class SimCluster {
     placement = new Goal(placement.placementVersion() + 1, members);
     machines
         .values()
-        .forEach(m -> m.group.moveTo(placement.placementVersion(), members, Set.copyOf(revoked)));
+        .forEach(
+            m ->
+                m.group.moveTo(
+                    placement.placementVersion(),
+                    members,
+                    world.machines().size(),
+                    Set.copyOf(revoked)));
   }
 
   LedgerMachine on(int node) {

@@ -2,6 +2,8 @@ package jigsaw.mission;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -38,6 +40,10 @@ public final class MissionTier {
   private final Loop loop;
   private final QueryService queries;
   private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
+
+  /** Each shard's latest member. One that has left still answers other members' gates. */
+  private final Map<Integer, Group> answering = new TreeMap<>();
+
   private volatile Placement placement;
   private volatile Edition known;
 
@@ -128,15 +134,16 @@ public final class MissionTier {
           "placement " + next.version() + " moves places between shards");
     }
     placement = next;
-    members.forEach(
-        (shard, member) -> {
-          member
-              .group()
-              .moveTo(next.version(), next.shardMembers().get(shard), NodeChanges.revoked(next));
-          if (!isPlaced(shard)) {
-            loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
-          }
-        });
+    answering.forEach(
+        (shard, group) -> NodeChanges.place(group, next, next.shardMembers().get(shard)));
+    members
+        .keySet()
+        .forEach(
+            shard -> {
+              if (!isPlaced(shard)) {
+                loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+              }
+            });
     join();
   }
 
@@ -189,6 +196,7 @@ public final class MissionTier {
               () -> placement,
               settings,
               queries.feedRouter()));
+      answering.put(shard, Objects.requireNonNull(members.get(shard)).group());
       if (!isPlaced(shard)) {
         loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
       }

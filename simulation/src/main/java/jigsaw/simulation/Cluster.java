@@ -44,6 +44,7 @@ final class Cluster {
       JournalTap tap = new JournalTap(stage, index);
       stage.world().addMachine().boot(host -> boot(host, tap));
     }
+    stage.world().checkAlways(new RaftLeaders(stage, this)::look);
   }
 
   int size() {

@@ -43,6 +43,9 @@ public enum Invariant {
   EVENT_COUNTS_ONCE,
   /** A shard never forgets a report that it has acknowledged. */
   ACKNOWLEDGED_REPORT_IS_KEPT,
+  /** A term has one leader, which has applied all that earlier terms' leaders had. */
+  A_GROUP_HAS_ONE_LOG,
+
   /** Other content for a stored number is never acknowledged, and raises {@code limits}. */
   SECOND_ACCOUNT_IS_REFUSED,
   /** No node takes a link that is signed with a key which it knows to be revoked. */

@@ -59,6 +59,10 @@ public final class Control implements Administration {
   private final SequencedMap<Long, Answer> questions = new LinkedHashMap<>();
   private volatile Configuration current;
   private volatile @Nullable Group member;
+
+  /** The latest member. One that has left still answers other members' gates. */
+  private volatile @Nullable Group answering;
+
   private volatile @Nullable ControlMachine machine;
   private final List<Confirmation> confirmations = new ArrayList<>();
   private final Confirmation sinceStart;
@@ -327,12 +331,13 @@ public final class Control implements Administration {
           Group.open(
               host, peers, NAME, first.placement().controlMembers(), settings.group().unhurried());
       Placement placement = current.placement();
-      group.moveTo(placement.version(), placement.controlMembers(), NodeChanges.revoked(placement));
+      NodeChanges.place(group, placement, placement.controlMembers());
       ControlMachine started =
           new ControlMachine(first, (next, delta) -> loop.execute(() -> onCommitted(next, delta)));
       machine = started;
       group.start(started);
       member = group;
+      answering = group;
     }
   }
 
@@ -343,12 +348,12 @@ public final class Control implements Administration {
     if (placed) {
       openMember();
     }
-    Group group = member;
+    Group group = answering;
     if (group == null) {
       return;
     }
-    group.moveTo(placement.version(), placement.controlMembers(), NodeChanges.revoked(placement));
-    if (!placed && !group.status().voters().contains(peers.self())) {
+    NodeChanges.place(group, placement, placement.controlMembers());
+    if (member != null && !placed && !group.status().voters().contains(peers.self())) {
       group.close();
       member = null;
     }

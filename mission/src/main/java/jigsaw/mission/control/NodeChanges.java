@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.consensus.Group;
 import jigsaw.core.spec.Roster;
 import jigsaw.wire.Placement;
 
@@ -143,6 +144,11 @@ public final class NodeChanges {
         .filter(node -> isDrained(configuration, nodes.get(node)))
         .boxed()
         .toList();
+  }
+
+  /** Tells a Raft member what the placement says of its group. */
+  public static void place(Group group, Placement placement, List<Integer> members) {
+    group.moveTo(placement.version(), members, placement.nodes().size(), revoked(placement));
   }
 
   public static Set<Integer> revoked(Placement placement) {

@@ -99,7 +99,7 @@ public final class ShardMember implements StateMachine {
         group.loop(),
         (node, incarnation, message) -> receive(node, ToShard.read(message)));
     group.loop().execute(this::beat);
-    group.moveTo(first.version(), first.shardMembers().get(shard), NodeChanges.revoked(first));
+    NodeChanges.place(group, first, first.shardMembers().get(shard));
     group.start(this);
   }
 

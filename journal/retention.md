@@ -98,6 +98,17 @@ The cutter used to read only two windows past a base, because the setting and th
 or a drone near its top speed would have kept a window in many rounds. The first try also stopped reading where a stay in a cell
 began, which kept the fix before every stay; `LateEvidenceTest` caught that.
 
+### The bytes of a squad that has left
+
+| option | why not, or why |
+|---|---|
+| Append the others' evidence again, as for a segment that is mostly dead | All of it goes through the journal, and counts as newly arrived |
+| Leave holes in a sparse file | An agent's blocks are about a page of the file system, so a roster that interleaves squads would free little |
+| Write new segments and a new index | They must change in one step, and readers on the loop hold the old offsets |
+| **A segment that lists which of its offsets it still has** | One rename. Indexes, readers with the file open, and ages are untouched |
+
+Only the last was built.
+
 ### Starts and the archive
 
 The archive cannot expire while a late piece of any age must mark the Clear that it breaks. It is a 200th of the evidence, so only the

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * stripe's loop.
  */
 public final class Expiry {
+  /** A start may have cut short the trimming after an erasure, and has more urgent work first. */
+  private static final long TRIM_AFTER_START_MICROS = 30_000_000;
+
   private final Loop loop;
   private final DiskStore store;
   private final Disk disk;
@@ -54,6 +57,7 @@ public final class Expiry {
     ages = new SegmentAges(disk, upkeep.worker());
     bases = new Bases(disk, loop, upkeep.worker(), this::apply);
     apply(bases.all());
+    upkeep.trim(TRIM_AFTER_START_MICROS);
   }
 
   @Nullable Base base(int agent) {
@@ -157,7 +161,8 @@ public final class Expiry {
 
   /**
    * Durably forgets the agents' events and markers, and deletes the segments that were mostly
-   * theirs. Their bases and proofs stay. Append nothing for them until it is done.
+   * theirs. The others are trimmed afterwards. Their bases and proofs stay. Append nothing for them
+   * until it is done.
    */
   public void erase(Set<Integer> agents, Runnable done) {
     inTurn(
@@ -167,7 +172,10 @@ public final class Expiry {
                     free(
                         () -> Salvage.without(agents, compactor.indexes(), compactor.segments()),
                         agents,
-                        done)));
+                        () -> {
+                          upkeep.trim(0);
+                          done.run();
+                        })));
   }
 
   private void inTurn(Runnable pass) {

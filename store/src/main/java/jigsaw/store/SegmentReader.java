@@ -19,7 +19,7 @@ final class SegmentReader {
 
   private final Disk disk;
   private final EventColumns columns = new EventColumns();
-  private final LinkedHashMap<Long, DiskFile> open = new LinkedHashMap<>(32, 0.75f, true);
+  private final LinkedHashMap<Long, SegmentFile> open = new LinkedHashMap<>(32, 0.75f, true);
 
   SegmentReader(Disk disk) {
     this.disk = disk;
@@ -27,7 +27,9 @@ final class SegmentReader {
 
   /** The block's entries, or null if they are damaged or are not the ones that the index names. */
   @Nullable ByteReader payload(int agent, StoredBlock block) {
-    ByteReader in = DiskReads.sealed(file(block.generation()), block.offset(), block.length());
+    SegmentFile segment = segment(block.generation());
+    ByteReader in =
+        DiskReads.sealed(segment.file(), segment.positionOf(block.offset()), block.length());
     try {
       if (in == null || in.varint() != agent) {
         return null;
@@ -46,7 +48,7 @@ final class SegmentReader {
 
   /** Reads a whole segment and compares it with its checksum. */
   boolean isSound(long generation) {
-    DiskFile file = file(generation);
+    DiskFile file = segment(generation).file();
     long end = file.size() - Checksums.BYTES;
     ByteBuffer piece = ByteBuffer.allocate(Math.clamp(end, Checksums.BYTES, SCRUB_PIECE_BYTES));
     CRC32C whole = new CRC32C();
@@ -67,31 +69,31 @@ final class SegmentReader {
    * read.
    */
   long arrivedThroughMs(long generation) {
-    ByteReader in = DiskReads.sealed(file(generation), 0, SegmentWriter.HEADER_BYTES);
+    ByteReader in = segment(generation).header();
     if (in == null) {
       return Long.MAX_VALUE;
     }
     // Every version so far has the same header.
-    in.index(SegmentWriter.FORMAT + 1);
+    in.index(SegmentFile.TRIMMED + 1);
     long fromMs = in.int64();
     // The clock may have stepped back meanwhile.
     return Math.max(fromMs, in.int64());
   }
 
   void close() {
-    open.values().forEach(DiskFile::close);
+    open.values().forEach(segment -> segment.file().close());
     open.clear();
   }
 
-  private DiskFile file(long generation) {
-    DiskFile file = open.get(generation);
-    if (file == null) {
+  SegmentFile segment(long generation) {
+    SegmentFile segment = open.get(generation);
+    if (segment == null) {
       if (open.size() == MAX_OPEN_FILES) {
-        open.pollFirstEntry().getValue().close();
+        open.pollFirstEntry().getValue().file().close();
       }
-      file = disk.open(FileName.segment(generation).toString());
-      open.put(generation, file);
+      segment = new SegmentFile(disk, generation);
+      open.put(generation, segment);
     }
-    return file;
+    return segment;
   }
 }

@@ -22,7 +22,7 @@ final class SegmentWriter {
   static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Checksums.BYTES;
 
   /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
-  private static final int PIECE_BYTES = 1 << 20;
+  static final int PIECE_BYTES = 1 << 20;
 
   private final DiskFile file;
   private final long generation;

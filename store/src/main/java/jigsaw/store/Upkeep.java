@@ -5,15 +5,20 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.host.Disk;
 import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** Runs compaction, the scrub and the measure of free space on a worker, for the loop. */
 final class Upkeep {
   private static final long MEASURE_INTERVAL_MICROS = 1_000_000;
 
+  /** Trimming rests for this many times as long as it works. */
+  private static final int TRIM_REST_FACTOR = 4;
+
   private final Loop loop;
   private final Loop worker;
   private final Disk disk;
   private final Compactor compactor;
+  private @Nullable Trimmer trimmer;
   private volatile long freeBytes;
   private volatile boolean closed;
 
@@ -55,6 +60,25 @@ final class Upkeep {
               }
               scrub(scrubber, intervalMicros, found);
             }));
+  }
+
+  /** Trims all segments after the delay, in place of any such pass under way. */
+  void trim(long delayMicros) {
+    worker.schedule(
+        delayMicros,
+        () -> {
+          Trimmer started = new Trimmer(disk, compactor);
+          trimmer = started;
+          trimOn(started);
+        });
+  }
+
+  private void trimOn(Trimmer pass) {
+    long startNanos = worker.monotonicNanos();
+    if (!closed && pass.equals(trimmer) && pass.step()) {
+      long tookMicros = (worker.monotonicNanos() - startNanos) / 1000;
+      worker.schedule(1 + TRIM_REST_FACTOR * tookMicros, () -> trimOn(pass));
+    }
   }
 
   Loop worker() {

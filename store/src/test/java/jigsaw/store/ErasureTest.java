@@ -2,8 +2,10 @@ package jigsaw.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.RangeSet;
+import jigsaw.host.DiskFile;
 import org.junit.jupiter.api.Test;
 
 class ErasureTest {
@@ -63,6 +65,77 @@ class ErasureTest {
     assertThat(rig.store().expiry().hasAnythingOf(0)).isFalse();
     rig.machine.restart();
     assertThat(rig.store().heldEvents(0)).isEqualTo(new RangeSet());
+  }
+
+  @Test
+  void eachErasedAgentsShareOfMixedSegmentsIsFreed() {
+    StoreRig rig = filled(1);
+    rig.machine.restart();
+    long whole = segmentBytes(rig);
+
+    erase(rig, Set.of(1));
+    rig.world.runFor(2000);
+    assertThat(segmentBytes(rig)).isLessThan(whole * 85 / 100);
+    erase(rig, Set.of(3));
+    rig.world.runFor(2000);
+    assertThat(segmentBytes(rig)).isLessThan(whole * 60 / 100);
+
+    for (int start = 0; start < 2; start++) {
+      assertThat(rig.verified(0)).isEqualTo(WHOLE);
+      assertThat(rig.verified(2)).isEqualTo(WHOLE);
+      rig.machine.restart();
+      rig.world.runFor(10 * StoreRig.SCRUB_MS);
+    }
+    assertThat(rig.reportedLost).isEmpty();
+  }
+
+  @Test
+  void trimmingThatPowerLossCutsShortLosesNothingAndGoesOnAfterTheStart() {
+    for (int operation = 1; ; operation++) {
+      StoreRig rig = filled(operation);
+      rig.machine.restart();
+      long whole = segmentBytes(rig);
+      erase(rig, Set.of(1));
+      rig.machine.disk().crashAtOperation(operation);
+      if (!rig.world.runUntil(() -> !rig.machine.up(), 2000)) {
+        assertThat(operation).isGreaterThan(10);
+        return;
+      }
+      rig.machine.restart();
+      rig.world.runFor(StoreRig.SCRUB_MS);
+      assertThat(segmentBytes(rig)).isLessThan(whole * 85 / 100);
+      assertThat(List.of(0, 2, 3)).allMatch(agent -> rig.verified(agent).equals(WHOLE));
+    }
+  }
+
+  @Test
+  void aBadBitAnywhereInATrimmedSegmentIsReportedOrHarmless() {
+    for (int fromEnd : List.of(2, 6, 14, 40, 500, Integer.MAX_VALUE)) {
+      StoreRig rig = filled(1);
+      erase(rig, Set.of(1));
+      rig.world.runFor(2000);
+      String first = rig.files("segment").getFirst();
+      long offset = Math.max(0, sizeOf(rig, first) - fromEnd);
+      rig.machine.disk().flipBit(StoreRig.FOLDER, first, offset);
+      rig.machine.restart();
+
+      for (int agent : List.of(0, 2, 3)) {
+        RangeSet readable = rig.verified(agent);
+        rig.world.runFor(10);
+        assertThat(WHOLE.minus(readable)).isEqualTo(rig.lost(agent));
+        assertThat(offset > 0 || readable.equals(WHOLE)).isTrue();
+      }
+    }
+  }
+
+  private static long segmentBytes(StoreRig rig) {
+    return rig.files("segment").stream().mapToLong(name -> sizeOf(rig, name)).sum();
+  }
+
+  private static long sizeOf(StoreRig rig, String name) {
+    try (DiskFile file = rig.disk().open(name)) {
+      return file.size();
+    }
   }
 
   private static StoreRig filled(long seed) {

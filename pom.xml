@@ -8,26 +8,35 @@
   <name>Swarm Jigsaw Monitor</name>
 
   <modules>
-    <module>core</module>
-    <module>host</module>
-    <module>simhost</module>
-    <module>wire</module>
-    <module>net</module>
-    <module>files</module>
+    <!-- What runs on a robot -->
     <module>agent</module>
-    <module>store</module>
-    <module>squad</module>
-    <module>consensus</module>
-    <module>mission</module>
-    <module>client</module>
-    <module>operator</module>
-    <module>server</module>
-    <module>judge</module>
-    <module>swarm</module>
     <module>robot</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+
+    <!-- What runs on a node -->
+    <module>node/store</module>
+    <module>node/squad</module>
+    <module>node/consensus</module>
+    <module>node/mission</module>
+    <module>node/operator</module>
+    <module>node/server</module>
+
+    <!-- What both use -->
+    <module>common/core</module>
+    <module>common/host</module>
+    <module>common/wire</module>
+    <module>common/net</module>
+    <module>common/files</module>
+
+    <!-- Tools -->
+    <module>client</module>
+    <module>tools/cli</module>
+    <module>tools/swarm</module>
+
+    <!-- Tests -->
+    <module>tests/simhost</module>
+    <module>tests/judge</module>
+    <module>tests/simulation</module>
+    <module>tests/system-tests</module>
   </modules>
 
   <properties>

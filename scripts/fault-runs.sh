@@ -46,7 +46,7 @@ play() {
   if [ "$1" = scripted ]; then
     source scripts/find-jdk.sh
     require_jdk
-    mvn -B -q -pl system-tests -am test -Dtest=jigsaw.system.FaultsTest,FloodTest,DisasterTest -Dtest.excluded= \
+    mvn -B -q -pl tests/system-tests -am test -Dtest=jigsaw.system.FaultsTest,FloodTest,DisasterTest -Dtest.excluded= \
       -Dsurefire.failIfNoSpecifiedTests=false
   else
     # shellcheck disable=SC2086 # The options are separate words.

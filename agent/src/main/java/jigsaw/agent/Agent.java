@@ -2,13 +2,13 @@ package jigsaw.agent;
 
 import java.util.List;
 import jigsaw.agent.link.Alarm;
-import jigsaw.agent.link.Route;
+import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
-import jigsaw.agent.spool.AgentLog;
+import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -24,7 +24,10 @@ public final class Agent {
   /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
   private static final long MARKER_LEAST_DELAY_MS = 100;
 
-  /** How often to look again at a window that has ended and that the feed has not vouched for. */
+  /**
+   * How often to look again at a window that has ended and for which the feed is not known to be
+   * complete.
+   */
   private static final long MARKER_RETRY_MS = 50;
 
   /** A timer this long at most notices a clock that steps. */
@@ -37,7 +40,7 @@ public final class Agent {
   private static final long STAGED_SYNC_MS = 230;
 
   private final GroupParts group;
-  private final AgentLog log;
+  private final SpooledLog log;
   private final String name;
   private final AgentMonitor monitor;
   private final Uplink uplink;
@@ -46,7 +49,7 @@ public final class Agent {
   private final Feeds feeds;
   private final ClusterTime time;
   private final Alarm stagedAlarm;
-  private final Notary notary;
+  private final MarkerSigner markerSigner;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
   private final int squad;
@@ -57,22 +60,22 @@ public final class Agent {
 
   private Mission known;
 
-  /** The signing thread's. It is null once a briefing could not be followed. */
-  private @Nullable Rulebook briefed;
+  /** The signing thread's. It is null once a mission update could not be followed. */
+  private @Nullable Rulebook updated;
 
-  Agent(GroupParts group, AgentLog log, Member member) {
+  Agent(GroupParts group, SpooledLog log, Member member) {
     this.group = group;
     this.log = log;
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
     known = mission;
-    briefed = group.rulebook();
+    updated = group.rulebook();
     squad = group.rulebook().roster().squadOf(log.agent());
     monitor = new AgentMonitor(group.rulebook(), log.agent());
-    Route route =
-        new Route(
-            group.tidings().enrolledNodes(),
-            Route.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
+    SquadRoute route =
+        new SquadRoute(
+            group.clusterCache().enrolledNodes(),
+            SquadRoute.preferredNodes(group.placement(), group.rulebook().roster(), log.agent()),
             member.dialer(),
             binding -> member.key().hello(mission.name(), name, group.loop().wallMs(), binding));
     uplink =
@@ -84,11 +87,11 @@ public final class Agent {
             route,
             group::presentMs,
             new Answers());
-    ToAgent.Moved recalled = group.tidings().whereIs(squad);
+    ToAgent.Moved recalled = group.clusterCache().whereIs(squad);
     if (recalled != null) {
       uplink.recall(recalled);
     }
-    uplink.recall(group.tidings().nodes());
+    uplink.recall(group.clusterCache().nodes());
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
     feeds = new Feeds(group, log, recorder);
@@ -98,7 +101,8 @@ public final class Agent {
             ? ClusterTime.OF_A_TRACE
             : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
     stagedAlarm = new Alarm(group.loop(), () -> group.spool().whenSynced(false, () -> {}));
-    notary = new Notary(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
+    markerSigner =
+        new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
@@ -167,7 +171,7 @@ public final class Agent {
   public void alive() {
     long nowMs = group.clockMs().getAsLong();
     feeds.hear(nowMs);
-    recorder.vouch(nowMs, true);
+    recorder.markComplete(nowMs, true);
   }
 
   /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
@@ -182,7 +186,7 @@ public final class Agent {
     } else {
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
-    notary.sign();
+    markerSigner.sign();
   }
 
   /** Sends what has gathered without waiting for more. */
@@ -210,7 +214,7 @@ public final class Agent {
 
   /** Whether all that is recorded or marked is synced and signed. */
   public boolean allPrepared() {
-    return batcher.isEmpty() && !notary.hasWork();
+    return batcher.isEmpty() && !markerSigner.hasWork();
   }
 
   void start(long connectDelayMs) {
@@ -230,16 +234,16 @@ public final class Agent {
     group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
   }
 
-  private void compile(byte[] briefing) {
-    if (briefed == null) {
+  private void compile(byte[] missionUpdate) {
+    if (updated == null) {
       return;
     }
     try {
-      Rulebook next = group.editions().after(briefed, log.agent(), briefing);
-      briefed = next;
+      Rulebook next = group.compiler().after(updated, log.agent(), missionUpdate);
+      updated = next;
       group.loop().execute(() -> follow(next));
     } catch (MalformedException e) {
-      briefed = null;
+      updated = null;
       group
           .loop()
           .execute(
@@ -255,7 +259,7 @@ public final class Agent {
     monitor.follow(next);
     recorder.follow(known);
     long endsMs = Math.min(known.endsMs(), group.stopsMs());
-    group.tidings().keepEnd(known.version(), endsMs);
+    group.clusterCache().keepEnd(known.version(), endsMs);
     log.endAt(endsMs);
     scheduleMarker();
   }
@@ -276,7 +280,7 @@ public final class Agent {
 
   private final class Answers implements Uplink.Listener {
     @Override
-    public void acknowledged(Holdings items) {
+    public void acknowledged(EntryRanges items) {
       RangeSet events = items.events();
       for (int i = 0; i < events.rangeCount(); i++) {
         group.listener().acknowledged(log.agent(), events.first(i), events.last(i));
@@ -284,7 +288,7 @@ public final class Agent {
     }
 
     @Override
-    public void rejected(ToAgent.Reject.Cause cause, Holdings items) {
+    public void rejected(ToAgent.Reject.Cause cause, EntryRanges items) {
       String reason =
           switch (cause) {
             case CONFLICT -> "the cluster holds another account of them";
@@ -311,17 +315,17 @@ public final class Agent {
 
     @Override
     public void moved(ToAgent.Moved moved) {
-      group.tidings().keep(squad, moved);
+      group.clusterCache().keep(squad, moved);
     }
 
     @Override
     public void nodesChanged(ToAgent.Nodes nodes) {
-      group.tidings().keep(nodes);
+      group.clusterCache().keep(nodes);
     }
 
     @Override
-    public void briefed(byte[] briefing) {
-      group.signer().execute(() -> compile(briefing));
+    public void updated(byte[] missionUpdate) {
+      group.signer().execute(() -> compile(missionUpdate));
     }
 
     @Override

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
+import jigsaw.agent.spool.ClusterCache;
 import jigsaw.agent.spool.Spool;
-import jigsaw.agent.spool.Tidings;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Host;
@@ -68,11 +68,16 @@ public final class AgentGroup {
     List<Integer> indexes = members.stream().map(Member::agent).toList();
     Mission enrolled = setup.rulebook().mission();
     Loop signer = host.newBackgroundWorker(folder + "-sign");
-    Tidings tidings =
-        new Tidings(host.disk(folder + "-tidings"), signer, enrolled, setup.placement());
+    ClusterCache clusterCache =
+        new ClusterCache(host.disk(folder + "-tidings"), signer, enrolled, setup.placement());
     spool =
         new Spool(
-            host, loop, folder, enrolled.endingAt(tidings.endsMs()), indexes, this::diskFailed);
+            host,
+            loop,
+            folder,
+            enrolled.endingAt(clusterCache.endsMs()),
+            indexes,
+            this::diskFailed);
     GroupParts parts =
         new GroupParts(
             setup.rulebook(),
@@ -84,8 +89,8 @@ public final class AgentGroup {
             signer,
             host.newRandom(),
             spool,
-            tidings,
-            new Editions(),
+            clusterCache,
+            new RulebookCompiler(),
             setup.stopsMs(),
             listener);
     for (int i = 0; i < members.size(); i++) {

@@ -2,8 +2,8 @@ package jigsaw.agent;
 
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Uplink;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.Holdings;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +23,14 @@ final class Batcher {
   /** What is this far behind the present belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
-  /** Holdings that wait for the sync after this many, which later ones of their sort may join. */
+  /** Ranges that wait for the sync after this many, which later ones of their sort may join. */
   private final class Flush implements Runnable {
     private final boolean urgent;
     private final boolean live;
     private final long sync;
-    private Holdings items;
+    private EntryRanges items;
 
-    Flush(Holdings items, boolean urgent, boolean live, long sync) {
+    Flush(EntryRanges items, boolean urgent, boolean live, long sync) {
       this.items = items;
       this.urgent = urgent;
       this.live = live;
@@ -119,7 +119,7 @@ final class Batcher {
     Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
     if (overtaken != null) {
       flush.items.addAll(overtaken.items);
-      overtaken.items = Holdings.none();
+      overtaken.items = EntryRanges.none();
     } else if (waiting != null && waiting.isLike(flush)) {
       waiting.items.addAll(flush.items);
       return;
@@ -133,10 +133,10 @@ final class Batcher {
     alarm.stop();
   }
 
-  private Holdings takeGathered() {
+  private EntryRanges takeGathered() {
     alarm.clear();
     RangeSet events = count == 0 ? new RangeSet() : RangeSet.of(firstSeq, firstSeq + count - 1);
-    Holdings items = new Holdings(events, windows);
+    EntryRanges items = new EntryRanges(events, windows);
     count = 0;
     windows = new RangeSet();
     timedFor = null;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import jigsaw.agent.spool.AgentLog;
+import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.agent.spool.Staging.Feed;
 import jigsaw.core.log.Concerns;
@@ -29,7 +29,7 @@ final class Feeds {
   private static final String STILL = "alive";
 
   private final Recorder recorder;
-  private final AgentLog log;
+  private final SpooledLog log;
   private final Staging staging;
   private final LongSupplier clockMs;
   private final long silenceMs;
@@ -40,7 +40,7 @@ final class Feeds {
   private boolean hungUp;
   private long waitingSinceMs;
 
-  Feeds(GroupParts group, AgentLog log, Recorder recorder) {
+  Feeds(GroupParts group, SpooledLog log, Recorder recorder) {
     this.recorder = recorder;
     this.log = log;
     staging = log.staging();
@@ -92,16 +92,16 @@ final class Feeds {
   /** Anything may have gone unrecorded before the library began to listen. */
   void doubtBeforeStart() {
     heard = true;
-    long fromMs = recorder.vouchedMs();
+    long fromMs = recorder.completeMs();
     long untilMs = Math.min(startMs, clockMs.getAsLong());
     if (fromMs < untilMs) {
       doubt(Event.blind(fromMs, 0, 0, untilMs));
     }
   }
 
-  /** Nothing from the last moment vouched for until that time can be relied on. */
+  /** Nothing from the last complete moment until that time can be relied on. */
   void doubtUntil(long untilMs) {
-    doubt(Event.blind(Math.min(recorder.vouchedMs(), untilMs), 0, 0, untilMs));
+    doubt(Event.blind(Math.min(recorder.completeMs(), untilMs), 0, 0, untilMs));
   }
 
   /** Records a blind as soon as its turn comes. */
@@ -170,9 +170,9 @@ final class Feeds {
   }
 
   private void blindUntil(long untilMs) {
-    long fromMs = recorder.vouchedMs();
+    long fromMs = recorder.completeMs();
     // A clock that has stepped back must not hide the gap.
-    if (untilMs >= log.vouchedMs() || fromMs == log.floorMs()) {
+    if (untilMs >= log.completeMs() || fromMs == log.floorMs()) {
       doubt(Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs)));
     }
   }
@@ -180,7 +180,7 @@ final class Feeds {
   private Receipt lose(long timeMs) {
     long untilMs = Math.min(timeMs, clockMs.getAsLong());
     // The clock of a log whose service has ended stands at that end.
-    if (timeMs - untilMs <= RobotClock.SLACK_MS || recorder.vouchedMs() < untilMs) {
+    if (timeMs - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
       // What was lost may have broken an off.
       log.retract(Math.max(untilMs, log.floorMs()));
       blindUntil(untilMs);
@@ -195,7 +195,7 @@ final class Feeds {
   private Receipt takeUnnumbered(Line line) {
     staging.setUnnumbered(true);
     // Its program may have died, so this silence is no mere pause.
-    if (hungUp && !log.isOff() && line.timeMs() - recorder.vouchedMs() > silenceMs) {
+    if (hungUp && !log.isOff() && line.timeMs() - recorder.completeMs() > silenceMs) {
       blindUntil(line.timeMs());
     }
     hungUp = false;
@@ -203,7 +203,7 @@ final class Feeds {
       if (line.kind() == Line.Kind.ALIVE) {
         recorder.repeatFix(line.timeMs());
       }
-      recorder.vouch(line.timeMs(), line.kind() == Line.Kind.ALIVE);
+      recorder.markComplete(line.timeMs(), line.kind() == Line.Kind.ALIVE);
       return Receipt.NOTED;
     }
     return accept(line, Concerns.ALL);
@@ -212,11 +212,11 @@ final class Feeds {
   private Receipt takeNumbered(Line line) {
     Feed feed = staging.feed(line.feed());
     if (feed == null && staging.feeds().size() >= MAX_FEEDS) {
-      doubt(Event.blind(recorder.vouchedMs(), 0, 0, line.timeMs()));
+      doubt(Event.blind(recorder.completeMs(), 0, 0, line.timeMs()));
       return Receipt.refused("an agent follows " + MAX_FEEDS + " feeds at most");
     }
     if (feed == null) {
-      feed = new Feed(line.feed(), 0, Math.min(recorder.vouchedMs(), line.timeMs()), Concerns.ALL);
+      feed = new Feed(line.feed(), 0, Math.min(recorder.completeMs(), line.timeMs()), Concerns.ALL);
     }
     long before = line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0);
     // A feed that counts from 1 again repeats its numbers too, but at later times.
@@ -284,13 +284,13 @@ final class Feeds {
       waitingSinceMs = clockMs.getAsLong();
       if (next.type() == EventType.OTHER && next.label().equals(STILL)) {
         recorder.repeatFix(next.timeMs());
-        recorder.vouch(next.timeMs(), true);
+        recorder.markComplete(next.timeMs(), true);
       } else {
         recorder.record(next);
       }
     }
     if (heard && !staging.feeds().isEmpty()) {
-      recorder.vouch(Math.min(throughMs, clockMs.getAsLong()), false);
+      recorder.markComplete(Math.min(throughMs, clockMs.getAsLong()), false);
     }
   }
 

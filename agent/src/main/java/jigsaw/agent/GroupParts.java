@@ -2,8 +2,8 @@ package jigsaw.agent;
 
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import jigsaw.agent.spool.ClusterCache;
 import jigsaw.agent.spool.Spool;
-import jigsaw.agent.spool.Tidings;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
@@ -21,8 +21,8 @@ record GroupParts(
     Loop signer,
     RandomGenerator random,
     Spool spool,
-    Tidings tidings,
-    Editions editions,
+    ClusterCache clusterCache,
+    RulebookCompiler compiler,
     long stopsMs,
     GroupListener listener) {
 

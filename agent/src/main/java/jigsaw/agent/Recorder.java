@@ -2,8 +2,8 @@ package jigsaw.agent;
 
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
-import jigsaw.agent.spool.AgentLog;
 import jigsaw.agent.spool.Spool;
+import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -31,11 +31,11 @@ final class Recorder {
   private final LongSupplier stampsMs;
 
   private final Spool spool;
-  private final AgentLog log;
+  private final SpooledLog log;
   private final AgentMonitor monitor;
   private final BiConsumer<Event, Urgency> appended;
 
-  /** What has been refused since the last moment vouched for, if anything. */
+  /** What has been refused since the last complete moment, if anything. */
   private @Nullable Concerns refused;
 
   private long refusedMs;
@@ -45,7 +45,7 @@ final class Recorder {
   private long placedMs;
 
   Recorder(
-      GroupParts group, AgentLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
+      GroupParts group, SpooledLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
     mission = group.mission();
     settings = group.settings();
     clockMs = group.clockMs();
@@ -54,7 +54,7 @@ final class Recorder {
     this.log = log;
     this.monitor = monitor;
     this.appended = appended;
-    placedMs = log.vouchedMs();
+    placedMs = log.completeMs();
     follow(mission);
   }
 
@@ -70,7 +70,7 @@ final class Recorder {
       return null;
     }
     declareRefusals(timeMs);
-    if (!event.hidesPosition() || timeMs > vouchedMs()) {
+    if (!event.hidesPosition() || timeMs > completeMs()) {
       declareSilence(timeMs);
     }
     return append(event, timeMs);
@@ -80,7 +80,7 @@ final class Recorder {
   void refuse(Concerns concerns, long timeMs) {
     refused = refused == null ? concerns : refused.and(concerns);
     refusedMs = Math.max(refusedMs, timeMs);
-    // An off that this would have broken vouches for nothing after it.
+    // An off that this would have broken proves nothing after it.
     log.retract(Math.max(timeMs, log.floorMs()));
     log.doubtOff();
   }
@@ -90,7 +90,7 @@ final class Recorder {
    *
    * @param still whether the robot has not moved either
    */
-  void vouch(long timeMs, boolean still) {
+  void markComplete(long timeMs, boolean still) {
     if (!hasRoom() || timeMs < log.floorMs()) {
       return;
     }
@@ -99,7 +99,7 @@ final class Recorder {
       placedMs = Math.max(placedMs, timeMs);
     }
     declareSilence(timeMs);
-    log.vouch(timeMs);
+    log.markComplete(timeMs);
   }
 
   /** Puts it in the log that the robot has not moved, which a tolerance would not take on trust. */
@@ -117,14 +117,14 @@ final class Recorder {
   }
 
   /** The earliest time at which new doubt can begin. */
-  long vouchedMs() {
-    return Math.max(log.vouchedMs(), log.floorMs());
+  long completeMs() {
+    return Math.max(log.completeMs(), log.floorMs());
   }
 
   /** Marks every window that has ended and is accounted for. */
   void markEndedWindows() {
     if (hasRoom() && refused == null) {
-      markThrough(Math.min(clockMs.getAsLong(), log.vouchedMs()));
+      markThrough(Math.min(clockMs.getAsLong(), log.completeMs()));
     }
   }
 
@@ -151,7 +151,7 @@ final class Recorder {
 
   private void declareRefusals(long timeMs) {
     if (refused != null) {
-      long fromMs = Math.min(vouchedMs(), timeMs);
+      long fromMs = Math.min(completeMs(), timeMs);
       append(Event.blind(fromMs, 0, 0, Math.max(timeMs, refusedMs), refused), fromMs);
       refused = null;
     }

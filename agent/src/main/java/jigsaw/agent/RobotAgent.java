@@ -14,8 +14,8 @@ import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.ActionLookalikes;
-import jigsaw.files.Names;
+import jigsaw.files.mission.Names;
+import jigsaw.files.trace.ActionLookalikes;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
@@ -73,7 +73,7 @@ public final class RobotAgent implements AutoCloseable {
 
   /**
    * Opens the spool of a log whose service has ended, only to deliver it. Its clock stands at that
-   * end; any time before it that the spool does not vouch for is recorded as blind.
+   * end; any time before it for which the spool is not complete is recorded as blind.
    */
   public static RobotAgent recovered(
       Enrolment enrolment, int log, Path folder, GroupListener listener) throws IOException {

@@ -19,7 +19,7 @@ final class Timekeeper implements ClusterTime {
   private static final long LOOSE_AHEAD_MS = 5000;
 
   private final RobotClock clock;
-  private final Stalls stalls;
+  private final StallDetector stalls;
   private final Staging staging;
   private final Feeds feeds;
   private final Recorder recorder;
@@ -52,7 +52,7 @@ final class Timekeeper implements ClusterTime {
 
   Timekeeper(Loop loop, RobotClock clock, Staging staging, Feeds feeds, Recorder recorder) {
     this.clock = clock;
-    stalls = new Stalls(loop, clock);
+    stalls = new StallDetector(loop, clock);
     this.staging = staging;
     this.feeds = feeds;
     this.recorder = recorder;
@@ -216,7 +216,7 @@ final class Timekeeper implements ClusterTime {
     if (in.remaining() == 0) {
       return;
     }
-    long fromMs = recorder.vouchedMs();
+    long fromMs = recorder.completeMs();
     feeds.doubtBeforeStart();
     while (in.remaining() > 0) {
       Waiting waiting = Waiting.read(in);

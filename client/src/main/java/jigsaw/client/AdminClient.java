@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.node.ObjectNode;
 

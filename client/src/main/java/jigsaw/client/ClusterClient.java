@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.ExpiredLine;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
+import jigsaw.files.trace.ExpiredLine;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
@@ -232,19 +232,20 @@ public final class ClusterClient {
   }
 
   public void evidence(Period period, Consumer<String> lines) {
-    Deque<ReadAhead> fetching = new ArrayDeque<>();
+    Deque<PrefetchedAnswer> fetching = new ArrayDeque<>();
     try {
       for (int next = 0; next < mission.agents().size() || !fetching.isEmpty(); ) {
         if (next < mission.agents().size() && fetching.size() < AGENTS_AHEAD) {
           int agent = next++;
-          fetching.add(new ReadAhead(own -> evidence(agent, 1, Long.MAX_VALUE, period, own)));
+          fetching.add(
+              new PrefetchedAnswer(own -> evidence(agent, 1, Long.MAX_VALUE, period, own)));
         } else {
           fetching.getFirst().drain(lines);
           fetching.removeFirst();
         }
       }
     } finally {
-      fetching.forEach(ReadAhead::close);
+      fetching.forEach(PrefetchedAnswer::close);
     }
   }
 

@@ -12,7 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.net.Authority;
 import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
@@ -159,7 +159,7 @@ public final class ClusterFolder extends SettingsFolder {
   public void catchUp(long revision) {
     ClusterClient client = ClusterClient.connect(this, revision);
     remember(client.placement());
-    if (client.mission().edition() > 0 || !client.keys().changed().isEmpty()) {
+    if (client.mission().changeNumber() > 0 || !client.keys().changed().isEmpty()) {
       write(KEY_RING, client.keys().encode());
       write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
     }

@@ -1,7 +1,7 @@
 package jigsaw.client;
 
 import java.util.Locale;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

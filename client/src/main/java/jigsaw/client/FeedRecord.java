@@ -1,7 +1,7 @@
 package jigsaw.client;
 
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.VerdictJson;
+import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
 
 /**

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.VerdictJson;
+import jigsaw.files.verdict.VerdictJson;
 import jigsaw.wire.Cursor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -3,7 +3,7 @@ package jigsaw.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 

@@ -12,7 +12,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.wire.Placement;
 

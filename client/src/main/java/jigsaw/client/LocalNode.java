@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import org.jspecify.annotations.Nullable;
 
 /** One node's process on this machine. */

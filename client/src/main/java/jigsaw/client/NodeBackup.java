@@ -23,7 +23,7 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.net.FileDisk;
 
 /**

@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Properties;
 import jigsaw.consensus.GroupSettings;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.net.Authority;
 import jigsaw.net.NodeIdentity;

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.OptionalLong;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.net.FileDisk;
 
 /**

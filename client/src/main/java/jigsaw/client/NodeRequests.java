@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;

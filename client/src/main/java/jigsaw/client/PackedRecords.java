@@ -5,7 +5,7 @@ import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;

@@ -2,8 +2,8 @@ package jigsaw.client;
 
 import java.util.Map;
 import java.util.TreeMap;
-import jigsaw.files.Json;
-import jigsaw.files.Times;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 

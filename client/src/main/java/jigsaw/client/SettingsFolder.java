@@ -13,7 +13,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.host.Disk;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.FileDisk;

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import jigsaw.files.Json;
+import jigsaw.files.text.Json;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Service;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
@@ -32,7 +32,7 @@ public final class StrandedAgents {
     Mission mission = client.mission();
     long nowMs = client.nowMs();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      Service service = mission.service(agent);
+      ServicePeriod service = mission.service(agent);
       if (!service.lost() && !service.isOverBy(nowMs)) {
         unsure.add(mission.agents().get(agent).name());
       }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.net.Authority;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 
 /** Offers a line feed on a Unix socket that only its owner may use. */
 public final class LocalSocket {

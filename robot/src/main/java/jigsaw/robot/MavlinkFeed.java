@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.core.log.Event;
-import jigsaw.files.Problem;
+import jigsaw.files.text.FileProblem;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
@@ -90,7 +90,7 @@ public final class MavlinkFeed {
 
   /** Plays a log from now on, at a multiple of its own pace. */
   public void play(Path file, double speed) throws IOException, InterruptedException {
-    try (Tlog log = new Tlog(file, (Problem note) -> notes.accept(note.toString()))) {
+    try (Tlog log = new Tlog(file, (FileProblem note) -> notes.accept(note.toString()))) {
       Tlog.Entry entry = log.next();
       long firstMs = entry == null ? 0 : entry.timeMs();
       long startMs = clock.getAsLong();

@@ -3,9 +3,9 @@ package jigsaw.agent.link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import jigsaw.agent.spool.AgentLog;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Holdings;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
@@ -21,15 +21,15 @@ final class Backlog {
   private static final int MAX_FRAME_BYTES = 8 << 10;
   private static final int MARKER_BYTES = 105;
 
-  final Holdings waiting = Holdings.none();
+  final EntryRanges waiting = EntryRanges.none();
 
-  private final AgentLog log;
+  private final SpooledLog log;
   private final Stretches urgent = new Stretches(8);
   private final Stretches pieces = new Stretches(64);
 
   private long newestSentWindow;
 
-  Backlog(AgentLog log) {
+  Backlog(SpooledLog log) {
     this.log = log;
   }
 

@@ -20,7 +20,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   /** Any node knows the answer, so one that is slow is not waited for as a replica is. */
   private static final long HANDSHAKE_MS = 8000;
 
-  private final Route route;
+  private final SquadRoute route;
   private final Loop loop;
   private final Mission mission;
   private final RandomGenerator random;
@@ -34,7 +34,7 @@ final class NodeSearch implements ReplicaLink.Owner {
   private int turn;
 
   NodeSearch(
-      Route route,
+      SquadRoute route,
       Loop loop,
       Mission mission,
       RandomGenerator random,

@@ -3,7 +3,7 @@ package jigsaw.agent.link;
 import java.util.Objects;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Holdings;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Dialer;
 import jigsaw.host.Link;
@@ -31,7 +31,7 @@ final class ReplicaLink implements Link.Handler {
   final long dialledMs;
 
   /** Sent here, and not yet answered here. */
-  final Holdings outstanding = Holdings.none();
+  final EntryRanges outstanding = EntryRanges.none();
 
   final FailureDetector detector;
   final ReplayPacer pacer = new ReplayPacer();
@@ -173,11 +173,11 @@ final class ReplicaLink implements Link.Handler {
         grant(welcome.credit());
       }
       case ToAgent.Ack ack -> {
-        answered(new Holdings(ack.events(), ack.windows()), nowMs);
+        answered(new EntryRanges(ack.events(), ack.windows()), nowMs);
         grant(ack.credit());
       }
       case ToAgent.Reject reject -> {
-        answered(new Holdings(reject.events(), reject.windows()), nowMs);
+        answered(new EntryRanges(reject.events(), reject.windows()), nowMs);
         if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
           gate.rejectedAt(reject.wallMs());
         }
@@ -213,7 +213,7 @@ final class ReplicaLink implements Link.Handler {
     return frame.length;
   }
 
-  private void answered(Holdings items, long nowMs) {
+  private void answered(EntryRanges items, long nowMs) {
     if (items.isEmpty()) {
       return;
     }

@@ -59,7 +59,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private long hurriedFromMs = FailureDetector.NEVER;
 
-  ReplicaLinks(Route route, Loop loop, Mission mission, RandomGenerator random, Listener listener) {
+  ReplicaLinks(
+      SquadRoute route, Loop loop, Mission mission, RandomGenerator random, Listener listener) {
     this.loop = loop;
     this.mission = mission;
     this.random = random;

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
-import jigsaw.agent.spool.AgentLog;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Holdings;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
@@ -36,10 +36,10 @@ public final class Uplink {
 
   /** What the replicas said. Called on the loop. */
   public interface Listener {
-    void acknowledged(Holdings items);
+    void acknowledged(EntryRanges items);
 
     /** These will never be acknowledged as they are. */
-    void rejected(ToAgent.Reject.Cause cause, Holdings items);
+    void rejected(ToAgent.Reject.Cause cause, EntryRanges items);
 
     void refused(int node, ToAgent.Refused refusal);
 
@@ -53,28 +53,28 @@ public final class Uplink {
 
     void nodesChanged(ToAgent.Nodes nodes);
 
-    /** A whole briefing, which follows on the one before. */
-    void briefed(byte[] briefing);
+    /** A whole mission update, which follows on the one before. */
+    void updated(byte[] missionUpdate);
   }
 
   private final Loop loop;
-  private final AgentLog log;
+  private final SpooledLog log;
   private final Listener listener;
   private final ReplicaLinks links;
   private final Backlog backlog;
-  private final BriefingFetch briefing;
+  private final MissionUpdateFetch missionUpdate;
   private final Alarm alarm;
   private final Alarm starter;
-  private final Holdings unanswered = Holdings.none();
+  private final EntryRanges unanswered = EntryRanges.none();
   private final LongSupplier presentMs;
   private final long recentMs;
   private long hotRules;
   private boolean running;
 
   /** The items that went live in this period of {@link #LIVE_FOR_MS}, and in the last. */
-  private Holdings newerLive = Holdings.none();
+  private EntryRanges newerLive = EntryRanges.none();
 
-  private Holdings olderLive = Holdings.none();
+  private EntryRanges olderLive = EntryRanges.none();
   private long livePeriod;
   private long lastUrgentSeq;
 
@@ -83,8 +83,8 @@ public final class Uplink {
       Loop loop,
       RandomGenerator random,
       Rulebook rulebook,
-      AgentLog log,
-      Route route,
+      SpooledLog log,
+      SquadRoute route,
       LongSupplier presentMs,
       Listener listener) {
     this.loop = loop;
@@ -92,9 +92,9 @@ public final class Uplink {
     this.presentMs = presentMs;
     this.listener = listener;
     links = new ReplicaLinks(route, loop, rulebook.mission(), random, new Answers());
-    briefing =
-        new BriefingFetch(
-            loop, random, rulebook.mission().edition(), links::active, listener::briefed);
+    missionUpdate =
+        new MissionUpdateFetch(
+            loop, random, rulebook.mission().changeNumber(), links::active, listener::updated);
     backlog = new Backlog(log);
     recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
@@ -166,7 +166,7 @@ public final class Uplink {
    *
    * @param live false for the past, which takes the replay lane and is not timed
    */
-  public void send(Holdings items, boolean urgent, boolean live) {
+  public void send(EntryRanges items, boolean urgent, boolean live) {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
     backlog.waiting.addAll(items);
@@ -193,7 +193,7 @@ public final class Uplink {
   public void close() {
     running = false;
     starter.stop();
-    briefing.close();
+    missionUpdate.close();
     alarm.stop();
     links.close();
   }
@@ -215,7 +215,7 @@ public final class Uplink {
   /** Sends the unanswered live items that the link does not have, in as few frames as can be. */
   private void copyLive(ReplicaLink link, long nowMs) {
     ageLive(nowMs);
-    Holdings live = olderLive.sharedWith(unanswered);
+    EntryRanges live = olderLive.sharedWith(unanswered);
     live.addAll(newerLive.sharedWith(unanswered));
     live.removeAll(link.outstanding);
     transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
@@ -224,14 +224,15 @@ public final class Uplink {
   private void ageLive(long nowMs) {
     long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
     if (period != livePeriod) {
-      olderLive = period == livePeriod + 1 ? newerLive : Holdings.none();
-      newerLive = Holdings.none();
+      olderLive = period == livePeriod + 1 ? newerLive : EntryRanges.none();
+      newerLive = EntryRanges.none();
       livePeriod = period;
     }
   }
 
   /** Sends what the link has credit for, and takes that out of the backlog. */
-  private void transmit(ReplicaLink link, Holdings items, Lane lane, boolean urgent, long nowMs) {
+  private void transmit(
+      ReplicaLink link, EntryRanges items, Lane lane, boolean urgent, long nowMs) {
     if (link.gate.holding()) {
       return;
     }
@@ -298,13 +299,13 @@ public final class Uplink {
   }
 
   /** Puts those of the items back in the backlog that are unanswered, and that no open link has. */
-  private void requeue(Holdings items) {
-    Holdings lost = items.sharedWith(unanswered);
+  private void requeue(EntryRanges items) {
+    EntryRanges lost = items.sharedWith(unanswered);
     links.open().forEach(link -> lost.removeAll(link.outstanding));
     backlog.waiting.addAll(lost);
   }
 
-  private void settle(Holdings items) {
+  private void settle(EntryRanges items) {
     unanswered.removeAll(items);
     backlog.waiting.removeAll(items);
     backlog.acknowledged(items.events());
@@ -315,7 +316,7 @@ public final class Uplink {
     public void heard(ReplicaLink link, ToAgent message) {
       switch (message) {
         case ToAgent.Ack ack -> {
-          acknowledge(new Holdings(ack.events(), ack.windows()));
+          acknowledge(new EntryRanges(ack.events(), ack.windows()));
           if (link.health() == Health.GOOD && link.equals(links.active()) && !hasBacklog()) {
             alarm.ringBy(link.detector.nextChangeMs(Alarm.nowMs(loop)));
             return;
@@ -324,13 +325,13 @@ public final class Uplink {
         case ToAgent.Reject reject -> reject(reject);
         case ToAgent.Refused refusal -> listener.refused(link.node, refusal);
         case ToAgent.Nudge nudge -> accuse(nudge.node());
-        case ToAgent.Moved moved -> briefing.announced(moved.placementVersion());
+        case ToAgent.Moved moved -> missionUpdate.announced(moved.placementVersion());
         case ToAgent.Nodes nodes -> {
           if (links.search.follow(nodes)) {
             listener.nodesChanged(nodes);
           }
         }
-        case ToAgent.Page page -> briefing.heard(link.node, page);
+        case ToAgent.Page page -> missionUpdate.heard(link.node, page);
         case ToAgent.Pong pong -> {
           if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {
             listener.timed(pong.clusterMs(), link.lastRoundTripMs());
@@ -360,8 +361,8 @@ public final class Uplink {
       }
     }
 
-    private void acknowledge(Holdings named) {
-      Holdings items = named.sharedWith(unanswered);
+    private void acknowledge(EntryRanges named) {
+      EntryRanges items = named.sharedWith(unanswered);
       if (!items.isEmpty()) {
         settle(items);
         log.acknowledge(items.events(), items.windows());
@@ -370,7 +371,7 @@ public final class Uplink {
     }
 
     private void reject(ToAgent.Reject reject) {
-      Holdings items = new Holdings(reject.events(), reject.windows()).sharedWith(unanswered);
+      EntryRanges items = new EntryRanges(reject.events(), reject.windows()).sharedWith(unanswered);
       if (reject.cause() == ToAgent.Reject.Cause.FUTURE_DATED) {
         requeue(items);
       } else if (!items.isEmpty()) {

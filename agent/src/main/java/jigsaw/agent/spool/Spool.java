@@ -40,7 +40,7 @@ public final class Spool {
   private final Loop compactor;
   private final SpoolFiles files;
   private final Consumer<UncheckedIOException> onFailure;
-  private final List<AgentLog> logs = new ArrayList<>();
+  private final List<SpooledLog> logs = new ArrayList<>();
   private final ByteWriter unwritten = new ByteWriter();
   private final GroupCommit commits;
   private final List<Runnable> lazyWaiters = new ArrayList<>();
@@ -67,7 +67,7 @@ public final class Spool {
     this.mission = mission;
     this.loop = loop;
     this.onFailure = onFailure;
-    agents.forEach(agent -> logs.add(new AgentLog(logs.size(), agent, mission)));
+    agents.forEach(agent -> logs.add(new SpooledLog(logs.size(), agent, mission)));
     files = new SpoolFiles(host.disk(folder));
     generation =
         1
@@ -75,7 +75,7 @@ public final class Spool {
                 snapshot -> SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
     if (!files.takeClosedMark()) {
-      logs.forEach(AgentLog::doubtOff);
+      logs.forEach(SpooledLog::doubtOff);
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
     // What was just read may never have been synced, and is about to be sent.
@@ -90,7 +90,7 @@ public final class Spool {
   }
 
   /** In the order that the agents were given. */
-  public List<AgentLog> logs() {
+  public List<SpooledLog> logs() {
     return logs;
   }
 
@@ -100,7 +100,7 @@ public final class Spool {
   }
 
   /** Numbers the event, which has its final time. */
-  public Event append(AgentLog log, Event event, long timeMs) {
+  public Event append(SpooledLog log, Event event, long timeMs) {
     Event numbered = event.stamped(log.lastSeq() + 1, timeMs);
     log.add(numbered, SpoolFormat.beginEvent(log, unwritten));
     if (unwritten.size() >= EAGER_BYTES) {
@@ -110,7 +110,7 @@ public final class Spool {
   }
 
   /** Closes the log's next window, or a later one if those between are empty. */
-  public void mark(AgentLog log, long window, boolean withinLimits) {
+  public void mark(SpooledLog log, long window, boolean withinLimits) {
     SpoolFormat.writeMarker(log, log.mark(window, withinLimits), unwritten);
   }
 
@@ -132,10 +132,10 @@ public final class Spool {
     }
   }
 
-  /** Stores everything, with what is acknowledged and vouched for, then runs the task. */
+  /** Stores everything, with what is acknowledged and marked complete, then runs the task. */
   public void close(Runnable closed) {
     boolean healthy = !stopped;
-    boolean whole = logs.stream().noneMatch(AgentLog::offInDoubt);
+    boolean whole = logs.stream().noneMatch(SpooledLog::offInDoubt);
     stop();
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
     long next = generation + 1;
@@ -225,7 +225,7 @@ public final class Spool {
       return false;
     }
     nextCompactionCheckNanos = nowNanos + 1_000_000_000;
-    long heldBytes = logs.stream().mapToLong(AgentLog::heldBytes).sum();
+    long heldBytes = logs.stream().mapToLong(SpooledLog::heldBytes).sum();
     return diskBytes > slackBytes + 4 * heldBytes;
   }
 

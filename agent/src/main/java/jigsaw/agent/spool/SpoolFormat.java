@@ -30,7 +30,7 @@ final class SpoolFormat {
   private SpoolFormat() {}
 
   /** Captures the logs; any thread may then ask for the bytes. */
-  static Supplier<byte[]> snapshot(Mission mission, List<AgentLog> logs) {
+  static Supplier<byte[]> snapshot(Mission mission, List<SpooledLog> logs) {
     List<Consumer<ByteWriter>> states =
         logs.stream().map(log -> log.snapshot().andThen(log.staging().snapshot())).toList();
     return () -> {
@@ -41,7 +41,7 @@ final class SpoolFormat {
     };
   }
 
-  static void restore(Mission mission, List<AgentLog> logs, ByteReader in) {
+  static void restore(Mission mission, List<SpooledLog> logs, ByteReader in) {
     int version = in.versionUpTo(VERSION, "the spool");
     String identity = in.text();
     if (!identity.equals(identity(mission))) {
@@ -51,7 +51,7 @@ final class SpoolFormat {
     if (!names.equals(names(mission, logs))) {
       throw new MalformedException("it belongs to other agents: " + names);
     }
-    for (AgentLog log : logs) {
+    for (SpooledLog log : logs) {
       log.restore(in);
       if (version >= 3) {
         log.staging().restore(in);
@@ -59,23 +59,23 @@ final class SpoolFormat {
     }
   }
 
-  static ByteWriter beginStaging(AgentLog log, ByteWriter out) {
+  static ByteWriter beginStaging(SpooledLog log, ByteWriter out) {
     return out.varint(log.slot()).u8(STAGING);
   }
 
   /** Begins the record that the event, encoded relative to the log's last, completes. */
-  static ByteWriter beginEvent(AgentLog log, ByteWriter out) {
+  static ByteWriter beginEvent(SpooledLog log, ByteWriter out) {
     return out.varint(log.slot()).u8(NEXT_EVENT);
   }
 
   /** The rest of a marker follows from the log before it. */
-  static void writeMarker(AgentLog log, Marker marker, ByteWriter out) {
+  static void writeMarker(SpooledLog log, Marker marker, ByteWriter out) {
     out.varint(log.slot()).u8(MARKER_OF_WINDOW).varint(marker.window()).bool(marker.withinLimits());
   }
 
-  static void replay(List<AgentLog> logs, ByteReader block) {
+  static void replay(List<SpooledLog> logs, ByteReader block) {
     while (block.remaining() > 0) {
-      AgentLog log = logs.get(block.index(logs.size()));
+      SpooledLog log = logs.get(block.index(logs.size()));
       switch (block.u8()) {
         case MARKER -> log.mark(log.nextWindow(), block.bool());
         case MARKER_OF_WINDOW -> log.mark(block.varint(), block.bool());
@@ -95,7 +95,7 @@ final class SpoolFormat {
             mission.name(), Instant.ofEpochMilli(mission.startsMs()), mission.windowMs() / 1000);
   }
 
-  private static List<String> names(Mission mission, List<AgentLog> logs) {
+  private static List<String> names(Mission mission, List<SpooledLog> logs) {
     return logs.stream().map(log -> mission.agents().get(log.agent()).name()).toList();
   }
 }

@@ -12,7 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 import jigsaw.peer.job.Clients;
 import jigsaw.peer.job.Round;
 import org.apache.kafka.clients.admin.Admin;

@@ -2,7 +2,7 @@ package jigsaw.peer;
 
 import java.util.List;
 import jigsaw.judge.Run;
-import jigsaw.swarm.bench.Moment;
+import jigsaw.swarm.bench.FaultEvent;
 import jigsaw.swarm.bench.Usage;
 import jigsaw.swarm.generate.Scenario;
 
@@ -15,7 +15,7 @@ import jigsaw.swarm.generate.Scenario;
 record Measured(
     Scenario scenario,
     List<Run.Seen> feed,
-    List<Moment> moments,
+    List<FaultEvent> moments,
     Usage usage,
     long memoryBytes,
     long diskBytes,

@@ -2,8 +2,8 @@ package jigsaw.peer;
 
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import jigsaw.files.Durations;
-import jigsaw.files.InputException;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.InputException;
 import jigsaw.swarm.bench.Processes;
 import jigsaw.swarm.bench.ScratchCluster;
 import jigsaw.swarm.generate.Preset;

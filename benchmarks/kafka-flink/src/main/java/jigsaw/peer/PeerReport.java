@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.verdict.Answer;
-import jigsaw.files.TraceSource;
+import jigsaw.files.trace.TraceSource;
 import jigsaw.judge.Fault;
 import jigsaw.judge.Judgement;
 import jigsaw.judge.Run;

@@ -18,7 +18,7 @@ import jigsaw.judge.Run;
 import jigsaw.peer.job.FlinkJob;
 import jigsaw.peer.job.Round;
 import jigsaw.swarm.bench.Clock;
-import jigsaw.swarm.bench.Moment;
+import jigsaw.swarm.bench.FaultEvent;
 import jigsaw.swarm.bench.Usage;
 import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
@@ -40,7 +40,7 @@ final class PeerRun {
   private final Consumer<String> progress;
   private final Jvms jvms;
   private final Brokers brokers;
-  private final List<Moment> moments = new CopyOnWriteArrayList<>();
+  private final List<FaultEvent> moments = new CopyOnWriteArrayList<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
@@ -126,7 +126,7 @@ final class PeerRun {
       int part = i;
       players.add(
           () -> {
-            Player player = new Player(round, scenario, producers, tuning.lingerMs);
+            PeerPlayer player = new PeerPlayer(round, scenario, producers, tuning.lingerMs);
             player.play(producer -> producer % parts == part, stopMs);
             return player.lateMicros;
           });
@@ -151,7 +151,7 @@ final class PeerRun {
   }
 
   private void note(String what) {
-    moments.add(new Moment(what, System.currentTimeMillis()));
+    moments.add(new FaultEvent(what, System.currentTimeMillis()));
     progress.accept(what);
   }
 }

@@ -22,7 +22,7 @@ final class Producers implements AutoCloseable {
     Properties settings = Clients.producer(servers);
     settings.put("compression.type", tuning.compression);
     // A producer that has fallen behind catches up in few requests, each of which costs a sync.
-    settings.put("batch.size", Integer.toString(4 * Player.MAX_PACK_BYTES));
+    settings.put("batch.size", Integer.toString(4 * PeerPlayer.MAX_PACK_BYTES));
     producers =
         Stream.generate(
                 () ->

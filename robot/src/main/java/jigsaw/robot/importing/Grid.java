@@ -5,7 +5,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
-import jigsaw.files.Degrees;
+import jigsaw.files.text.Degrees;
 
 /** Cells that cover the tracks, so that an import without zones still has places to judge. */
 final class Grid {

@@ -6,7 +6,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.files.InputException;
+import jigsaw.files.text.InputException;
 
 /** Files made in a folder, all or none, and never over a user's own. */
 public final class NewFiles implements AutoCloseable {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import jigsaw.core.log.Event;
-import jigsaw.files.Durations;
-import jigsaw.files.InputException;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.InputException;
 
 /** A hole in a track is a parked agent or a lost feed, and only the user knows which. */
 public final class Silences {

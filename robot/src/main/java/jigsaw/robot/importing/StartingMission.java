@@ -10,13 +10,13 @@ import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.files.Durations;
-import jigsaw.files.InputException;
-import jigsaw.files.MissionFiles;
-import jigsaw.files.Problem;
-import jigsaw.files.Times;
-import jigsaw.files.TraceLine;
-import jigsaw.files.TraceWriter;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.FileProblem;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
+import jigsaw.files.trace.TraceLine;
+import jigsaw.files.trace.TraceWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ public record StartingMission(
 
   /** Writes the mission file, the roster, the places and the trace, or nothing. */
   public void write(
-      Tracks tracks, Path folder, Consumer<Problem> notes, Consumer<TraceLine> progress)
+      Tracks tracks, Path folder, Consumer<FileProblem> notes, Consumer<TraceLine> progress)
       throws IOException {
     try (NewFiles files = new NewFiles(folder)) {
       Path missionFile = files.add(MISSION);

@@ -7,10 +7,10 @@ import java.util.stream.Collectors;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-import jigsaw.files.Degrees;
-import jigsaw.files.Durations;
-import jigsaw.files.Problem;
-import jigsaw.files.Times;
+import jigsaw.files.text.Degrees;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.FileProblem;
+import jigsaw.files.text.Times;
 
 /** A roster whose limits are what the tracks show, for its user to replace with the true ones. */
 final class StartingRoster {
@@ -20,7 +20,7 @@ final class StartingRoster {
 
   private StartingRoster() {}
 
-  static String csv(Tracks tracks, Consumer<Problem> notes) {
+  static String csv(Tracks tracks, Consumer<FileProblem> notes) {
     StringBuilder text =
         new StringBuilder("agent,squad,region,lat,lon,max_speed,kinds,sensor_range\n");
     double[] sustainedMps =
@@ -55,11 +55,12 @@ final class StartingRoster {
     return text.toString();
   }
 
-  private static void noteJumps(String agent, List<TopSpeed.Leg> jumps, Consumer<Problem> notes) {
+  private static void noteJumps(
+      String agent, List<TopSpeed.Leg> jumps, Consumer<FileProblem> notes) {
     if (!jumps.isEmpty()) {
       TopSpeed.Leg first = jumps.getFirst();
       notes.accept(
-          new Problem(
+          new FileProblem(
               "import",
               0,
               "agent '%s' jumps %d m in %s at %s (jumps in all: %d). Its max_speed leaves that out, so check will show a breach of limits"

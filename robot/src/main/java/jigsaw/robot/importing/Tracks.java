@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.TraceLine;
+import jigsaw.files.trace.TraceLine;
 import jigsaw.robot.EventTimes;
 
 /** Recorded events by agent, each agent's in time order. Agents are numbered by name. */

@@ -14,9 +14,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import jigsaw.core.log.Event;
-import jigsaw.files.Compression;
-import jigsaw.files.InputException;
-import jigsaw.files.Problem;
+import jigsaw.files.text.Compression;
+import jigsaw.files.text.FileProblem;
+import jigsaw.files.text.InputException;
 import org.jspecify.annotations.Nullable;
 
 /** A ground station's log: MAVLink packets, each after its time in Unix microseconds. */
@@ -28,10 +28,10 @@ public final class Tlog implements AutoCloseable {
 
   private final String name;
   private final InputStream in;
-  private final Consumer<Problem> notes;
+  private final Consumer<FileProblem> notes;
   private long offset;
 
-  public Tlog(Path file, Consumer<Problem> notes) {
+  public Tlog(Path file, Consumer<FileProblem> notes) {
     this.name = file.toString();
     this.notes = notes;
     try {
@@ -43,7 +43,8 @@ public final class Tlog implements AutoCloseable {
 
   /** The events of each vehicle in the file, named {@code mav-} and its system id. */
   public static Map<String, List<Event>> tracks(
-      Path file, String kind, Consumer<Problem> notes, LongConsumer progress) throws IOException {
+      Path file, String kind, Consumer<FileProblem> notes, LongConsumer progress)
+      throws IOException {
     Map<String, List<Event>> tracks = new TreeMap<>();
     Map<Integer, LoggedVehicle> vehicles = new TreeMap<>();
     try (Tlog log = new Tlog(file, notes)) {
@@ -95,7 +96,7 @@ public final class Tlog implements AutoCloseable {
   }
 
   private @Nullable Entry cutShort() {
-    notes.accept(new Problem(name, 0, "its last packet, at byte " + offset + ", is cut short"));
+    notes.accept(new FileProblem(name, 0, "its last packet, at byte " + offset + ", is cut short"));
     return null;
   }
 }

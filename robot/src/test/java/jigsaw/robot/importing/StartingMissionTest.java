@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.files.MissionFiles;
-import jigsaw.files.Problem;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.FileProblem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StartingMissionTest {
   private static final long START_MS = 1_800_000_000_000L;
 
-  private final List<Problem> notes = new ArrayList<>();
+  private final List<FileProblem> notes = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 30, 59})

@@ -16,7 +16,7 @@ import org.apache.flink.util.Collector;
  * needs no watermark, and a jammed agent delays nothing but its own pieces.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls open first.
-final class Detect extends KeyedProcessFunction<Integer, Piece, byte[]> {
+final class Detect extends KeyedProcessFunction<Integer, PlacePiece, byte[]> {
   private static final long serialVersionUID = 1;
 
   private final Rules.Opener opener;
@@ -42,7 +42,7 @@ final class Detect extends KeyedProcessFunction<Integer, Piece, byte[]> {
   }
 
   @Override
-  public void processElement(Piece piece, Context context, Collector<byte[]> out)
+  public void processElement(PlacePiece piece, Context context, Collector<byte[]> out)
       throws IOException {
     piece.toMs = Math.min(piece.toMs, mission.endsMs());
     long threshold = rules.threshold(piece.key);

@@ -18,14 +18,14 @@ import org.apache.flink.util.Collector;
  * chained to the source: an agent's events all come through one partition, in order.
  */
 @SuppressWarnings("NullAway.Init") // Flink calls initializeState first.
-final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFunction {
+final class Locate implements FlatMapFunction<byte[], PlacePiece>, CheckpointedFunction {
   private static final long serialVersionUID = 1;
 
   private final Rules.Opener opener;
   private transient Rules rules;
   private transient long[] lastMs;
   private transient int[][] lastCells;
-  private transient Map<Slot, Piece> joined;
+  private transient Map<Slot, PlacePiece> joined;
 
   /** For each agent: its index, its last event's time, and the cells that it was in then. */
   private transient ListState<long[]> saved;
@@ -38,7 +38,7 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
   }
 
   @Override
-  public void flatMap(byte[] pack, Collector<Piece> out) {
+  public void flatMap(byte[] pack, Collector<PlacePiece> out) {
     Pack.read(
         pack,
         (agent, timeMs, type, latE7, lonE7, value) -> {
@@ -61,7 +61,7 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
   }
 
   /** An event proves that its agent stayed where it last was, and where it is at this instant. */
-  private void addStays(int agent, Event at, Collector<Piece> out) {
+  private void addStays(int agent, Event at, Collector<PlacePiece> out) {
     for (int cell : lastCells[agent]) {
       addSpan(Rules.key(rules.occupancy, cell), lastMs[agent], at.timeMs(), agent, out);
     }
@@ -72,9 +72,9 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
     }
   }
 
-  private void addSpan(int key, long fromMs, long toMs, int who, Collector<Piece> out) {
+  private void addSpan(int key, long fromMs, long toMs, int who, Collector<PlacePiece> out) {
     Slot slot = new Slot(key, who);
-    Piece piece = joined.get(slot);
+    PlacePiece piece = joined.get(slot);
     if (piece != null && piece.fromMs <= toMs && fromMs <= piece.toMs) {
       piece.fromMs = Math.min(piece.fromMs, fromMs);
       piece.toMs = Math.max(piece.toMs, toMs);
@@ -83,7 +83,7 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
     if (piece != null) {
       out.collect(piece);
     }
-    joined.put(slot, new Piece(key, fromMs, toMs, who));
+    joined.put(slot, new PlacePiece(key, fromMs, toMs, who));
   }
 
   private void addEmission(Event at, long amount) {
@@ -91,7 +91,8 @@ final class Locate implements FlatMapFunction<byte[], Piece>, CheckpointedFuncti
     for (int zone : rules.zones.holding(at)) {
       Slot slot = new Slot(Rules.key(rules.budget, zone), secondMs);
       joined.computeIfAbsent(
-                  slot, s -> new Piece(s.key, s.which, s.which + rules.withinMs(rules.budget), 0))
+                  slot,
+                  s -> new PlacePiece(s.key, s.which, s.which + rules.withinMs(rules.budget), 0))
               .what +=
           amount;
     }

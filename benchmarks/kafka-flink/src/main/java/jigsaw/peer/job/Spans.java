@@ -17,7 +17,7 @@ final class Spans {
   private Spans() {}
 
   /** Returns the spans with the piece added, which may be the same array. */
-  static long[] add(long[] spans, Piece piece) {
+  static long[] add(long[] spans, PlacePiece piece) {
     int size = spans.length;
     long fromMs = piece.fromMs;
     long toMs = piece.toMs;
@@ -37,7 +37,7 @@ final class Spans {
   }
 
   /** Finds the stretches within the piece's own span in which enough spans overlap. */
-  static void findOverlaps(long[] spans, Piece piece, long threshold, Stretches found) {
+  static void findOverlaps(long[] spans, PlacePiece piece, long threshold, Stretches found) {
     int near = 0;
     for (int i = 0; i < spans.length; i += WIDTH) {
       near += overlaps(spans, i, piece) ? 1 : 0;
@@ -64,7 +64,7 @@ final class Spans {
     }
   }
 
-  private static boolean overlaps(long[] spans, int i, Piece piece) {
+  private static boolean overlaps(long[] spans, int i, PlacePiece piece) {
     return spans[i + 1] < piece.toMs && piece.fromMs < spans[i + 2];
   }
 }

@@ -26,7 +26,7 @@ class SpansTest {
         int from = random.nextInt(INSTANTS - 20);
         int to = from + random.nextInt(20);
         present.get(agent).set(from, to);
-        Piece piece = new Piece(0, from, to, agent);
+        PlacePiece piece = new PlacePiece(0, from, to, agent);
         spans = Spans.add(spans, piece);
         Spans.findOverlaps(spans, piece, threshold, (a, b) -> found.set((int) a, (int) b));
         BitSet expected = new BitSet();

@@ -1,0 +1,69 @@
+package jigsaw.agent;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.wire.keys.SigningKey;
+
+/** Signs an agent's markers on the group's signing thread, where they cannot delay its events. */
+final class MarkerSigner {
+  /** One agent's backlog of markers must not keep the others' from their turn. */
+  private static final int MARKERS_PER_TURN = 32;
+
+  private final GroupParts group;
+  private final SpooledLog log;
+  private final SigningKey key;
+  private final String name;
+  private final Consumer<RangeSet> signed;
+  private long takenThroughWindow = -1;
+  private boolean busy;
+
+  /** Tells {@code signed}, on the loop, each set of windows whose markers it has signed. */
+  MarkerSigner(
+      GroupParts group, SpooledLog log, SigningKey key, String name, Consumer<RangeSet> signed) {
+    this.group = group;
+    this.log = log;
+    this.key = key;
+    this.name = name;
+    this.signed = signed;
+  }
+
+  boolean hasWork() {
+    return busy || log.markers().higherKey(takenThroughWindow) != null;
+  }
+
+  /** Signs all the log's markers that are not signed yet. */
+  void sign() {
+    if (busy || !hasWork()) {
+      return;
+    }
+    List<Marker> accounts =
+        log.markers().tailMap(takenThroughWindow, false).values().stream()
+            .limit(MARKERS_PER_TURN)
+            .toList();
+    takenThroughWindow = accounts.getLast().window();
+    busy = true;
+    String mission = group.mission().name();
+    group
+        .signer()
+        .execute(
+            () -> {
+              List<Marker> markers =
+                  accounts.stream().map(account -> key.sign(mission, name, account)).toList();
+              group.loop().execute(() -> finish(markers));
+            });
+  }
+
+  private void finish(List<Marker> markers) {
+    busy = false;
+    RangeSet windows = new RangeSet();
+    for (Marker marker : markers) {
+      log.signed(marker);
+      windows.add(marker.window(), marker.window());
+    }
+    signed.accept(windows);
+    sign();
+  }
+}

@@ -1,0 +1,128 @@
+package jigsaw.agent.spool;
+
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Disk;
+import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a group must still know after a restart out of range, though its enrolment is older: where
+ * its squads and the nodes are, and when the mission ends. A damaged file counts as none.
+ */
+public final class ClusterCache {
+  private static final String FILE = "tidings";
+  private static final int FORMAT = 3;
+
+  private final Disk disk;
+  private final Loop worker;
+  private final Placement enrolled;
+  private final ToAgent.Nodes enrolledNodes;
+  private final AtomicReference<byte @Nullable []> unwritten = new AtomicReference<>();
+  private final Map<Integer, ToAgent.Moved> bySquad = new TreeMap<>();
+  private ToAgent.Nodes nodes;
+  private int missionVersion;
+  private long endsMs;
+
+  public ClusterCache(Disk disk, Loop worker, Mission mission, Placement placement) {
+    this.disk = disk;
+    this.worker = worker;
+    enrolled = placement;
+    enrolledNodes = ToAgent.Nodes.of(placement);
+    nodes = enrolledNodes;
+    missionVersion = mission.version();
+    endsMs = mission.endsMs();
+    byte[] file = disk.readAll(FILE);
+    for (ByteReader in : Blocks.read(FILE, file == null ? new byte[0] : file)) {
+      int format = in.versionUpTo(FORMAT, "the agent's cluster cache");
+      int storedVersion = in.index();
+      long storedEndsMs = in.varint();
+      if (storedVersion > missionVersion) {
+        missionVersion = storedVersion;
+        endsMs = storedEndsMs;
+      }
+      for (int left = in.count(); left > 0; left--) {
+        int squad = in.index();
+        if (ToAgent.decode(in.blob()) instanceof ToAgent.Moved moved
+            && moved.placementVersion() > placement.version()) {
+          bySquad.put(squad, moved);
+        }
+      }
+      if (format == FORMAT
+          && ToAgent.decode(in.blob()) instanceof ToAgent.Nodes stored
+          && stored.placementVersion() > placement.version()) {
+        nodes = stored;
+      }
+    }
+  }
+
+  public ToAgent.Nodes enrolledNodes() {
+    return enrolledNodes;
+  }
+
+  public ToAgent.Nodes nodes() {
+    return nodes;
+  }
+
+  public void keep(ToAgent.Nodes told) {
+    if (!told.addresses().equals(nodes.addresses())) {
+      nodes = told;
+      store();
+    }
+  }
+
+  public long endsMs() {
+    return endsMs;
+  }
+
+  public ToAgent.@Nullable Moved whereIs(int squad) {
+    return bySquad.get(squad);
+  }
+
+  public void keep(int squad, ToAgent.Moved moved) {
+    ToAgent.Moved before = bySquad.get(squad);
+    if (!(before != null ? before : ToAgent.Moved.of(enrolled, squad))
+        .replicas()
+        .equals(moved.replicas())) {
+      bySquad.put(squad, moved);
+      store();
+    }
+  }
+
+  public void keepEnd(int version, long newEndsMs) {
+    if (version > missionVersion && newEndsMs != endsMs) {
+      missionVersion = version;
+      endsMs = newEndsMs;
+      store();
+    }
+  }
+
+  private void store() {
+    if (unwritten.getAndSet(Blocks.frame(encode()).array()) == null) {
+      worker.execute(this::write);
+    }
+  }
+
+  private void write() {
+    try {
+      disk.replace(FILE, Objects.requireNonNull(unwritten.getAndSet(null)));
+    } catch (UncheckedIOException _) {
+      // The spool shares this disk and reports it. A restart fetches it again.
+    }
+  }
+
+  private byte[] encode() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(missionVersion).varint(endsMs);
+    out.list(
+        bySquad.entrySet(), (kept, to) -> to.varint(kept.getKey()).blob(kept.getValue().encode()));
+    return out.blob(nodes.encode()).toBytes();
+  }
+}

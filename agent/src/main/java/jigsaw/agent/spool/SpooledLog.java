@@ -1,0 +1,283 @@
+package jigsaw.agent.spool;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One agent's durable state: its unacknowledged events and markers, and where its log stands. It
+ * also keeps the open window's events, from which a restart rebuilds the digest. Only {@link Spool}
+ * appends to it.
+ */
+public final class SpooledLog {
+  /** Roughly what a marker takes in memory. */
+  private static final int MARKER_BYTES = 256;
+
+  private final int slot;
+  private final int agent;
+  private Mission mission;
+  private final HeldEvents held = new HeldEvents();
+  private final NavigableMap<Long, Marker> markers = new TreeMap<>();
+  private final Staging staging = new Staging();
+  private RangeSet acknowledged = new RangeSet();
+  private DigestChain chain;
+  private @Nullable Event last;
+  private @Nullable Marker lastMarker;
+
+  /** The end of the last marker's window, kept here because every event asks. */
+  private long markedThroughMs;
+
+  private long completeMs;
+  private boolean offInDoubt;
+
+  SpooledLog(int slot, int agent, Mission mission) {
+    this.slot = slot;
+    this.agent = agent;
+    this.mission = mission;
+    chain = new DigestChain(mission.windowMs());
+    completeMs = mission.countsFromMs(agent);
+  }
+
+  public int agent() {
+    return agent;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  /** Whether the agent has promised to do nothing before its next event. */
+  public boolean isOff() {
+    return last().type() == EventType.OFF && !offInDoubt;
+  }
+
+  /** The event that ended an off may have been lost. */
+  public void doubtOff() {
+    offInDoubt = last().type() == EventType.OFF;
+  }
+
+  /** An off whose until lies after that time has itself ruled out any loss before it. */
+  public void trustOffBeyond(long timeMs) {
+    offInDoubt &= last().value() <= timeMs;
+  }
+
+  boolean offInDoubt() {
+    return offInDoubt;
+  }
+
+  public boolean allMarked() {
+    return markedSeq() == lastSeq();
+  }
+
+  public long lastSeq() {
+    return last == null ? 0 : last.seq();
+  }
+
+  /** No new event may be stamped earlier: that would run backwards, or fall behind a marker. */
+  public long floorMs() {
+    return Math.max(last == null ? 0 : last.timeMs(), markedThroughMs);
+  }
+
+  /** Whether the window whose marker comes next has ended by then. */
+  public boolean windowEndedBy(long timeMs) {
+    if (lastMarker != null && timeMs - markedThroughMs < mission.windowMs()) {
+      return false;
+    }
+    long window = nextWindow();
+    return window <= lastWindow() && mission.endOf(window) <= timeMs;
+  }
+
+  /** The moment up to which the log is known to be complete, or to declare its own doubt. */
+  public long completeMs() {
+    return completeMs;
+  }
+
+  /** Says that nothing went unrecorded before this time. A crash may forget it. */
+  public void markComplete(long timeMs) {
+    completeMs = Math.max(completeMs, timeMs);
+  }
+
+  /** Takes back what was marked complete after this time. */
+  public void retract(long timeMs) {
+    completeMs = Math.min(completeMs, timeMs);
+  }
+
+  public long lastWindow() {
+    return mission.lastWindow();
+  }
+
+  public void endAt(long endsMs) {
+    mission = mission.endingAt(endsMs);
+  }
+
+  /** The window whose marker comes next. Windows under a sealed {@code off} need none. */
+  public long nextWindow() {
+    long next =
+        lastMarker == null ? mission.windowOf(mission.joinsMs(agent)) : lastMarker.window() + 1;
+    if (last == null) {
+      return next;
+    }
+    boolean off = last.type() == EventType.OFF && last.hasFix() && markedSeq() == last.seq();
+    long skipTo = mission.windowOf(off ? Math.max(last.value(), last.timeMs()) : last.timeMs());
+    return Math.max(next, Math.min(skipTo, mission.lastWindow()));
+  }
+
+  /** Memory taken by events and markers, which the disk mirrors. */
+  public long heldBytes() {
+    return held.bytes() + (long) markers.size() * MARKER_BYTES + staging.bytes();
+  }
+
+  /** A new set of the events that are not acknowledged. */
+  public RangeSet unacknowledgedEvents() {
+    return RangeSet.of(1, lastSeq()).minus(acknowledged);
+  }
+
+  public boolean allAcknowledged() {
+    return markers.isEmpty() && acknowledged.nextAbsent(1) > lastSeq();
+  }
+
+  /** The unacknowledged markers by window. One that is not yet signed has no signature bytes. */
+  public NavigableMap<Long, Marker> markers() {
+    return Collections.unmodifiableNavigableMap(markers);
+  }
+
+  /** Keeps a marker's signature in memory. It is not stored, as signing again gives the same. */
+  public void signed(Marker marker) {
+    markers.replace(marker.window(), marker);
+  }
+
+  /** Unacknowledged events from {@code fromSeq} on: at least one, and about {@code maxBytes}. */
+  public EventBatch read(long fromSeq, long throughSeq, long maxBytes) {
+    return held.read(agent, fromSeq, throughSeq, maxBytes);
+  }
+
+  /** Where the held events from that time on begin, or up to a window sooner. */
+  public long firstSeqSince(long timeMs) {
+    return held.firstSeqSince(timeMs);
+  }
+
+  /** Gives every event still held, in order. */
+  public void forEachHeld(Consumer<Event> reader) {
+    held.chunks().forEach(chunk -> chunk.events().forEach(reader));
+  }
+
+  public void acknowledge(RangeSet events, RangeSet windows) {
+    for (int i = 0; i < events.rangeCount(); i++) {
+      acknowledged.add(events.first(i), events.last(i));
+      release(events.first(i), events.last(i));
+    }
+    for (int i = 0; i < windows.rangeCount(); i++) {
+      markers.subMap(windows.first(i), true, windows.last(i), true).clear();
+    }
+  }
+
+  int slot() {
+    return slot;
+  }
+
+  /** The last event, or {@link EventCodec#ORIGIN}. */
+  public Event last() {
+    return last == null ? EventCodec.ORIGIN : last;
+  }
+
+  /** Also encodes the event into the record, relative to the last. */
+  void add(Event event, ByteWriter record) {
+    int start = record.size();
+    EventCodec.write(event, last(), record);
+    held.add(event, record.array(), start, record.size() - start);
+    chain.add(event, record.array(), start, record.size() - start);
+    last = event;
+    offInDoubt = false;
+    boolean hasUntil =
+        event.type() == EventType.OFF
+            || (event.type() == EventType.BLIND && Concerns.of(event).isAll());
+    completeMs = Math.max(event.timeMs(), hasUntil ? event.value() : 0);
+  }
+
+  /** Closes the window that is, or was when it was first marked, the next. */
+  Marker mark(long window, boolean withinLimits) {
+    long before = markedSeq();
+    Marker marker = new Marker(agent, window, lastSeq(), chain.close(), withinLimits, new byte[0]);
+    markers.put(marker.window(), marker);
+    setLastMarker(marker);
+    markComplete(markedThroughMs);
+    held.closeTail();
+    release(before + 1, marker.lastSeq());
+    return marker;
+  }
+
+  /** Captures the present state cheaply; any thread may then write it out. */
+  Consumer<ByteWriter> snapshot() {
+    ByteWriter head = new ByteWriter().varint(completeMs);
+    acknowledged.write(head);
+    head.list(
+        last == null ? List.<Event>of() : List.of(last),
+        (event, out) -> EventCodec.write(event, EventCodec.ORIGIN, out.varint(event.seq())));
+    head.list(
+        lastMarker == null ? List.<Marker>of() : List.of(lastMarker), SpooledLog::writeAccount);
+    List<Marker> accounts = List.copyOf(markers.values());
+    List<Chunk> chunks = held.chunks();
+    return out ->
+        out.raw(head.array(), 0, head.size())
+            .list(accounts, SpooledLog::writeAccount)
+            .list(chunks, Chunk::write);
+  }
+
+  void restore(ByteReader in) {
+    completeMs = in.varint();
+    acknowledged = RangeSet.read(in);
+    in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
+    for (Marker marker : in.list(this::readAccount)) {
+      setLastMarker(marker);
+      chain = new DigestChain(mission.windowMs(), marker.digest());
+    }
+    in.list(this::readAccount).forEach(marker -> markers.put(marker.window(), marker));
+    for (Chunk chunk : in.list(Chunk::read)) {
+      held.add(chunk);
+      if (chunk.firstSeq() > markedSeq()) {
+        chunk.events().forEach(chain::add);
+      }
+    }
+  }
+
+  private void setLastMarker(Marker marker) {
+    lastMarker = marker;
+    markedThroughMs = mission.endOf(marker.window());
+  }
+
+  private long markedSeq() {
+    return lastMarker == null ? 0 : lastMarker.lastSeq();
+  }
+
+  private void release(long first, long last) {
+    boolean moreMarkers = nextWindow() <= mission.lastWindow();
+    long through = moreMarkers ? Math.min(last, markedSeq()) : last;
+    if (first <= through) {
+      held.release(first, through, acknowledged);
+    }
+  }
+
+  private static void writeAccount(Marker marker, ByteWriter out) {
+    out.varint(marker.window()).varint(marker.lastSeq()).raw(marker.digest());
+    out.bool(marker.withinLimits());
+  }
+
+  private Marker readAccount(ByteReader in) {
+    return new Marker(
+        agent, in.varint(), in.varint(), in.raw(DigestChain.BYTES), in.bool(), new byte[0]);
+  }
+}

@@ -1,0 +1,137 @@
+package jigsaw.core.change;
+
+import java.time.Instant;
+import java.util.List;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mission's next version. Each way to make one throws {@link IllegalArgumentException}, with the
+ * cause, if it cannot be made. Times are rounded up to a window's edge.
+ *
+ * @param changes one line for each difference, for a person
+ */
+public record Amendment(Mission mission, List<String> changes) {
+  /** Makes the rules, places and roster those that the files state, from the given time. */
+  public static Amendment apply(Mission current, Mission stated, long fromMs) {
+    requireSame("name", Unicode.composed(current.name()), Unicode.composed(stated.name()));
+    requireSame("starts", current.startsMs(), stated.startsMs());
+
+    requireSame("window", current.windowMs(), stated.windowMs());
+    requireSame("position_error", current.positionErrorM(), stated.positionErrorM());
+    if (!current.tolerance().isStatedBy(stated.tolerance())) {
+      throw new IllegalArgumentException(
+          "'tolerance' cannot change while the mission runs: its Clears rest on it");
+    }
+    long edgeMs = changeEdge(current, fromMs);
+    MissionDraft draft = new MissionDraft(current);
+    if (stated.endsMs() < edgeMs) {
+      throw new IllegalArgumentException(
+          "'ends' lies before " + Instant.ofEpochMilli(edgeMs) + ", from when the change applies");
+    }
+    draft.endAt(stated.endsMs());
+    new RuleChanges(draft, edgeMs).apply(stated.rules());
+    new RosterChanges(draft, edgeMs).apply(stated);
+    if (draft.isUnchanged()) {
+      throw new IllegalArgumentException("version " + current.version() + " already says all that");
+    }
+    return draft.finish(edgeMs);
+  }
+
+  /**
+   * States from when an agent can have done nothing more.
+   *
+   * @param lost whether to stop waiting for what it has not delivered
+   */
+  public static Amendment end(Mission current, String name, long fromMs, boolean lost) {
+    MissionDraft draft = new MissionDraft(current);
+    int agent = agentNamed(current, name);
+    // A retired log may still be awaited after the name has gone to a new one.
+    ServicePeriod service = draft.service(agent);
+    if (lost && fromMs <= service.joinsMs() && service.earlierLog() != ServicePeriod.FIRST_LOG) {
+      agent = service.earlierLog();
+    }
+    end(draft, agent, edge(current, fromMs), lost);
+    return draft.finish(Mission.NO_END);
+  }
+
+  /**
+   * Gives an agent a new, empty log and a new key. Whatever its old log lacks is lost.
+   *
+   * @param start where it is at that time, or null if it could be anywhere
+   */
+  public static Amendment enrolAgain(
+      Mission current, String name, String key, @Nullable Fix start, long fromMs) {
+    int earlier = agentNamed(current, name);
+    if (current.agents().stream().anyMatch(agent -> agent.key().equals(key))) {
+      throw new IllegalArgumentException("that key has been used; a new log needs a new one");
+    }
+    long edgeMs = changeEdge(current, fromMs);
+    MissionDraft draft = new MissionDraft(current);
+    ServicePeriod service = draft.service(earlier);
+    if (!service.lost() || service.leavesMs() > edgeMs) {
+      end(draft, earlier, Math.min(edgeMs, service.leavesMs()), true);
+    }
+    draft.join(current.agents().get(earlier).withKey(key).withStart(start), edgeMs, earlier);
+    draft.note("+ agent " + name + ", with a new log and key");
+    return draft.finish(edgeMs);
+  }
+
+  private static void end(MissionDraft draft, int agent, long edgeMs, boolean lost) {
+    ServicePeriod service = draft.service(agent);
+    String name = draft.agents.get(agent).name();
+    boolean repeated = edgeMs == service.leavesMs() && lost == service.lost();
+    if (edgeMs > service.leavesMs() || (service.lost() && !lost) || repeated) {
+      throw new IllegalArgumentException(
+          "%s is already %s from %s, and verdicts may rest on that"
+              .formatted(name, word(service.lost()), Instant.ofEpochMilli(service.leavesMs())));
+    }
+    long leavesMs = Math.max(edgeMs, draft.current.joinsMs(agent));
+    draft.setService(agent, service.leaving(leavesMs, lost));
+    draft.note(
+        "- agent %s: %s from %s".formatted(name, word(lost), Instant.ofEpochMilli(leavesMs)));
+  }
+
+  private static String word(boolean lost) {
+    return lost ? "lost" : "retired";
+  }
+
+  private static int agentNamed(Mission mission, String name) {
+    int agent = new Roster(mission).agentNamed(name);
+    if (agent < 0) {
+      throw new IllegalArgumentException("the roster has no agent named " + name);
+    }
+    return agent;
+  }
+
+  private static long changeEdge(Mission mission, long fromMs) {
+    long edgeMs = edge(mission, fromMs);
+    long latestMs = mission.history().latestFromMs();
+    if (edgeMs < latestMs) {
+      throw new IllegalArgumentException(
+          "an earlier change applies from %s, and no later one can apply before it"
+              .formatted(Instant.ofEpochMilli(latestMs)));
+    }
+    if (edgeMs >= mission.endsMs()) {
+      throw new IllegalArgumentException(
+          "the mission has ended by " + Instant.ofEpochMilli(edgeMs));
+    }
+    return edgeMs;
+  }
+
+  private static long edge(Mission mission, long timeMs) {
+    return mission.startOf(
+        Math.max(mission.firstWindow(), Math.ceilDiv(timeMs, mission.windowMs())));
+  }
+
+  private static void requireSame(String field, Object current, Object stated) {
+    if (!current.equals(stated)) {
+      throw new IllegalArgumentException(
+          "'" + field + "' cannot change while the mission runs: every agent's log depends on it");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package jigsaw.core.change;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Unicode;
+
+/** Adds, amends and retires agents so that the roster is the stated one. */
+record RosterChanges(MissionDraft draft, long fromMs) {
+  void apply(Mission stated) {
+    int[] areas = stated.areas().stream().mapToInt(this::areaIndex).toArray();
+    Roster roster = new Roster(draft.current);
+    BitSet listed = new BitSet();
+    for (AgentSpec row : stated.agents()) {
+      AgentSpec spec = row.area() == AgentSpec.NO_AREA ? row : row.withArea(areas[row.area()]);
+      int agent = roster.agentNamed(spec.name());
+      if (agent < 0) {
+        draft.join(spec, fromMs, ServicePeriod.FIRST_LOG);
+        draft.note("+ agent " + spec.name() + " in squad " + spec.squad());
+      } else {
+        listed.set(agent);
+        // A file that still lists a lost agent does not bring it back: only enrolling does.
+        if (!draft.service(agent).isOverBy(fromMs)) {
+          amend(agent, spec.speltAs(draft.agents.get(agent)));
+        }
+      }
+    }
+    for (int agent = 0; agent < draft.current.agents().size(); agent++) {
+      ServicePeriod service = draft.service(agent);
+      if (!listed.get(agent) && !service.isOverBy(fromMs)) {
+        draft.setService(agent, service.leaving(fromMs, service.lost()));
+        draft.note("- agent " + draft.agents.get(agent).name() + ": retired");
+      }
+    }
+  }
+
+  /** Its first position and its key are history, which a later roster does not rewrite. */
+  private void amend(int agent, AgentSpec stated) {
+    AgentSpec held = draft.agents.get(agent);
+    List<String> differences = new ArrayList<>();
+    compare("squad", held.squad(), stated.squad(), differences);
+    compare("region", held.region(), stated.region(), differences);
+    compare("max_speed", held.maxSpeedMps(), stated.maxSpeedMps(), differences);
+    compare("kinds", Unicode.composed(held.kinds()), Unicode.composed(stated.kinds()), differences);
+    compare("sensor_range", held.sensorRangeM(), stated.sensorRangeM(), differences);
+    compare("max_emit", emitLimit(held), emitLimit(stated), differences);
+    if (held.area() != stated.area()) {
+      differences.add("area " + areaName(held) + " -> " + areaName(stated));
+    }
+    if (!differences.isEmpty()) {
+      draft.setService(agent, draft.service(agent).after(new ServicePeriod.Row(held, fromMs)));
+      draft.agents.set(agent, stated.withStart(held.start()).withKey(held.key()));
+      draft.note("~ agent " + held.name() + ": " + String.join(", ", differences));
+    }
+  }
+
+  private int areaIndex(PlaceSpec area) {
+    for (int held = 0; held < draft.areas.size(); held++) {
+      PlaceSpec known = draft.areas.get(held);
+      if (Unicode.same(known.name(), area.name()) && known.shape().equalsExact(area.shape())) {
+        return held;
+      }
+    }
+    draft.areas.add(area);
+    return draft.areas.size() - 1;
+  }
+
+  private String areaName(AgentSpec agent) {
+    return agent.area() == AgentSpec.NO_AREA ? "none" : draft.areas.get(agent.area()).name();
+  }
+
+  private static String emitLimit(AgentSpec agent) {
+    return agent.maxEmit() == AgentSpec.UNLIMITED ? "none" : Long.toString(agent.maxEmit());
+  }
+
+  private static void compare(String column, Object held, Object stated, List<String> out) {
+    if (!held.equals(stated)) {
+      out.add(column + " " + held + " -> " + stated);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package jigsaw.core.change;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
+import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the places that differ from the stated ones, and adds those after them. A place that is
+ * stated as it stands is not touched, so it keeps its index and with that its state.
+ */
+record RuleChanges(MissionDraft draft, long fromMs) {
+  void apply(List<RuleSpec> stated) {
+    Map<String, Integer> inForce = new LinkedHashMap<>();
+    for (int rule = 0; rule < draft.rules.size(); rule++) {
+      if (draft.rules.get(rule).places().stream().anyMatch(place -> place.span().open())) {
+        inForce.put(draft.rules.get(rule).name(), rule);
+      }
+    }
+    for (RuleSpec rule : stated) {
+      Integer held = takeOut(inForce, rule.name());
+      if (held != null && sameTerms(draft.rules.get(held), rule)) {
+        changeDefaultLimit(held, rule.defaultLimit());
+        changePlaces(held, rule.places());
+      } else if (held != null || !rule.places().isEmpty()) {
+        if (held != null) {
+          end(held);
+        }
+        draft.rules.add(rule.withPlaces(rule.places().stream().map(this::added).toList()));
+        draft.note(
+            "%s rule %s, with %d places"
+                    .formatted(held == null ? "+" : "~", rule.name(), rule.places().size())
+                + limitsOf(rule, rule.places()));
+      }
+    }
+    inForce.forEach(
+        (name, rule) -> {
+          end(rule);
+          draft.note("- rule " + name);
+        });
+  }
+
+  private void changeDefaultLimit(int index, long limit) {
+    RuleSpec rule = draft.rules.get(index);
+    if (rule.defaultLimit() != limit) {
+      draft.rules.set(index, rule.withDefaultLimit(limit));
+      draft.note(
+          "~ rule %s: default limit %s -> %s"
+              .formatted(rule.name(), inWords(rule.defaultLimit()), inWords(limit)));
+    }
+  }
+
+  private static String inWords(long limit) {
+    return limit == RuleSpec.NO_LIMIT ? "none" : Long.toString(limit);
+  }
+
+  private static String limitsOf(RuleSpec rule, List<PlaceSpec> places) {
+    if (!rule.kinds().isEmpty() || places.isEmpty()) {
+      return "";
+    }
+    LongSummaryStatistics limits = places.stream().mapToLong(PlaceSpec::limit).summaryStatistics();
+    return limits.getMin() == limits.getMax()
+        ? ": limit " + limits.getMin()
+        : ": limits " + limits.getMin() + " to " + limits.getMax();
+  }
+
+  private void changePlaces(int index, List<PlaceSpec> stated) {
+    RuleSpec rule = draft.rules.get(index);
+    List<PlaceSpec> places = new ArrayList<>(rule.places());
+    Map<String, Integer> inForce = new LinkedHashMap<>();
+    for (int place = 0; place < places.size(); place++) {
+      if (places.get(place).span().open()) {
+        inForce.put(places.get(place).name(), place);
+      }
+    }
+    for (PlaceSpec place : stated) {
+      Integer held = takeOut(inForce, place.name());
+      String about = " place " + place.name() + " of " + rule.name();
+      if (held == null) {
+        places.add(added(place));
+        draft.note("+" + about + limitsOf(rule, List.of(place)));
+        continue;
+      }
+      PlaceSpec before = places.get(held);
+      boolean moved = !before.shape().equalsExact(place.shape());
+      if (moved || before.limit() != place.limit()) {
+        places.set(held, ended(before));
+        places.add(added(place));
+        draft.note(
+            "~%s: %s"
+                .formatted(about, moved ? "its shape" : before.limit() + " -> " + place.limit()));
+      }
+    }
+    inForce.forEach(
+        (name, place) -> {
+          places.set(place, ended(places.get(place)));
+          draft.note("- place " + name + " of " + rule.name());
+        });
+    draft.rules.set(index, rule.withPlaces(List.copyOf(places)));
+  }
+
+  private static @Nullable Integer takeOut(Map<String, Integer> inForce, String name) {
+    return inForce.remove(
+        inForce.containsKey(name)
+            ? name
+            : inForce.keySet().stream()
+                .filter(held -> Unicode.same(held, name))
+                .findFirst()
+                .orElse(name));
+  }
+
+  private void end(int index) {
+    RuleSpec rule = draft.rules.get(index);
+    draft.rules.set(index, rule.withPlaces(rule.places().stream().map(this::ended).toList()));
+  }
+
+  private PlaceSpec added(PlaceSpec place) {
+    return place.during(new Span(draft.current.changeNumber() + 1, fromMs, Mission.NO_END));
+  }
+
+  private PlaceSpec ended(PlaceSpec place) {
+    Span span = place.span();
+    return span.open() ? place.during(new Span(span.changeNumber(), span.fromMs(), fromMs)) : place;
+  }
+
+  private static boolean sameTerms(RuleSpec one, RuleSpec other) {
+    return one.type().equals(other.type())
+        && one.scope() == other.scope()
+        && one.withinMs() == other.withinMs()
+        && Unicode.composed(one.kinds()).equals(Unicode.composed(other.kinds()));
+  }
+}

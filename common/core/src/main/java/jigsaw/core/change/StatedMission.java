@@ -1,0 +1,55 @@
+package jigsaw.core.change;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
+
+/** A changed mission as files would state it, without its history. */
+public final class StatedMission {
+  private StatedMission() {}
+
+  /** What is in force once every change has applied. Applying it again would change nothing. */
+  public static Mission latest(Mission mission) {
+    List<Integer> areas = new ArrayList<>();
+    List<AgentSpec> agents = new ArrayList<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      AgentSpec row = mission.agents().get(agent);
+      if (!mission.service(agent).leaves()) {
+        if (row.area() != AgentSpec.NO_AREA && !areas.contains(row.area())) {
+          areas.add(row.area());
+        }
+        agents.add(row.area() == AgentSpec.NO_AREA ? row : row.withArea(areas.indexOf(row.area())));
+      }
+    }
+    return new Mission(
+            mission.name(),
+            mission.version(),
+            mission.startsMs(),
+            mission.endsMs(),
+            mission.windowMs(),
+            mission.positionErrorM(),
+            agents,
+            areas.stream().map(mission.areas()::get).toList(),
+            rulesAt(mission, Event.MAX_TIME_MS))
+        .withTolerance(mission.tolerance());
+  }
+
+  public static List<RuleSpec> rulesAt(Mission mission, long timeMs) {
+    return mission.rules().stream()
+        .map(rule -> rule.withPlaces(placesAt(rule, timeMs)))
+        .filter(rule -> !rule.places().isEmpty())
+        .toList();
+  }
+
+  private static List<PlaceSpec> placesAt(RuleSpec rule, long timeMs) {
+    return rule.places().stream()
+        .filter(place -> place.span().holds(timeMs))
+        .map(place -> place.during(Span.ALWAYS))
+        .toList();
+  }
+}

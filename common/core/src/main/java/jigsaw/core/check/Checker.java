@@ -1,0 +1,178 @@
+package jigsaw.core.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.Ownership;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.ReportOutbox;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a whole trace in one thread, with the same folds and decider as the cluster. */
+public final class Checker {
+  private static final long STREAM = 0;
+  private static final long NO_WINDOW = -1;
+
+  /** A lasting breach is proved window by window, so a long stretch is judged in steps. */
+  private static final long MIN_STEP_WINDOWS = 1 << 10;
+
+  private static final long MAX_STEP_WINDOWS = 1 << 18;
+  private static final long MAX_WORK_BETWEEN_EVENTS = 2_000_000;
+
+  /** A stretch without events would take too long to judge, which usually means a wrong date. */
+  public static final class TooLongException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private TooLongException(long windows) {
+      super(
+          "a breach goes on through "
+              + windows
+              + " windows without any event, which is too long to judge");
+    }
+  }
+
+  private final Mission mission;
+  private final Roster roster;
+  private final Consumer<Verdict> out;
+  private final List<RecordedLog> logs;
+  private final List<SquadFold> folds;
+  private final ReportOutbox outbox = new ReportOutbox();
+  private final DecodedRun run = new DecodedRun();
+  private final Decider decider;
+  private final long lookbackMs;
+  private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
+  private long window = NO_WINDOW;
+  private long sealedWindow;
+
+  /** Counts each record, and each window of a Violation. */
+  private long work;
+
+  /** {@code out} gets the final records at {@link #finish}, by rule, place and time. */
+  public Checker(Mission mission, Consumer<Verdict> out) {
+    Rulebook rulebook = new Rulebook(mission);
+    this.mission = mission;
+    this.sealedWindow = mission.firstWindow() - 1;
+    this.roster = rulebook.roster();
+    this.out = out;
+    this.logs =
+        IntStream.range(0, mission.agents().size())
+            .mapToObj(agent -> new RecordedLog(agent, mission.windowMs()))
+            .toList();
+    this.folds =
+        IntStream.range(0, roster.squadCount())
+            .mapToObj(squad -> new SquadFold(rulebook, squad, new Recent(), outbox))
+            .toList();
+    this.decider = new Decider(rulebook, Ownership.ALL);
+    this.lookbackMs =
+        rulebook.rules().stream()
+            .filter(Rule::raisesEventRequests)
+            .mapToLong(rule -> rule.spec().withinMs())
+            .max()
+            .orElse(0);
+  }
+
+  /** Takes the trace's next event. Events come in time order, and are numbered here. */
+  public void accept(int agent, Event event) {
+    long eventWindow = mission.windowOf(event.timeMs());
+    if (eventWindow > mission.lastWindow()) {
+      return;
+    }
+    if (eventWindow > window
+        && (window != NO_WINDOW || eventWindow - sealedWindow > MIN_STEP_WINDOWS)) {
+      sealThrough(eventWindow - 1);
+    }
+    window = Math.max(window, eventWindow);
+    logs.get(agent).record(event);
+  }
+
+  /**
+   * Ends the trace: at the mission's end if it has one, and otherwise with the last event's window.
+   */
+  public void finish() {
+    long last = mission.endsMs() == Mission.NO_END ? window : mission.lastWindow();
+    sealThrough(last);
+    for (List<Verdict> records : runs.values()) {
+      records.forEach(out);
+    }
+  }
+
+  private void sealThrough(long last) {
+    long windows = last - sealedWindow;
+    long workBefore = work;
+    for (long step = MIN_STEP_WINDOWS; last - sealedWindow > step; ) {
+      long before = work;
+      sealAtOnce(sealedWindow + step);
+      if (work - workBefore > MAX_WORK_BETWEEN_EVENTS) {
+        throw new TooLongException(windows);
+      }
+      step = work - before < step ? Math.min(2 * step, MAX_STEP_WINDOWS) : MIN_STEP_WINDOWS;
+    }
+    sealAtOnce(last);
+  }
+
+  private void sealAtOnce(long last) {
+    if (last < mission.firstWindow()) {
+      return;
+    }
+    for (int agent = 0; agent < logs.size(); agent++) {
+      logs.get(agent).foldThrough(last, folds.get(roster.squadOf(agent)), run);
+    }
+    sealedWindow = last;
+    long nowMs = mission.endOf(last);
+    decider.accept(STREAM, outbox.take(Integer.MAX_VALUE));
+    decider.decide(nowMs).forEach(this::keep);
+    for (EventRequest eventRequest : decider.eventRequests()) {
+      eventRequest
+          .squads()
+          .forEach(squad -> decider.accept(folds.get(squad).respondTo(eventRequest)));
+    }
+    decider.decide(nowMs).forEach(this::keep);
+    folds.forEach(fold -> fold.reportOverdue(nowMs));
+    logs.forEach(log -> log.forgetBefore(nowMs - lookbackMs));
+  }
+
+  private void keep(Verdict record) {
+    work +=
+        record.answer() == Answer.VIOLATION
+            ? (record.toMs() - record.fromMs()) / mission.windowMs()
+            : 1;
+    if (!record.settled()) {
+      return;
+    }
+    List<Verdict> records =
+        runs.computeIfAbsent(HotPlaces.key(record.rule(), record.place()), _ -> new ArrayList<>());
+    if (!records.isEmpty() && records.getLast().isContinuedBy(record)) {
+      record = records.removeLast().continuedBy(record);
+    }
+    records.add(record);
+  }
+
+  /** Events arrive in order, so only event requests read any back. */
+  private final class Recent implements EventSource {
+    @Override
+    public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+      return null;
+    }
+
+    @Override
+    public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+      logs.get(agent).scan(fromMs, toMs, batches);
+    }
+  }
+}

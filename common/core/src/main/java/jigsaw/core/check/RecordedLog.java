@@ -1,0 +1,89 @@
+package jigsaw.core.check;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.MutableEvent;
+
+/**
+ * One agent's log as a trace gives it: numbered, marked, and kept as far back as event requests
+ * look. It is held as bytes, which take a tenth of the room of events and are no work for the
+ * collector.
+ */
+final class RecordedLog {
+  private static final byte[] UNSIGNED = new byte[Marker.SIGNATURE_BYTES];
+
+  /** Folded events, none of which is dated outside those times. */
+  private record Stretch(long firstMs, long lastMs, long firstSeq, int count, byte[] encoded) {}
+
+  private final int agent;
+  private final MutableEvent previous = new MutableEvent();
+  private final ByteWriter unfolded = new ByteWriter();
+  private final DigestChain chain;
+
+  /** By their last time, and then their first number. */
+  private final NavigableSet<Stretch> folded =
+      new TreeSet<>(Comparator.comparingLong(Stretch::lastMs).thenComparingLong(Stretch::firstSeq));
+
+  private long foldedSeq;
+  private int count;
+  private long firstMs = Long.MAX_VALUE;
+  private long lastMs;
+
+  RecordedLog(int agent, long windowMs) {
+    this.agent = agent;
+    this.chain = new DigestChain(windowMs);
+  }
+
+  void record(Event event) {
+    EventCodec.write(event, count++ == 0 ? EventCodec.ORIGIN : previous, unfolded);
+    previous.set(event);
+    firstMs = Math.min(firstMs, event.timeMs());
+    lastMs = Math.max(lastMs, event.timeMs());
+  }
+
+  /** Folds what was recorded, with a marker for the window. The run is only room to decode in. */
+  void foldThrough(long window, SquadFold fold, DecodedRun run) {
+    if (count > 0) {
+      Stretch stretch = new Stretch(firstMs, lastMs, foldedSeq + 1, count, unfolded.toBytes());
+      folded.add(stretch);
+      EventBatch batch = batchOf(stretch);
+      run.open(batch);
+      chain.addAll(run);
+      fold.fold(batch);
+      foldedSeq += count;
+      count = 0;
+      firstMs = Long.MAX_VALUE;
+      unfolded.clear();
+    }
+    fold.fold(new Marker(agent, window, foldedSeq, chain.close(), true, UNSIGNED));
+  }
+
+  void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
+    for (Stretch stretch : folded.tailSet(new Stretch(0, fromMs, 0, 0, new byte[0]))) {
+      if (stretch.firstMs >= toMs) {
+        break;
+      }
+      batches.accept(batchOf(stretch));
+    }
+  }
+
+  void forgetBefore(long timeMs) {
+    while (!folded.isEmpty() && folded.getFirst().lastMs < timeMs) {
+      folded.removeFirst();
+    }
+  }
+
+  private EventBatch batchOf(Stretch stretch) {
+    return EventBatch.ofEncoded(agent, stretch.firstSeq, stretch.count, stretch.encoded);
+  }
+}

@@ -1,0 +1,187 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Report;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One place's pages in the archive, and the one recall that it may have under way. A page holds
+ * either facts, or results: which windows were found broken, and which are blocked by lost
+ * evidence. Both only grow, so a page is never rewritten, and what comes late gets its own.
+ */
+final class ArchivedPages {
+  private static final int FACTS = 1;
+  private static final int RESULTS = 2;
+
+  /** Is never stored: a recall makes it from the ledger's records. */
+  static final int CLEARS = 3;
+
+  private static final int FACTS_IN_A_PAGE = 8192;
+
+  /** The windows {@code [from, to)} of a recall, and those of them that are to be judged again. */
+  record Slice(long from, long to, RangeSet judged) {}
+
+  /**
+   * What a recall has brought, apart from facts.
+   *
+   * @param clear the abandoned windows that the ledger has as Clear
+   */
+  record Results(Slice slice, RangeSet broken, LostSpans lost, RangeSet clear) {}
+
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final Rule rule;
+  private final int place;
+  private final Archive archive;
+  private final PageIndex facts = new PageIndex();
+  private final PageIndex results = new PageIndex();
+
+  private long recalls;
+  private @Nullable Slice asked;
+  private int partsHeard;
+  private boolean answered;
+  private final List<byte[]> resultsHeard = new ArrayList<>(0);
+
+  ArchivedPages(Rulebook rulebook, Rule rule, int place, Archive archive) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.rule = rule;
+    this.place = place;
+    this.archive = archive;
+  }
+
+  /** Whatever of them lasts from the given window on is still in memory, and is saved later. */
+  void saveFacts(List<Fact> saved, long beforeWindow) {
+    requireNoRecall();
+    for (int i = 0; i < saved.size(); i += FACTS_IN_A_PAGE) {
+      List<Fact> some = saved.subList(i, Math.min(saved.size(), i + FACTS_IN_A_PAGE));
+      ByteWriter page = new ByteWriter().u8(FACTS);
+      Report.of(some).write(page);
+      long from = mission.windowOf(some.stream().mapToLong(Fact::fromMs).min().orElseThrow());
+      long last = mission.windowOf(some.stream().mapToLong(Fact::throughMs).max().orElseThrow());
+      facts.add(from, Math.max(from, Math.min(last, beforeWindow)) + 1, page.toBytes(), archive);
+    }
+  }
+
+  void saveResults(RangeSet broken, LostSpans lost) {
+    requireNoRecall();
+    RangeSet windows = lost.windows();
+    windows.addAll(broken);
+    if (!windows.isEmpty()) {
+      ByteWriter page = new ByteWriter().u8(RESULTS);
+      broken.write(page);
+      lost.write(page);
+      results.add(windows.first(0), windows.max() + 1, page.toBytes(), archive);
+    }
+  }
+
+  /** At least the windows that have results in the archive. */
+  RangeSet windowsWithResults() {
+    return results.windows();
+  }
+
+  /** The recall under way. Nothing is saved meanwhile, so its answer lacks nothing. */
+  @Nullable Slice asked() {
+    return asked;
+  }
+
+  void ask(Slice slice) {
+    requireNoRecall();
+    asked = slice;
+    recalls++;
+  }
+
+  /** What is still to be read, if anything. */
+  @Nullable Recall recall(RangeSet abandoned) {
+    if (asked == null || answered) {
+      return null;
+    }
+    List<Recall.Search> searches = new ArrayList<>();
+    if (!asked.judged().isEmpty()) {
+      // A window more on each side holds the name that stands for a window's small emissions.
+      long lookback = Math.ceilDiv(rule.lookbackMs(), mission.windowMs());
+      searches.add(new Recall.Search(facts.entries(), asked.from() - lookback - 1, asked.to() + 1));
+    }
+    searches.add(new Recall.Search(results.entries(), asked.from(), asked.to()));
+    return new Recall(
+        new Recall.Id(rule.index(), place, recalls),
+        searches,
+        mission,
+        abandoned.within(asked.from(), asked.to() - 1));
+  }
+
+  /** Across leaders the log can repeat a part or skip one, so only the next one counts. */
+  void accept(Recall.Part part, Consumer<Fact> recalled) {
+    if (asked == null || part.recall() != recalls || part.index() != partsHeard) {
+      return;
+    }
+    answered = ++partsHeard == part.count();
+    for (byte[] page : part.pages()) {
+      ByteReader in = new ByteReader(page);
+      if (in.u8() == FACTS) {
+        Report.read(rulebook, in).facts().forEach(recalled);
+      } else {
+        resultsHeard.add(page);
+      }
+    }
+  }
+
+  /** Ends the recall, if all of its answer has come. */
+  @Nullable Results takeAnswer() {
+    if (asked == null || !answered) {
+      return null;
+    }
+    Results answer = new Results(asked, new RangeSet(), new LostSpans(), new RangeSet());
+    for (byte[] page : resultsHeard) {
+      ByteReader in = new ByteReader(page, 1, page.length - 1);
+      if (page[0] == CLEARS) {
+        answer.clear().addAll(RangeSet.read(in));
+      } else {
+        answer.broken().addAll(RangeSet.read(in));
+        answer.lost().restore(in);
+      }
+    }
+    resultsHeard.clear();
+    asked = null;
+    answered = false;
+    partsHeard = 0;
+    return answer;
+  }
+
+  private void requireNoRecall() {
+    if (asked != null) {
+      throw new IllegalStateException("a recall is under way");
+    }
+  }
+
+  void write(ByteWriter out) {
+    facts.write(out);
+    results.write(out);
+    out.varint(recalls).bool(asked != null);
+    if (asked != null) {
+      asked.judged().write(out.varint(asked.from()).varint(asked.to()));
+      out.varint(partsHeard).bool(answered).list(resultsHeard, (page, to) -> to.blob(page));
+    }
+  }
+
+  void restore(ByteReader in) {
+    facts.restore(in);
+    results.restore(in);
+    recalls = in.varint();
+    if (in.bool()) {
+      asked = new Slice(in.varint(), in.varint(), RangeSet.read(in));
+      partsHeard = in.index();
+      answered = in.bool();
+      resultsHeard.addAll(in.list(ByteReader::blob));
+    }
+  }
+}

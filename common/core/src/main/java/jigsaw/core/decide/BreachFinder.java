@@ -1,0 +1,439 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Fact;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
+final class BreachFinder {
+  private final Rule rule;
+  private final Mission mission;
+  private final int place;
+  private final PlaceState state;
+  private final PlaceState.Span noteChange = this::noteChange;
+  private long changedFromMs;
+
+  /**
+   * Windows that facts have changed since they were last judged. Some have not begun, and some wait
+   * for their state to be recalled.
+   */
+  private final RangeSet changed = new RangeSet();
+
+  /** Windows found broken, including those whose events are still being gathered. */
+  private final RangeSet broken = new RangeSet();
+
+  private final NavigableMap<Long, PendingRequest> pendingRequests = new TreeMap<>();
+
+  /**
+   * Event responses that came with the facts of their totals. They are kept only until those are
+   * judged.
+   */
+  private final List<EventResponse> early = new ArrayList<>(0);
+
+  /** Settled windows that a lost agent's spool could still decide. */
+  private final RangeSet reserved = new RangeSet();
+
+  /** Windows that a release without an archive left unbroken. Their state may be gone. */
+  private final RangeSet unbroken = new RangeSet();
+
+  /** Windows of which such a release kept nothing. Only the ledger has their answer. */
+  private final RangeSet abandoned = new RangeSet();
+
+  private final long firstWindow;
+
+  /** Windows from this one on can be judged from memory. */
+  private long residentFrom;
+
+  /** Earlier windows are settled, and no honest agent that is awaited can add to them. */
+  private long keptFrom;
+
+  /** The events prove the rule broken in each of the windows {@code [from, to)}. */
+  record Proof(long from, long to, List<EventRange> events) {
+    void write(ByteWriter out) {
+      out.varint(from).varint(to).list(events, EventRange::write);
+    }
+
+    static Proof read(ByteReader in) {
+      return new Proof(in.varint(), in.varint(), in.list(EventRange::read));
+    }
+  }
+
+  BreachFinder(Rule rule, int place, long firstWindow) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.place = place;
+    this.state = rule.newPlaceState(place);
+    this.firstWindow = firstWindow;
+    this.keptFrom = firstWindow;
+  }
+
+  PlaceState state() {
+    return state;
+  }
+
+  /** Returns the first instant that the fact has changed, or {@link Long#MAX_VALUE}. */
+  long merge(Fact fact) {
+    changedFromMs = Long.MAX_VALUE;
+    state.merge(fact, noteChange);
+    return changedFromMs;
+  }
+
+  private void noteChange(long fromMs, long throughMs) {
+    if (fromMs <= throughMs) {
+      changedFromMs = Math.min(changedFromMs, fromMs);
+      long from = Math.max(firstWindow, mission.windowOf(fromMs));
+      long last = mission.windowOf(Math.min(throughMs, rule.span(place).toMs() - 1));
+      if (abandoned.intersects(from, last)) {
+        changed.addAll(RangeSet.of(from, last).minus(abandoned));
+      } else {
+        changed.add(from, last);
+      }
+    }
+  }
+
+  /** Merges a fact that has been judged before. */
+  void recall(Fact fact) {
+    state.merge(fact, (_, _) -> {});
+  }
+
+  void judgeAgain(RangeSet windows) {
+    changed.addAll(
+        windows
+            .within(firstWindow, mission.windowOf(rule.span(place).toMs() - 1))
+            .minus(abandoned));
+  }
+
+  /** The first window from the given one on that has changed since it was judged. */
+  long nextUnjudged(long window) {
+    return changed.nextPresent(window);
+  }
+
+  /** Hands over the changed windows in {@code [from, to)}, to be judged once they are recalled. */
+  RangeSet takeUnjudged(long from, long to) {
+    RangeSet taken = changed.within(from, to - 1);
+    changed.remove(from, to - 1);
+    return taken;
+  }
+
+  /** From now on nothing is forgotten. */
+  void leaveFormerRelease() {
+    unbroken.remove(keptFrom, Long.MAX_VALUE - 1);
+    abandoned.addAll(RangeSet.of(firstWindow, keptFrom - 1).minus(unbroken).minus(reserved));
+  }
+
+  /** The live set. */
+  RangeSet abandoned() {
+    return abandoned;
+  }
+
+  /**
+   * The ledger says that these abandoned windows are Clear, so what is left may contradict them.
+   */
+  void regain(RangeSet clear) {
+    for (int i = 0; i < clear.rangeCount(); i++) {
+      abandoned.remove(clear.first(i), clear.last(i));
+    }
+    unbroken.addAll(clear);
+    judgeAgain(clear);
+  }
+
+  /** See {@link LegacyPast}. */
+  void mergeAsFormerly(Fact fact) {
+    state.merge(
+        fact,
+        (fromMs, throughMs) -> {
+          if (fromMs <= throughMs) {
+            changed.add(Math.max(keptFrom, mission.windowOf(fromMs)), mission.windowOf(throughMs));
+            if (fromMs < mission.startOf(keptFrom)) {
+              changed.addAll(
+                  unbroken.within(
+                      mission.windowOf(fromMs), Math.min(keptFrom, mission.windowOf(throughMs))));
+            }
+            if (!reserved.isEmpty()) {
+              changed.addAll(
+                  reserved.within(mission.windowOf(fromMs), mission.windowOf(throughMs)));
+            }
+          }
+        });
+  }
+
+  void accept(EventResponse eventResponse) {
+    PendingRequest pendingRequest = pendingRequests.get(eventResponse.window());
+    if (pendingRequest != null) {
+      pendingRequest.accept(eventResponse);
+    } else if (eventResponse.toMs() != EventResponse.AS_ASKED) {
+      early.add(eventResponse);
+    }
+  }
+
+  /** Judges anew the windows from this one on, of which no record has been given. */
+  void retractFrom(long window) {
+    changed.addAll(broken.within(window, Long.MAX_VALUE));
+    broken.remove(window, Long.MAX_VALUE - 1);
+  }
+
+  /** The live set. */
+  RangeSet unbroken() {
+    return unbroken;
+  }
+
+  /** The live set. */
+  RangeSet reserved() {
+    return reserved;
+  }
+
+  /** The window after the last one that is found broken, or 0. */
+  long brokenTo() {
+    return broken.isEmpty() ? 0 : broken.max() + 1;
+  }
+
+  /** The first window from the given one on that is broken and waits for its proof. */
+  long nextUnproved(long window) {
+    Long first = pendingRequests.isEmpty() ? null : pendingRequests.ceilingKey(window);
+    return first == null ? Long.MAX_VALUE : first;
+  }
+
+  RangeSet withoutBroken(RangeSet windows) {
+    return windows.minus(broken).minus(abandoned);
+  }
+
+  boolean isAnyBrokenBefore(long window) {
+    return broken.nextPresent(0) < window;
+  }
+
+  RangeSet takeBrokenBefore(long window) {
+    RangeSet taken = broken.within(0, window - 1);
+    broken.remove(0, window - 1);
+    return taken;
+  }
+
+  boolean isBroken(long window) {
+    return broken.contains(window);
+  }
+
+  @Nullable PendingRequest pendingRequest(long window) {
+    return pendingRequests.get(window);
+  }
+
+  Collection<PendingRequest> pendingRequests() {
+    return pendingRequests.values();
+  }
+
+  /** The first window that is broken but not yet proved, and so can be neither Clear nor shown. */
+  long firstUnproved() {
+    // A dropped window's events may expire before they are named, which must hold up no later one.
+    return nextUnproved(keptFrom);
+  }
+
+  /**
+   * The new proofs, in order: of the windows in memory before {@code limit}, and of those that have
+   * just been recalled.
+   *
+   * @param atHand says for which windows before {@code settledTo} a record can be made now
+   */
+  List<Proof> judge(
+      long limit, ArchivedPages.@Nullable Results recalled, long settledTo, LongPredicate atHand) {
+    if (pendingRequests.isEmpty()
+        && recalled == null
+        && changed.nextPresent(residentFrom) >= limit) {
+      early.clear();
+      return List.of();
+    }
+    NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
+    RangeSet due = takeUnjudged(residentFrom, limit);
+    if (recalled != null) {
+      RangeSet asked = recalled.slice().judged();
+      due.addAll(asked.within(0, limit - 1).minus(recalled.broken()));
+      changed.addAll(asked.within(limit, Long.MAX_VALUE));
+    }
+    for (long window = due.nextPresent(0); window < limit; window = due.nextPresent(window + 1)) {
+      PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
+      if (finding != null) {
+        broken.add(window, window);
+        unbroken.remove(window, window);
+        switch (finding) {
+          case PlaceState.Proved(List<EventRange> events) -> proved.put(window, events);
+          case PlaceState.Counted(EventRequest eventRequest) ->
+              pendingRequests.put(window, new PendingRequest(eventRequest));
+        }
+      }
+    }
+    for (EventResponse eventResponse : early) {
+      if (pendingRequests.containsKey(eventResponse.window())) {
+        accept(eventResponse);
+      }
+    }
+    early.clear();
+    pendingRequests.forEach(
+        (window, pendingRequest) -> {
+          List<EventRange> events = proofOf(pendingRequest, settledTo);
+          if (events != null && (window >= settledTo || atHand.test(window))) {
+            proved.put(window, events);
+          }
+        });
+    proved.keySet().forEach(pendingRequests::remove);
+    return joined(proved);
+  }
+
+  /** The first window whose proof is gathered, and waits only for a recall. */
+  long firstGathered(long settledTo) {
+    for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {
+      if (proofOf(entry.getValue(), settledTo) != null) {
+        return entry.getKey();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Where evidence was free to expire, the totals are the proof, with the events that remain. */
+  private @Nullable List<EventRange> proofOf(PendingRequest pendingRequest, long settledTo) {
+    long window = pendingRequest.eventRequest().window();
+    return pendingRequest.proof(
+        rule.limit(place), window < settledTo && !reserved.contains(window));
+  }
+
+  void keepFrom(long window) {
+    keptFrom = Math.max(keptFrom, Math.min(window, firstUnproved()));
+  }
+
+  /** The windows at whose start the evidence that is needed begins or ends. */
+  RangeSet cuts() {
+    RangeSet cuts = RangeSet.of(keptFrom, keptFrom);
+    for (int i = 0; i < reserved.rangeCount(); i++) {
+      cuts.add(reserved.first(i), reserved.first(i));
+      cuts.add(reserved.last(i) + 1, reserved.last(i) + 1);
+    }
+    return cuts;
+  }
+
+  /** Drops from memory the state before the window, but for what lies across a cut. */
+  void dropBefore(long window, RangeSet cuts) {
+    residentFrom = window;
+    for (long from = 0, to; from < window; from = to) {
+      to = Math.min(window, cuts.nextPresent(from + 1));
+      state.forget(mission.startOf(from), mission.startOf(to));
+    }
+  }
+
+  long residentFrom() {
+    return residentFrom;
+  }
+
+  /** See {@link LegacyPast}. */
+  void forgetBefore(long window) {
+    long from = Math.min(window, firstUnproved());
+    if (from > keptFrom) {
+      keptFrom = from;
+      RangeSet over = RangeSet.of(0, from - 1).minus(reserved);
+      for (int i = 0; i < over.rangeCount(); i++) {
+        state.forget(mission.startOf(over.first(i)), mission.endOf(over.last(i)));
+        broken.remove(over.first(i), over.last(i));
+      }
+    }
+  }
+
+  /** Adds the evidence of every window that may still be judged. */
+  void addNeeds(NeededEvidence needs) {
+    long lookbackMs = rule.lookbackMs();
+    for (int i = 0; i < reserved.rangeCount(); i++) {
+      needs.keep(
+          mission.startOf(reserved.first(i) - 1) - lookbackMs, mission.endOf(reserved.last(i) + 1));
+      keepPiecesAcross(reserved.first(i), needs);
+      keepPiecesAcross(reserved.last(i) + 1, needs);
+    }
+    if (changed.nextPresent(0) < residentFrom) {
+      needs.holdFrom(0);
+    }
+    pendingRequests.values().forEach(open -> needs.holdFrom(open.eventRequest().fromMs()));
+    long keptFromMs = mission.startOf(keptFrom);
+    if (keptFromMs < rule.span(place).toMs()) {
+      needs.holdFrom(keptFromMs - lookbackMs);
+    }
+    state.forEachEarlierPiece(
+        keptFromMs,
+        (events, lasting) -> {
+          if (lasting && keptFromMs < rule.span(place).toMs()) {
+            needs.holdFrom(events.agent(), events.first());
+          }
+        });
+  }
+
+  /** A Violation names the whole of a stay, even what came after its cell was removed. */
+  private void keepPiecesAcross(long window, NeededEvidence needs) {
+    state.forEachEarlierPiece(
+        mission.startOf(window),
+        (events, lasting) -> {
+          if (lasting) {
+            needs.keep(events);
+          }
+        });
+  }
+
+  long keptFrom() {
+    return keptFrom;
+  }
+
+  void write(ByteWriter out) {
+    state.write(out.varint(keptFrom));
+    changed.write(out);
+    broken.write(out);
+    reserved.write(out);
+    unbroken.write(out);
+    abandoned.write(out.varint(residentFrom));
+    out.list(pendingRequests.values(), PendingRequest::write);
+  }
+
+  void restore(ByteReader in, int version) {
+    keptFrom = in.varint();
+    state.restore(in);
+    changed.addAll(RangeSet.read(in));
+    broken.addAll(RangeSet.read(in));
+    reserved.addAll(RangeSet.read(in));
+    if (version > 1) {
+      unbroken.addAll(RangeSet.read(in));
+    }
+    if (version > 2) {
+      residentFrom = in.varint();
+      abandoned.addAll(RangeSet.read(in));
+    }
+    in.list(from -> PendingRequest.read(from, version))
+        .forEach(
+            pendingRequest ->
+                pendingRequests.put(pendingRequest.eventRequest().window(), pendingRequest));
+  }
+
+  private static List<Proof> joined(NavigableMap<Long, List<EventRange>> proved) {
+    List<Proof> proofs = new ArrayList<>();
+    Set<EventRange> events = new HashSet<>();
+    long from = proved.isEmpty() ? 0 : proved.firstKey();
+    for (Map.Entry<Long, List<EventRange>> entry : proved.entrySet()) {
+      events.addAll(entry.getValue());
+      long to = entry.getKey() + 1;
+      Long next = proved.ceilingKey(to);
+      if (next == null || next != to) {
+        proofs.add(new Proof(from, to, EventRange.joined(events)));
+        events.clear();
+        from = next == null ? to : next;
+      }
+    }
+    return proofs;
+  }
+}

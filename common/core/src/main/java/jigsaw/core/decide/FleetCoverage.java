@@ -1,0 +1,222 @@
+package jigsaw.core.decide;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Outline;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/** Who blocks which place, by all squads' coverage. */
+final class FleetCoverage {
+  static final int NO_SQUAD = -1;
+
+  private final Roster roster;
+  private final SquadCoverage[] squads;
+  private final BitSet changed = new BitSet();
+  private final long[] revisions;
+  private long revision = 1;
+  private final List<SquadCoverage> withLosses;
+  private boolean lossesChanged;
+  private long horizonMs;
+
+  /** The squads that a snapshot has yet to encode. Keep one before it changes. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
+
+  /** By squad, or null until needed. A large fleet is mostly far from any one place. */
+  private final @Nullable Box[] reaches;
+
+  /** A place is complete before {@code window}, in which {@code squad} blocks it, if any does. */
+  record Block(long window, int squad) {}
+
+  FleetCoverage(Rulebook rulebook) {
+    roster = rulebook.roster();
+    squads = new SquadCoverage[roster.squadCount()];
+    Arrays.setAll(squads, squad -> new SquadCoverage(rulebook, squad));
+    withLosses = Arrays.stream(squads).filter(SquadCoverage::hasLosses).toList();
+    reaches = new Box[squads.length];
+    revisions = new long[squads.length];
+    Arrays.fill(revisions, revision);
+  }
+
+  /** No window that ends after this time will be asked about. */
+  void lookAheadTo(long timeMs) {
+    if (timeMs != horizonMs) {
+      Arrays.fill(reaches, null);
+    }
+    horizonMs = timeMs;
+  }
+
+  void accept(long stream, Coverage coverage) {
+    int squad = roster.squadOf(coverage.agent());
+    lossesChanged = lossesChanged || squads[squad].mayResolveLoss(stream, coverage);
+    unsaved.keep(squad);
+    squads[squad].accept(stream, coverage);
+    noteChange(squad);
+  }
+
+  void accept(long stream, Outline outline) {
+    unsaved.keep(outline.squad());
+    squads[outline.squad()].accept(stream, outline);
+    noteChange(outline.squad());
+  }
+
+  /** The squads that may block a place in these boxes, up to so long after the horizon. */
+  RangeSet near(List<Box> shardArea, long aheadMs) {
+    RangeSet near = new RangeSet();
+    for (int squad = 0; squad < squads.length; squad++) {
+      if (squads[squad].isNear(shardArea, reachOf(squad), aheadMs)) {
+        near.add(squad, squad);
+      }
+    }
+    return near;
+  }
+
+  void closeStream(long stream) {
+    unsaved.keepAll();
+    for (int squad = 0; squad < squads.length; squad++) {
+      if (squads[squad].closeStream(stream)) {
+        noteChange(squad);
+      }
+    }
+  }
+
+  /** The squads whose coverage has changed since the last call. */
+  int[] takeChanged() {
+    int[] taken = changed.stream().toArray();
+    changed.clear();
+    return taken;
+  }
+
+  /** The first block in {@code [from, cap)}. The search starts at the squad likeliest to block. */
+  Block firstBlock(Rule rule, int place, long from, long cap, int likeliest) {
+    int blocking = NO_SQUAD;
+    int squad = likeliest;
+    Box target = targetOf(rule, place);
+    for (int tried = 0; tried < squads.length && cap > from; tried++) {
+      long blocked =
+          isNear(squad, target)
+              ? squads[squad].firstBlocked(rule, place, from, cap, horizonMs)
+              : cap;
+      if (blocked < cap) {
+        cap = blocked;
+        blocking = squad;
+      }
+      squad = squad + 1 == squads.length ? 0 : squad + 1;
+    }
+    return new Block(Math.max(from, cap), blocking);
+  }
+
+  List<Coverage> blockers(int squad, Rule rule, int place, long window) {
+    return squads[squad].blockers(rule, place, window, horizonMs);
+  }
+
+  /** Grows with every change of coverage, from 1. */
+  long revision() {
+    return revision;
+  }
+
+  /** The first squad from {@code from} on that has changed since the revision, if any. */
+  int nextChangedSince(long since, int from) {
+    for (int squad = from; squad < squads.length; squad++) {
+      if (revisions[squad] > since) {
+        return squad;
+      }
+    }
+    return NO_SQUAD;
+  }
+
+  /** What a squad must reach to block the place. Any squad may owe an added place its past. */
+  static Box targetOf(Rule rule, int place) {
+    return rule.spec().scope() == RuleSpec.Scope.FLEET || rule.span(place).changeNumber() > 0
+        ? Box.EVERYWHERE
+        : rule.places().shape(place).box();
+  }
+
+  boolean isNear(int squad, Box target) {
+    return reachOf(squad).intersects(target);
+  }
+
+  private Box reachOf(int squad) {
+    Box reach = reaches[squad];
+    if (reach == null) {
+      reach = squads[squad].reach(horizonMs);
+      reaches[squad] = reach;
+    }
+    return reach;
+  }
+
+  private void noteChange(int squad) {
+    changed.set(squad);
+    reaches[squad] = null;
+    revisions[squad] = ++revision;
+  }
+
+  /** What lost agents leave in doubt from the window on. */
+  Losses losses(Rule rule, int place, long window) {
+    Losses losses = Losses.NONE;
+    for (int i = 0; i < withLosses.size(); i++) {
+      losses = losses.plus(withLosses.get(i).losses(rule, place, window, horizonMs));
+    }
+    return losses;
+  }
+
+  /** Whether, since the last call, something has come that may resolve such doubts. */
+  boolean takeLossesChanged() {
+    boolean taken = lossesChanged;
+    lossesChanged = false;
+    return taken;
+  }
+
+  /** Names the first squad, by one of its agents, that still folds an added place's lookback. */
+  List<Missing> folding(Rule rule, int place) {
+    Span span = rule.span(place);
+    for (int squad = 0; span.changeNumber() > 0 && squad < squads.length; squad++) {
+      Coverage late = squads[squad].folding(rule, place);
+      if (late != null) {
+        long sinceMs = Math.max(0, span.fromMs() - rule.lookbackMs());
+        return List.of(new Missing(late.agent(), 1, Missing.OPEN, sinceMs, Missing.Cause.FOLDING));
+      }
+    }
+    return List.of();
+  }
+
+  boolean hasLossesInSquadOf(int agent) {
+    return squads[roster.squadOf(agent)].hasLosses();
+  }
+
+  Coverage of(int agent) {
+    return squads[roster.squadOf(agent)].best(agent);
+  }
+
+  /** No honest agent can add an event before this time. */
+  long markedThroughMs() {
+    return Arrays.stream(squads)
+        .mapToLong(SquadCoverage::markedThroughMs)
+        .min()
+        .orElse(Mission.NO_END);
+  }
+
+  void write(DeferredWriter out) {
+    unsaved.keepAll();
+    out.now().varint(squads.length);
+    unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
+  }
+
+  void restore(ByteReader in, boolean withOutlines) {
+    Arrays.stream(squads, 0, in.index(squads.length + 1))
+        .forEach(squad -> squad.restore(in, withOutlines));
+    Arrays.fill(reaches, null);
+  }
+}

@@ -1,0 +1,152 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+
+/**
+ * Which of a shard's places are so near their limit that their pieces should hurry. It changes no
+ * verdict.
+ */
+final class Hints {
+  /** A place that is already broken needs no hints until the next window is this near. */
+  private static final long LEAD_MS = 1000;
+
+  /** The breach of a window that begins this soon cannot wait for an ordinary commit. */
+  private static final long IMMINENT_MS = 200;
+
+  /**
+   * A hot place makes all its agents' pieces urgent. With more agents, that delays every verdict.
+   */
+  private static final int MOST_HINTED_AGENTS = 1000;
+
+  /**
+   * A crowd is proved only by the next events of those already inside. Were they hinted after the
+   * newcomer, those events would make a second pass, so a full cell is hot beforehand. Where most
+   * cells hold one agent that would be all traffic, hence a bound.
+   */
+  private static final int MOST_HINTED_OCCUPANTS = 100;
+
+  private final Mission mission;
+  private final Roster roster;
+  private final List<PlaceDecider> placeDeciders;
+  private final BitSet maybeHot = new BitSet();
+  private final BitSet maybeFull = new BitSet();
+
+  /** The places found crowded in the present second. Counting is too slow to do for each report. */
+  private final BitSet crowded = new BitSet();
+
+  private long countedInSecond;
+
+  Hints(Rulebook rulebook, List<PlaceDecider> placeDeciders) {
+    this.mission = rulebook.mission();
+    this.roster = rulebook.roster();
+    this.placeDeciders = placeDeciders;
+  }
+
+  void mayBeHot(BitSet changedPlaces) {
+    maybeHot.or(changedPlaces);
+    maybeFull.or(changedPlaces);
+  }
+
+  void anyMayBeHot() {
+    maybeHot.set(0, placeDeciders.size());
+    maybeFull.set(0, placeDeciders.size());
+  }
+
+  Forecast forecast(int number, List<Fact> unmerged, long nowMs) {
+    PlaceDecider placeDecider = placeDeciders.get(number);
+    PlaceState ahead =
+        canStillBreak(placeDecider, nowMs)
+            ? placeDecider.findings().state().preview(unmerged, nowMs)
+            : null;
+    if (ahead == null) {
+      return Forecast.NOTHING;
+    }
+    List<PlaceState.Finding> findings = new ArrayList<>();
+    long last = mission.windowOf(nowMs + IMMINENT_MS);
+    for (long window = mission.windowOf(nowMs - PlaceState.PREVIEW_MS); window <= last; window++) {
+      PlaceState.Finding finding =
+          placeDecider.isInForce(window) && !placeDecider.findings().isBroken(window)
+              ? ahead.judge(window)
+              : null;
+      if (finding != null) {
+        findings.add(finding);
+      }
+    }
+    // A place that these facts break needs no more pieces, unless the next window is near.
+    boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
+    boolean hot = open && !crowded.get(number) && ahead.nearLimit(nowMs);
+    if (hot && isCrowded(ahead, nowMs)) {
+      crowded.set(number);
+    }
+    return new Forecast(hot && !crowded.get(number), findings);
+  }
+
+  HotPlaces hotPlaces(long nowMs) {
+    if (nowMs / 1000 != countedInSecond) {
+      countedInSecond = nowMs / 1000;
+      crowded.clear();
+    }
+    Set<Long> hot = new HashSet<>();
+    for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      PlaceState place = placeDecider.findings().state();
+      // A broken place stays near its limit for a whole lookback, and this runs often.
+      if (crowded.get(i) || !canStillBreak(placeDecider, nowMs)) {
+        continue;
+      }
+      if (!place.nearLimit(nowMs)) {
+        maybeHot.clear(i);
+      } else if (isCrowded(place, nowMs)) {
+        crowded.set(i);
+      } else {
+        hot.add(placeDecider.hotKey());
+      }
+    }
+    return new HotPlaces(hot);
+  }
+
+  HotPlaces fullPlaces(long nowMs) {
+    Set<Long> full = new HashSet<>();
+    int occupants = 0;
+    for (int i = maybeFull.nextSetBit(0); i >= 0; i = maybeFull.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      int inside = placeDecider.findings().state().occupantsIfFull();
+      if (inside == 0) {
+        maybeFull.clear(i);
+      } else if (occupants + inside <= MOST_HINTED_OCCUPANTS
+          && canStillBreak(placeDecider, nowMs)) {
+        occupants += inside;
+        full.add(placeDecider.hotKey());
+      }
+    }
+    return new HotPlaces(full);
+  }
+
+  /** What is held back may break a window that has just ended, even if the next is broken. */
+  private boolean canStillBreak(PlaceDecider placeDecider, long nowMs) {
+    long heldMs = Math.min(placeDecider.findings().state().longestHeldMs(), mission.windowMs());
+    long from = mission.windowOf(Math.max(placeDecider.settledThroughMs(), nowMs - heldMs));
+    long last = mission.windowOf(nowMs + LEAD_MS);
+    for (long window = Math.min(from, last); window <= last; window++) {
+      if (placeDecider.isInForce(window) && !placeDecider.findings().isBroken(window)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isCrowded(PlaceState place, long nowMs) {
+    return place.activeSquads(nowMs).map(squad -> roster.members(squad).size()).sum()
+        > MOST_HINTED_AGENTS;
+  }
+}

@@ -1,0 +1,145 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * The built-in limits rule: one Violation for each agent and window with a breach. Every shard
+ * hears every breach, so that it can name the agent that contradicts one of its Clears.
+ */
+final class LimitsDecider {
+  private final Mission mission;
+  private final Ownership ownership;
+  private final NavigableMap<Integer, RangeSet> breachedWindows = new TreeMap<>();
+  private final NavigableMap<Integer, Verdict> latest = new TreeMap<>();
+  private final List<Breach> unpublished = new ArrayList<>();
+  private final List<Contradiction> unblamed = new ArrayList<>();
+
+  private record Contradiction(Verdict.Subject clear, List<EventRange> events) {}
+
+  LimitsDecider(Mission mission, Ownership ownership) {
+    this.mission = mission;
+    this.ownership = ownership;
+  }
+
+  boolean owns(int agent) {
+    return ownership.owns(Verdict.LIMITS, agent);
+  }
+
+  boolean knows(Breach breach) {
+    RangeSet windows = breachedWindows.get(breach.agent());
+    return breach.window() > mission.lastWindow()
+        || (windows != null && windows.contains(breach.window()));
+  }
+
+  void accept(Breach breach) {
+    if (!knows(breach)) {
+      breachedWindows
+          .computeIfAbsent(breach.agent(), _ -> new RangeSet())
+          .add(breach.window(), breach.window());
+      unpublished.add(breach);
+    }
+  }
+
+  /** The events, of which some broke their agent's limits, prove a Clear wrong. */
+  void contradicted(Verdict.Subject clear, List<EventRange> events) {
+    unblamed.add(new Contradiction(clear, events));
+  }
+
+  /** Adds the events that records will name and the feed does not yet. */
+  void addNeeds(NeededEvidence needs) {
+    unpublished.forEach(breach -> breach.events().forEach(needs::keep));
+    unblamed.forEach(contradiction -> contradiction.events().forEach(needs::keep));
+  }
+
+  /** The window after the last one with a published breach. */
+  long decidedTo() {
+    return latest.values().stream()
+        .mapToLong(record -> mission.windowOf(record.toMs()))
+        .max()
+        .orElse(0);
+  }
+
+  void decide(WindowProgress now, List<Verdict> out) {
+    for (Breach breach : unpublished) {
+      if (breach.window() < now.begun()) {
+        Verdict record =
+            Verdict.limits(
+                breach.agent(),
+                mission.startOf(breach.window()),
+                mission.endOf(breach.window()),
+                breach.limit(),
+                breach.events(),
+                List.of());
+        latest.put(breach.agent(), record);
+        if (owns(breach.agent())) {
+          out.add(record);
+        }
+      }
+    }
+    unpublished.removeIf(breach -> breach.window() < now.begun());
+    unblamed.removeIf(contradiction -> blame(contradiction, out));
+  }
+
+  /** Names the most recent offender among the events' agents; false if no breach has come yet. */
+  private boolean blame(Contradiction contradiction, List<Verdict> out) {
+    Verdict breach = null;
+    for (EventRange range : contradiction.events()) {
+      Verdict candidate = latest.get(range.agent());
+      if (candidate != null && (breach == null || candidate.fromMs() > breach.fromMs())) {
+        breach = candidate;
+      }
+    }
+    if (breach == null) {
+      return false;
+    }
+    Verdict record =
+        Verdict.limits(
+            breach.place(),
+            breach.fromMs(),
+            breach.toMs(),
+            Objects.requireNonNull(breach.broke()),
+            EventRange.joined(
+                Stream.concat(breach.events().stream(), contradiction.events().stream()).toList()),
+            List.of(contradiction.clear()));
+    out.add(record);
+    return true;
+  }
+
+  void write(ByteWriter out) {
+    out.list(
+            breachedWindows.entrySet(),
+            (entry, to) -> entry.getValue().write(to.varint(entry.getKey())))
+        .list(latest.values(), Verdict::write)
+        .list(unpublished, Breach::write)
+        .list(
+            unblamed,
+            (contradiction, to) -> {
+              contradiction.clear().write(to);
+              to.list(contradiction.events(), EventRange::write);
+            });
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      breachedWindows.put(in.index(), RangeSet.read(in));
+    }
+    in.list(Verdict::read).forEach(record -> latest.put(record.place(), record));
+    unpublished.addAll(in.list(Breach::read));
+    unblamed.addAll(
+        in.list(
+            from -> new Contradiction(Verdict.Subject.read(from), from.list(EventRange::read))));
+  }
+}

@@ -1,0 +1,124 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/** The windows of one place that lost evidence blocks. */
+final class LostSpans {
+  /** Blocks the windows {@code [from, to)}. */
+  private record Span(long from, long to, Missing missing) {}
+
+  private final List<Span> spans = new ArrayList<>(0);
+
+  /** Spans from the archive, which count for as long as their windows are being decided. */
+  private List<Span> recalled = List.of();
+
+  void add(long from, long to, Missing missing) {
+    for (int i = spans.size() - 1; i >= 0; i--) {
+      Span held = spans.get(i);
+      Missing earlier = held.missing();
+      if (earlier.agent() == missing.agent()
+          && earlier.cause() == missing.cause()
+          && from <= held.to()
+          && held.from() <= to) {
+        Missing both = earlier.joined(missing);
+        spans.set(i, new Span(Math.min(from, held.from()), Math.max(to, held.to()), both));
+        return;
+      }
+    }
+    spans.add(new Span(from, to, missing));
+  }
+
+  /** Whether all these windows are already blocked for that cause. */
+  boolean covers(Missing.Cause cause, RangeSet windows) {
+    RangeSet left = windows.copy();
+    spans.stream()
+        .filter(span -> span.missing().cause() == cause)
+        .forEach(span -> left.remove(span.from(), span.to() - 1));
+    return left.isEmpty();
+  }
+
+  List<Missing> at(long window) {
+    if (recalled.isEmpty()) {
+      return at(spans, window);
+    }
+    // The archive may have one doubt several times.
+    LostSpans joined = new LostSpans();
+    at(recalled, window).forEach(missing -> joined.add(window, window + 1, missing));
+    at(spans, window).forEach(missing -> joined.add(window, window + 1, missing));
+    return joined.at(window);
+  }
+
+  private static List<Missing> at(List<Span> spans, long window) {
+    return spans.isEmpty()
+        ? List.of()
+        : spans.stream()
+            .filter(span -> span.from() <= window && window < span.to())
+            .map(Span::missing)
+            .toList();
+  }
+
+  /** The first window after the given one at which a span starts or ends. */
+  long nextChange(long window) {
+    return Math.min(nextChange(spans, window), nextChange(recalled, window));
+  }
+
+  private static long nextChange(List<Span> spans, long window) {
+    long next = Long.MAX_VALUE;
+    for (Span span : spans) {
+      if (span.to() > window) {
+        next = Math.min(next, span.from() > window ? span.from() : span.to());
+      }
+    }
+    return next;
+  }
+
+  void setRecalled(@Nullable LostSpans archived) {
+    recalled = archived == null ? List.of() : archived.spans;
+  }
+
+  RangeSet windows() {
+    RangeSet windows = new RangeSet();
+    spans.forEach(span -> windows.add(span.from(), span.to() - 1));
+    return windows;
+  }
+
+  boolean anyEndsBy(long window) {
+    return !spans.isEmpty() && spans.stream().anyMatch(span -> span.to() <= window);
+  }
+
+  LostSpans takeEndingBy(long window) {
+    LostSpans taken = new LostSpans();
+    spans.stream().filter(span -> span.to() <= window).forEach(taken.spans::add);
+    spans.removeIf(span -> span.to() <= window);
+    return taken;
+  }
+
+  /**
+   * For {@link LegacyPast}: the latest few stay, since a piece that comes late may still break
+   * their windows.
+   */
+  void forgetBefore(long window, RangeSet kept, int few, BiConsumer<Long, Long> forgotten) {
+    for (int i = spans.size() - 1 - few; i >= 0; i--) {
+      Span span = spans.get(i);
+      if (span.to() <= window && !kept.intersects(span.from(), span.to() - 1)) {
+        spans.remove(i);
+        forgotten.accept(span.from(), span.to());
+      }
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.list(spans, (span, to) -> span.missing().write(to.varint(span.from()).varint(span.to())));
+  }
+
+  void restore(ByteReader in) {
+    spans.addAll(in.list(from -> new Span(from.varint(), from.varint(), Missing.read(from))));
+  }
+}

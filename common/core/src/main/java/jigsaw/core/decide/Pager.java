@@ -1,0 +1,174 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Fact;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one place's state from memory to its {@link ArchivedPages}: once every marker has passed
+ * it, and also, since some agent is always dark, once it is merely old.
+ */
+final class Pager {
+  /** A window that is still open stays in memory for this many more, which most jams are within. */
+  private static final int OPEN_WINDOWS_HELD = 64;
+
+  private static final int LEAST_WINDOWS_IN_A_PAGE = 8;
+  private static final long LONGEST_PAGE_MS = 1_800_000;
+
+  private final Rule rule;
+  private final Mission mission;
+  private final int place;
+  private final BreachFinder findings;
+  private final LostSpans lost;
+  private final ArchivedPages past;
+  private final long lookbackWindows;
+  private final long pageWindows;
+
+  /** All that ends before this window is in the archive, or in {@link #late}. */
+  private long savedTo;
+
+  /** What has come for earlier windows since. A state of its own joins and thins it. */
+  private @Nullable PlaceState late;
+
+  private long latestWindow;
+
+  /** The windows at whose start retention may cut. A stay across one remains in memory. */
+  private RangeSet cuts = new RangeSet();
+
+  Pager(Rule rule, int place, BreachFinder findings, LostSpans lost, ArchivedPages past) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.place = place;
+    this.findings = findings;
+    this.lost = lost;
+    this.past = past;
+    lookbackWindows = rule.spec().withinMs() / mission.windowMs();
+    pageWindows =
+        Math.max(
+            LEAST_WINDOWS_IN_A_PAGE,
+            Math.min(lookbackWindows, LONGEST_PAGE_MS / mission.windowMs()));
+  }
+
+  long savedTo() {
+    return savedTo;
+  }
+
+  void merge(Fact fact) {
+    long savedToMs = mission.startOf(savedTo);
+    boolean old = fact.firstThroughMs() < savedToMs;
+    if (old && findings.state().knows(fact)) {
+      return;
+    }
+    noteInputAt(fact.fromMs());
+    if (findings.merge(fact) < savedToMs || old) {
+      keepLate(fact);
+    }
+  }
+
+  /** A replay of old evidence must not be paged out for being old, so age counts from the input. */
+  void noteInputAt(long timeMs) {
+    if (timeMs >= mission.endOf(latestWindow)) {
+      latestWindow = mission.windowOf(timeMs);
+    }
+  }
+
+  /** For when pieces in memory have changed other than by a fact. */
+  void saveAgain() {
+    findings
+        .state()
+        .facts(rule.index(), place, 0, mission.startOf(savedTo))
+        .forEach(this::keepLate);
+  }
+
+  private void keepLate(Fact fact) {
+    if (late == null) {
+      late = rule.newPlaceState(place);
+    }
+    late.merge(fact, (_, _) -> {});
+  }
+
+  /** The first window that {@link #pageOut} would leave to be judged from memory. */
+  long horizon(WindowProgress now) {
+    long horizon =
+        Math.min(
+            now.ended(),
+            Math.max(findings.keptFrom(), Math.min(now.ended(), latestWindow) - OPEN_WINDOWS_HELD));
+    // A state forgets nothing within its lookback, so that much may be left unsaved.
+    long reached = horizon >= savedTo + pageWindows ? horizon : savedTo + lookbackWindows;
+    return Math.max(findings.residentFrom(), Math.min(horizon, reached));
+  }
+
+  /** {@code recalled} says that old state has come back, and can be dropped again. */
+  void pageOut(long horizon, boolean recalled) {
+    boolean changed = recalled || horizon > findings.residentFrom() || late != null;
+    if (late != null) {
+      save(late.facts(rule.index(), place, 0, Mission.NO_END));
+      late = null;
+    }
+    if (horizon >= savedTo + pageWindows) {
+      long fromMs = mission.startOf(savedTo);
+      savedTo = horizon;
+      save(findings.state().facts(rule.index(), place, fromMs, mission.startOf(savedTo)));
+    }
+    if (lost.anyEndsBy(savedTo) || findings.isAnyBrokenBefore(savedTo)) {
+      past.saveResults(findings.takeBrokenBefore(savedTo), lost.takeEndingBy(savedTo));
+    }
+    if (moveCuts() || changed) {
+      findings.dropBefore(horizon, cuts);
+    }
+  }
+
+  private void save(List<Fact> facts) {
+    List<Fact> inForce = new ArrayList<>(facts);
+    inForce.removeIf(fact -> fact.fromMs() >= rule.span(place).toMs());
+    past.saveFacts(inForce, savedTo);
+  }
+
+  /** A new cut in the archived past is judged again, which brings back the stays across it. */
+  private boolean moveCuts() {
+    if (!rule.countsPresence()) {
+      return false;
+    }
+    RangeSet next = findings.cuts();
+    if (next.equals(cuts)) {
+      return false;
+    }
+    findings.judgeAgain(next.minus(cuts).within(0, findings.residentFrom() - 1));
+    cuts = next;
+    return true;
+  }
+
+  void addNeeds(NeededEvidence needs) {
+    if (past.asked() != null) {
+      needs.holdFrom(0);
+    }
+  }
+
+  void write(ByteWriter out) {
+    cuts.write(out.varint(savedTo).varint(latestWindow));
+    out.bool(late != null);
+    if (late != null) {
+      late.write(out);
+    }
+    past.write(out);
+  }
+
+  void restore(ByteReader in) {
+    savedTo = in.varint();
+    latestWindow = in.varint();
+    cuts = RangeSet.read(in);
+    if (in.bool()) {
+      late = rule.newPlaceState(place);
+      late.restore(in);
+    }
+    past.restore(in);
+  }
+}

@@ -1,0 +1,105 @@
+package jigsaw.core.decide;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** An event request, and the best event response from each squad so far. */
+public final class PendingRequest {
+  private final EventRequest eventRequest;
+  private final NavigableMap<Integer, EventResponse> bySquad = new TreeMap<>();
+
+  /**
+   * The end of the lookback that the event responses are about. A leader that asked before the
+   * commit may have chosen another second of the window, and two lookbacks must never be added up.
+   */
+  private long toMs;
+
+  private long amount;
+
+  public PendingRequest(EventRequest eventRequest) {
+    this.eventRequest = eventRequest;
+    this.toMs = eventRequest.toMs();
+  }
+
+  public EventRequest eventRequest() {
+    return eventRequest;
+  }
+
+  public Collection<EventResponse> eventResponses() {
+    return bySquad.values();
+  }
+
+  public void accept(EventResponse eventResponse) {
+    if (!gains(eventResponse)) {
+      return;
+    }
+    if (endOf(eventResponse) != toMs) {
+      toMs = endOf(eventResponse);
+      bySquad.clear();
+      amount = 0;
+    }
+    EventResponse before = bySquad.put(eventResponse.squad(), eventResponse);
+    amount = Amounts.plus(amount, eventResponse.amount() - (before == null ? 0 : before.amount()));
+  }
+
+  boolean gains(EventResponse eventResponse) {
+    EventResponse held = bySquad.get(eventResponse.squad());
+    return held == null
+        || endOf(eventResponse) != toMs
+        || eventResponse.amount() > held.amount()
+        || (eventResponse.amount() == held.amount() && eventResponse.expired() && !held.expired());
+  }
+
+  public List<Integer> unheard() {
+    return eventRequest.squads().stream().filter(squad -> !bySquad.containsKey(squad)).toList();
+  }
+
+  /**
+   * Whether the event responses add up to at least the limit.
+   *
+   * @param orRemains whether less will do once all have answered and some of it has expired
+   */
+  public boolean suffices(long limit, boolean orRemains) {
+    return amount >= limit
+        || (orRemains
+            && bySquad.size() >= eventRequest.squads().size()
+            && unheard().isEmpty()
+            && bySquad.values().stream().anyMatch(EventResponse::expired));
+  }
+
+  /** The events, if they {@link #suffices suffice}. */
+  @Nullable List<EventRange> proof(long limit, boolean orRemains) {
+    return suffices(limit, orRemains)
+        ? EventRange.joined(
+            bySquad.values().stream()
+                .flatMap(eventResponse -> eventResponse.events().stream())
+                .toList())
+        : null;
+  }
+
+  void write(ByteWriter out) {
+    eventRequest.write(out);
+    out.list(bySquad.values(), EventResponse::write);
+  }
+
+  static PendingRequest read(ByteReader in, int version) {
+    PendingRequest pendingRequest = new PendingRequest(EventRequest.read(in));
+    in.list(from -> EventResponse.read(from, version)).forEach(pendingRequest::accept);
+    return pendingRequest;
+  }
+
+  private long endOf(EventResponse eventResponse) {
+    return eventResponse.toMs() == EventResponse.AS_ASKED
+        ? eventRequest.toMs()
+        : eventResponse.toMs();
+  }
+}

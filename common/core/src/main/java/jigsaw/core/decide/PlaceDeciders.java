@@ -1,0 +1,183 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Box;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Fact;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+
+/**
+ * The deciders of the places that a shard owns, numbered, and which of them each input concerns.
+ */
+final class PlaceDeciders {
+  private static final int NOT_OWNED = -1;
+
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final List<PlaceDecider> all = new ArrayList<>();
+  private final int[][] numberOf;
+
+  /** Those with input that has not been decided on. */
+  private final BitSet touched = new BitSet();
+
+  /** Those that a snapshot has yet to encode. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
+
+  PlaceDeciders(Rulebook rulebook, Ownership ownership, FleetCoverage coverage, Archive archive) {
+    this.rulebook = rulebook;
+    mission = rulebook.mission();
+    numberOf = new int[rulebook.rules().size()][];
+    for (Rule rule : rulebook.rules()) {
+      numberOf[rule.index()] = new int[rule.places().count()];
+      for (int place = 0; place < rule.places().count(); place++) {
+        boolean owned = ownership.owns(rule.index(), place);
+        numberOf[rule.index()][place] = owned ? all.size() : NOT_OWNED;
+        if (owned) {
+          all.add(new PlaceDecider(rulebook, rule, place, coverage, archive));
+        }
+      }
+    }
+  }
+
+  /** For reading only, as are {@link #get} and {@link #of}. */
+  List<PlaceDecider> all() {
+    return all;
+  }
+
+  PlaceDecider get(int number) {
+    return all.get(number);
+  }
+
+  PlaceDecider of(int rule, int place) {
+    return all.get(numberOf(rule, place));
+  }
+
+  boolean owns(int rule, int place) {
+    return numberOf(rule, place) != NOT_OWNED;
+  }
+
+  int numberOf(int rule, int place) {
+    return numberOf[rule][place];
+  }
+
+  /** The place decider, once a snapshot under way has its present state. */
+  PlaceDecider toChange(int number) {
+    unsaved.keep(number);
+    return all.get(number);
+  }
+
+  List<PlaceDecider> allToChange() {
+    finishSaving();
+    return all;
+  }
+
+  void finishSaving() {
+    unsaved.keepAll();
+  }
+
+  /** The live set, which the caller clears once it has decided on them. */
+  BitSet touched() {
+    return touched;
+  }
+
+  void accept(Fact fact) {
+    if (owns(fact.rule(), fact.place())) {
+      touch(numberOf(fact.rule(), fact.place())).accept(fact);
+    }
+  }
+
+  void accept(Recall.Part part) {
+    touch(numberOf(part.rule(), part.place())).accept(part);
+  }
+
+  void accept(EventResponse eventResponse) {
+    if (owns(eventResponse.rule(), eventResponse.place())) {
+      touch(numberOf(eventResponse.rule(), eventResponse.place())).accept(eventResponse);
+    }
+  }
+
+  /**
+   * Each action without a fix is a doubt, so the places out of reach must be cheap to pass over.
+   */
+  void accept(Doubt doubt, AgentSpec limits) {
+    Rule rule = rulebook.rules().get(doubt.rule());
+    Box reach =
+        rule.spec().scope() == RuleSpec.Scope.FLEET
+            ? Box.EVERYWHERE
+            : rulebook.reach().box(limits, doubt.anchor(), doubt.throughMs());
+    forEachIn(reach, rule, number -> toChange(number).accept(doubt));
+  }
+
+  /** Tells the places near a piece that its agent had ruled out. */
+  void question(Doubt piece, Fix at) {
+    Rule rule = rulebook.rules().get(piece.rule());
+    Box near =
+        Box.around(
+            at.latE7(),
+            at.lonE7(),
+            rule.rangeM(mission.rosterHistory(piece.agent()).at(at.timeMs())));
+    forEachIn(near, rule, number -> touch(number).question(piece));
+  }
+
+  private void forEachIn(Box box, Rule rule, IntConsumer number) {
+    int[] ofPlace = numberOf[rule.index()];
+    for (int place = 0; place < ofPlace.length; place++) {
+      if (ofPlace[place] != NOT_OWNED && box.intersects(rule.places().shape(place).box())) {
+        number.accept(ofPlace[place]);
+      }
+    }
+  }
+
+  private PlaceDecider touch(int number) {
+    touched.set(number);
+    return toChange(number);
+  }
+
+  void writePlaceCounts(ByteWriter out) {
+    out.list(Arrays.asList(numberOf), (places, to) -> to.varint(places.length));
+  }
+
+  /** Saves each place decider as it is now, followed by its tasks. */
+  void write(DeferredWriter out, byte[] tasks) {
+    BitSet wasTouched = (BitSet) touched.clone();
+    unsaved =
+        out.later(
+            all.size(),
+            (to, number) -> {
+              all.get(number).write(to);
+              to.u8(tasks[number]).bool(wasTouched.get(number));
+            });
+  }
+
+  /** Loads the place deciders of the saved places, and gives each one's number with its tasks. */
+  void restore(
+      ByteReader in, int version, List<Integer> placeCounts, BiConsumer<Integer, Integer> tasks) {
+    for (int rule = 0; rule < placeCounts.size(); rule++) {
+      if (rule >= numberOf.length || placeCounts.get(rule) > numberOf[rule].length) {
+        throw new MalformedException("the shard's state has places that the mission lacks");
+      }
+      for (int number : Arrays.copyOf(numberOf[rule], placeCounts.get(rule))) {
+        if (number != NOT_OWNED) {
+          all.get(number).restore(in, version);
+          tasks.accept(number, in.u8());
+          touched.set(number, in.bool());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package jigsaw.core.decide;
+
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rule;
+import org.jspecify.annotations.Nullable;
+
+/** Brings one place's archived windows back for a decision, and says which are at hand. */
+final class Recaller {
+  /** One recall is about this many windows, or a lookback if that is longer. */
+  private static final int WINDOWS = 128;
+
+  private final long judgedWindows;
+  private final BreachFinder findings;
+  private final LostSpans lost;
+  private final ArchivedPages past;
+  private final Pager pager;
+
+  /** Set during the one decision that follows a recall. */
+  private ArchivedPages.@Nullable Results recalled;
+
+  Recaller(Rule rule, BreachFinder findings, LostSpans lost, ArchivedPages past, Pager pager) {
+    this.judgedWindows = Math.max(WINDOWS, rule.spec().withinMs() / rule.mission().windowMs());
+    this.findings = findings;
+    this.lost = lost;
+    this.past = past;
+    this.pager = pager;
+  }
+
+  /**
+   * Asks for the first windows before {@code limit} that must be judged again, and if there are
+   * none for the results from {@code wanted} on.
+   */
+  void ask(long limit, long wanted) {
+    long from = findings.nextUnjudged(0);
+    long to = Math.min(limit, findings.residentFrom());
+    if (from < to) {
+      RangeSet judged = findings.takeUnjudged(from, Math.min(from + judgedWindows, to));
+      past.ask(new ArchivedPages.Slice(from, judged.max() + 1, judged));
+    } else if (wanted < pager.savedTo()) {
+      past.ask(new ArchivedPages.Slice(wanted, wanted + WINDOWS, new RangeSet()));
+    }
+  }
+
+  boolean isWaiting() {
+    return past.asked() != null;
+  }
+
+  @Nullable Recall recall() {
+    return past.recall(findings.abandoned());
+  }
+
+  void accept(Recall.Part part) {
+    past.accept(part, findings::recall);
+  }
+
+  /** Returns the answer that has come, if one has. */
+  ArchivedPages.@Nullable Results beginDecision() {
+    recalled = past.takeAnswer();
+    lost.setRecalled(recalled == null ? null : recalled.lost());
+    return recalled;
+  }
+
+  /** Returns whether it had an answer. */
+  boolean endDecision() {
+    boolean had = recalled != null;
+    recalled = null;
+    lost.setRecalled(null);
+    return had;
+  }
+
+  /** The first window from the given one on whose earlier results are not at hand. */
+  long atHandTo(long window) {
+    if (window >= pager.savedTo()) {
+      return Long.MAX_VALUE;
+    }
+    RangeSet absent = past.windowsWithResults();
+    if (recalled != null) {
+      absent.remove(recalled.slice().from(), recalled.slice().to() - 1);
+    }
+    return absent.nextPresent(window);
+  }
+
+  /** The same, or that of an abandoned window for which the ledger must be asked. */
+  long answeredTo(long window) {
+    boolean asked =
+        recalled != null && recalled.slice().from() <= window && window < recalled.slice().to();
+    long unaskedFrom = recalled != null && asked ? recalled.slice().to() : window;
+    return Math.min(atHandTo(window), findings.abandoned().nextPresent(unaskedFrom));
+  }
+
+  /** The first window from the given one on that must be recalled before it can be settled. */
+  long readyTo(long window) {
+    if (window >= findings.residentFrom()) {
+      return Long.MAX_VALUE;
+    }
+    ArchivedPages.Slice asked = past.asked();
+    long unjudged = findings.nextUnjudged(window);
+    return Math.min(
+        Math.min(atHandTo(window), unjudged < findings.residentFrom() ? unjudged : Long.MAX_VALUE),
+        asked == null ? Long.MAX_VALUE : asked.judged().nextPresent(window));
+  }
+
+  /** The Clears among settled windows that are at hand. */
+  RangeSet clearAmong(RangeSet windows) {
+    RangeSet clear =
+        findings.withoutBroken(windows).minus(findings.reserved()).minus(lost.windows());
+    return recalled == null
+        ? clear
+        : clear.minus(recalled.broken()).minus(recalled.lost().windows());
+  }
+}

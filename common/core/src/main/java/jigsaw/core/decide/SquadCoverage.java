@@ -1,0 +1,294 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Box;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Outline;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+import org.jspecify.annotations.Nullable;
+
+/** What each open stream has said of one squad. The squad is complete wherever any one view is. */
+final class SquadCoverage {
+  private static final Comparator<Coverage> PROGRESS =
+      Comparator.comparingLong(Coverage::markedEndMs)
+          .thenComparing(coverage -> coverage.fault() != null)
+          .thenComparingLong(coverage -> coverage.received().size());
+
+  private final Rulebook rulebook;
+  private final int squad;
+  private final SquadReach squadReach;
+  private final List<Coverage> roster;
+
+  /** When the last of its lost agents left, or -1 if none is lost. */
+  private final long lastLossMs;
+
+  private final NavigableMap<Long, SquadView> streams = new TreeMap<>();
+
+  /** The streams' views; while there are none, the roster's. */
+  private SquadView[] views;
+
+  /** One replica's word that an agent has strayed counts in every view that has not sealed it. */
+  private final NavigableMap<Integer, Long> strayedSeqs = new TreeMap<>();
+
+  SquadCoverage(Rulebook rulebook, int squad) {
+    this.rulebook = rulebook;
+    this.squad = squad;
+    this.squadReach = new SquadReach(rulebook, squad);
+    this.roster =
+        rulebook.roster().members(squad).stream()
+            .map(agent -> Coverage.initial(rulebook.mission(), agent))
+            .toList();
+    this.lastLossMs =
+        rulebook.roster().members(squad).stream()
+            .map(rulebook.mission()::service)
+            .filter(ServicePeriod::lost)
+            .mapToLong(ServicePeriod::leavesMs)
+            .max()
+            .orElse(-1);
+    this.views = new SquadView[] {newView()};
+  }
+
+  boolean hasLosses() {
+    return lastLossMs >= 0;
+  }
+
+  /** Whether the entry, about to be accepted, could resolve windows that a lost agent left open. */
+  boolean mayResolveLoss(long stream, Coverage coverage) {
+    SquadView view = streams.get(stream);
+    if (!hasLosses() || rulebook.mission().service(coverage.agent()).lost()) {
+      return hasLosses();
+    }
+    long affectedMs =
+        rulebook.rules().stream().mapToLong(rule -> rule.lastDoubtedMs(lastLossMs)).max().orElse(0);
+    return view != null
+        && view.of(coverage.agent()).sealedThroughMs() <= affectedMs
+        && view.hasRecovered();
+  }
+
+  /** The fewest losses by any one view in which nobody else blocks the window. */
+  Losses losses(Rule rule, int place, long window, long horizonMs) {
+    Mission mission = rulebook.mission();
+    if (mission.startOf(window) > rule.lastDoubtedMs(lastLossMs)) {
+      return Losses.NONE;
+    }
+    Losses fewest = null;
+    long to = Long.MAX_VALUE;
+    for (SquadView view : views) {
+      long completeTo =
+          view.firstBlocked(rule, place, window, mission.windowOf(horizonMs), horizonMs);
+      if (completeTo > window) {
+        Losses losses = view.losses(rule, place, window, completeTo).until(completeTo);
+        to = Math.min(to, losses.to());
+        fewest =
+            fewest == null || losses.missing().size() < fewest.missing().size() ? losses : fewest;
+      }
+    }
+    return fewest != null ? fewest.until(to) : newView().losses(rule, place, window, window);
+  }
+
+  /** An agent whose past no replica has yet folded for the place, if there is one. */
+  @Nullable Coverage folding(Rule rule, int place) {
+    for (SquadView view : views) {
+      if (!view.owesThePast(rule, place)) {
+        return null;
+      }
+    }
+    return Collections.min(views[0].agents(), Comparator.comparingInt(Coverage::pastChangeNumber));
+  }
+
+  void accept(long stream, Coverage coverage) {
+    if (coverage.outrunsItsChangeNumber(rulebook.mission())) {
+      return;
+    }
+    SquadView view = viewOf(stream);
+    int agent = coverage.agent();
+    if (coverage.strayed()) {
+      long seq = strayedSeqs.merge(agent, coverage.strayedSeq(), Math::max);
+      for (SquadView other : views) {
+        other.put(other.of(agent).strayedAt(seq));
+      }
+    }
+    view.put(coverage.strayedAt(strayedSeqs.getOrDefault(agent, 0L)));
+  }
+
+  void accept(long stream, Outline outline) {
+    viewOf(stream).put(outline);
+  }
+
+  private SquadView viewOf(long stream) {
+    SquadView view = streams.get(stream);
+    if (view == null) {
+      view = newView();
+      streams.put(stream, view);
+      listViews();
+    }
+    return view;
+  }
+
+  /** Whether the outlines say too little for places in these boxes, now or so much later. */
+  boolean isNear(List<Box> shardArea, Box reach, long aheadMs) {
+    Box later = squadReach.later(reach, aheadMs);
+    return hasLosses()
+        || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasStrays))
+        || shardArea.stream().anyMatch(later::intersects);
+  }
+
+  /** Says whether the stream had a view. */
+  boolean closeStream(long stream) {
+    boolean had = streams.remove(stream) != null;
+    if (had) {
+      listViews();
+    }
+    return had;
+  }
+
+  /** The first window in {@code [from, cap]} for which no view makes the squad complete. */
+  long firstBlocked(Rule rule, int place, long from, long cap, long horizonMs) {
+    long best = from;
+    for (int i = 0; i < views.length && best < cap; i++) {
+      best = Math.max(best, views[i].firstBlocked(rule, place, best, cap, horizonMs));
+    }
+    return best;
+  }
+
+  /**
+   * The blockers by one view, each described by the view that has most of it. A stale view may have
+   * fewest and yet name only agents that have since been heard, so such names count against it
+   * first.
+   */
+  List<Coverage> blockers(Rule rule, int place, long window, long horizonMs) {
+    long endMs = rulebook.mission().endOf(window);
+    List<SquadView> current = currentViews();
+    List<Coverage> fewest = current.getFirst().blockers(rule, place, window, horizonMs);
+    for (int i = 1; i < current.size() && !fewest.isEmpty(); i++) {
+      List<Coverage> blockers = current.get(i).blockers(rule, place, window, horizonMs);
+      long moreHeard = countHeard(blockers, endMs) - countHeard(fewest, endMs);
+      if (moreHeard < 0 || (moreHeard == 0 && blockers.size() < fewest.size())) {
+        fewest = blockers;
+      }
+    }
+    if (views.length > 1 && !fewest.isEmpty()) {
+      fewest.replaceAll(blocker -> isHeard(blocker, endMs) ? blocker : best(blocker.agent()));
+    }
+    return fewest;
+  }
+
+  /** A replica that leaves the speaking to another has an old view, in which everybody blocks. */
+  private List<SquadView> currentViews() {
+    long currentFromMs = 0;
+    for (SquadView view : views) {
+      if (view.outline() != null) {
+        currentFromMs =
+            Math.max(currentFromMs, view.latestMarkedMs() - rulebook.mission().windowMs());
+      }
+    }
+    List<SquadView> current = new ArrayList<>(views.length);
+    for (SquadView view : views) {
+      if (currentFromMs == 0 || view.latestMarkedMs() >= currentFromMs) {
+        current.add(view);
+      }
+    }
+    return current;
+  }
+
+  private long countHeard(List<Coverage> blockers, long endMs) {
+    long heard = 0;
+    for (Coverage blocker : blockers) {
+      heard += isHeard(blocker, endMs) ? 1 : 0;
+    }
+    return heard;
+  }
+
+  private boolean isHeard(Coverage blocker, long endMs) {
+    return best(blocker.agent()).sealedThroughMs() >= endMs;
+  }
+
+  /** The narrowest view's reach. Outside it, that view makes the squad complete. */
+  Box reach(long horizonMs) {
+    boolean outlined = Arrays.stream(views).anyMatch(view -> view.outline() != null);
+    return Arrays.stream(views)
+        .filter(view -> !outlined || view.outline() != null)
+        .map(view -> view.reach(horizonMs))
+        .min(Comparator.comparingDouble(box -> box.north() - box.south()))
+        .orElseThrow();
+  }
+
+  Coverage best(int agent) {
+    Coverage best = views[0].of(agent);
+    for (int i = 1; i < views.length; i++) {
+      if (PROGRESS.compare(views[i].of(agent), best) > 0) {
+        best = views[i].of(agent);
+      }
+    }
+    return best;
+  }
+
+  /** The time before which one view has markers of every agent that is still awaited. */
+  long markedThroughMs() {
+    return Arrays.stream(views).mapToLong(SquadView::markedThroughMs).max().orElseThrow();
+  }
+
+  void write(ByteWriter out) {
+    out.list(
+        strayedSeqs.entrySet(), (entry, to) -> to.varint(entry.getKey()).varint(entry.getValue()));
+    out.list(
+        streams.entrySet(),
+        (entry, to) ->
+            to.int64(entry.getKey())
+                .list(entry.getValue().reported(), Coverage::write)
+                .list(Stream.ofNullable(entry.getValue().outline()).toList(), Outline::write));
+  }
+
+  void restore(ByteReader in, boolean withOutlines) {
+    for (int left = in.count(); left > 0; left--) {
+      strayedSeqs.put(member(in.index()), in.varint());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      SquadView view = newView();
+      streams.put(in.int64(), view);
+      for (Coverage coverage : in.list(Coverage::read)) {
+        member(coverage.agent());
+        if (!coverage.outrunsItsChangeNumber(rulebook.mission())) {
+          view.put(coverage);
+        }
+      }
+      if (withOutlines) {
+        in.list(Outline::read).forEach(view::put);
+      }
+    }
+    listViews();
+  }
+
+  private int member(int agent) {
+    if (agent >= rulebook.mission().agents().size() || rulebook.roster().squadOf(agent) != squad) {
+      throw new MalformedException("squad " + squad + " has no agent " + agent);
+    }
+    return agent;
+  }
+
+  private SquadView newView() {
+    SquadView view = new SquadView(rulebook, squadReach, roster);
+    strayedSeqs.forEach((agent, seq) -> view.put(view.of(agent).strayedAt(seq)));
+    return view;
+  }
+
+  private void listViews() {
+    views =
+        streams.isEmpty()
+            ? new SquadView[] {newView()}
+            : streams.values().toArray(SquadView[]::new);
+  }
+}

@@ -1,0 +1,110 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.BreachFinder.Proof;
+import jigsaw.core.verdict.EventRange;
+import org.jspecify.annotations.Nullable;
+
+/** One place's proved runs of windows that are not settled yet, or are reserved. */
+final class Violations {
+  /** A joined run with more ranges names each agent's events from its first to its last. */
+  private static final int MOST_RANGES = 64;
+
+  private final NavigableMap<Long, Proof> byFirstWindow = new TreeMap<>();
+
+  /** Joins it to the run before, if the same events prove that. */
+  void extend(Proof proof) {
+    Proof before = at(proof.from() - 1);
+    long from =
+        before != null && before.events().equals(proof.events()) ? before.from() : proof.from();
+    put(new Proof(from, proof.to(), proof.events()));
+  }
+
+  void put(Proof proof) {
+    byFirstWindow.put(proof.from(), proof);
+  }
+
+  void removeFrom(long window) {
+    byFirstWindow.tailMap(window).clear();
+    Proof across = at(window);
+    if (across != null) {
+      put(new Proof(across.from(), window, across.events()));
+    }
+  }
+
+  void remove(Proof proof) {
+    byFirstWindow.remove(proof.from());
+  }
+
+  @Nullable Proof at(long window) {
+    Map.Entry<Long, Proof> entry = byFirstWindow.floorEntry(window);
+    return entry != null && entry.getValue().to() > window ? entry.getValue() : null;
+  }
+
+  /** The window after the last run, or 0. */
+  long end() {
+    return byFirstWindow.isEmpty() ? 0 : byFirstWindow.lastEntry().getValue().to();
+  }
+
+  /**
+   * Joins the runs that start in {@code [from, to)} to those before them, back to {@code floor}, so
+   * that a breach which lasts for days takes the room of one.
+   *
+   * @param sealedSeq gives the number through which an agent's log has no gap
+   */
+  void join(long floor, long from, long to, IntToLongFunction sealedSeq) {
+    for (Proof next : List.copyOf(byFirstWindow.subMap(Math.min(from, to), to).values())) {
+      Proof before = at(next.from() - 1);
+      if (before != null && next.from() > floor) {
+        List<EventRange> events = new ArrayList<>(before.events());
+        events.addAll(next.events());
+        events = EventRange.joined(events);
+        remove(next);
+        put(
+            new Proof(
+                before.from(),
+                next.to(),
+                events.size() > MOST_RANGES ? bridged(events, sealedSeq) : events));
+      }
+    }
+  }
+
+  private static List<EventRange> bridged(List<EventRange> ranges, IntToLongFunction sealedSeq) {
+    List<EventRange> bridged = new ArrayList<>();
+    for (EventRange range : ranges) {
+      if (!bridged.isEmpty()
+          && bridged.getLast().agent() == range.agent()
+          && range.first() <= sealedSeq.applyAsLong(range.agent())) {
+        range = new EventRange(range.agent(), bridged.removeLast().first(), range.last());
+      }
+      bridged.add(range);
+    }
+    return bridged;
+  }
+
+  boolean anyFrom(long window) {
+    return end() > window;
+  }
+
+  /** The first window after the given one at which a run starts or ends. */
+  long nextChange(long window) {
+    Proof proof = at(window);
+    Long next = proof != null ? Long.valueOf(proof.to()) : byFirstWindow.higherKey(window);
+    return next == null ? Long.MAX_VALUE : next;
+  }
+
+  void write(ByteWriter out) {
+    out.list(byFirstWindow.values(), Proof::write);
+  }
+
+  void restore(ByteReader in) {
+    in.list(Proof::read).forEach(this::put);
+  }
+}

@@ -1,0 +1,107 @@
+package jigsaw.core.decide;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The tasks that time and coverage bring for a shard's place deciders. They come by the thousand,
+ * so they are taken in turn, a few at a time, and a new Violation never waits for all of them.
+ */
+final class WorkQueue {
+  /** Judge the windows that have come into view. */
+  static final int JUDGE = 1;
+
+  /** See whether anybody still blocks. */
+  static final int SETTLE = 2;
+
+  /** Give the Unknowns that are due, and forget what is finished. */
+  static final int ANNOUNCE = 4;
+
+  private final byte[] tasks;
+  private final BitSet pending = new BitSet();
+  private final int[] blockingSquads;
+  private final BitSet[] blockedBySquad;
+  private int turn;
+
+  WorkQueue(int placeDeciders, int squads) {
+    tasks = new byte[placeDeciders];
+    blockingSquads = new int[placeDeciders];
+    Arrays.fill(blockingSquads, FleetCoverage.NO_SQUAD);
+    blockedBySquad = new BitSet[squads];
+    Arrays.setAll(blockedBySquad, _ -> new BitSet());
+  }
+
+  boolean isEmpty() {
+    return pending.isEmpty();
+  }
+
+  /** A copy of each place decider's tasks. */
+  byte[] tasks() {
+    return tasks.clone();
+  }
+
+  void add(int placeDecider, int more) {
+    tasks[placeDecider] |= (byte) more;
+    pending.set(placeDecider, tasks[placeDecider] != 0);
+  }
+
+  void addToAll(int more) {
+    for (int placeDecider = 0; placeDecider < tasks.length; placeDecider++) {
+      add(placeDecider, more);
+    }
+  }
+
+  /** A window has ended. That does nothing for those that are blocked in an earlier one. */
+  void windowEnded() {
+    for (int placeDecider = 0; placeDecider < tasks.length; placeDecider++) {
+      if (blockingSquads[placeDecider] == FleetCoverage.NO_SQUAD) {
+        add(placeDecider, SETTLE);
+      }
+    }
+  }
+
+  void coverageChanged(int squad) {
+    BitSet blocked = blockedBySquad[squad];
+    for (int placeDecider = blocked.nextSetBit(0);
+        placeDecider >= 0;
+        placeDecider = blocked.nextSetBit(placeDecider + 1)) {
+      add(placeDecider, SETTLE);
+    }
+  }
+
+  void setBlockingSquad(int placeDecider, int squad) {
+    if (blockingSquads[placeDecider] != FleetCoverage.NO_SQUAD) {
+      blockedBySquad[blockingSquads[placeDecider]].clear(placeDecider);
+    }
+    blockingSquads[placeDecider] = squad;
+    if (squad != FleetCoverage.NO_SQUAD) {
+      blockedBySquad[squad].set(placeDecider);
+    }
+  }
+
+  /** The place decider whose turn it is. There must be one. */
+  int next() {
+    int placeDecider = pending.nextSetBit(turn);
+    turn = placeDecider >= 0 ? placeDecider : pending.nextSetBit(0);
+    return turn;
+  }
+
+  /** Removes and returns a place decider's tasks. */
+  int take(int placeDecider) {
+    int taken = tasks[placeDecider];
+    tasks[placeDecider] = 0;
+    pending.clear(placeDecider);
+    if (placeDecider == turn) {
+      turn++;
+    }
+    return taken;
+  }
+
+  int turn() {
+    return turn;
+  }
+
+  void resumeAt(int savedTurn) {
+    turn = savedTurn;
+  }
+}

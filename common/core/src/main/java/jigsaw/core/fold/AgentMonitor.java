@@ -1,0 +1,80 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Urgency;
+import jigsaw.core.rule.Watch;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.RosterHistory;
+
+/** An agent's own partial state: which of its events are urgent, and its verdict on its limits. */
+public final class AgentMonitor {
+  private final long startsMs;
+  private final int agent;
+  private final RangeSet breachedWindows = new RangeSet();
+  private Watch[] watches;
+  private LimitsCheck limits;
+  private RosterHistory rosterHistory;
+  private long hotRules;
+
+  public AgentMonitor(Rulebook rulebook, int agent) {
+    this.agent = agent;
+    startsMs = rulebook.mission().countsFromMs(agent);
+    rosterHistory = rulebook.mission().rosterHistory(agent);
+    watches = newWatches(rulebook);
+    limits = newLimits(rulebook);
+  }
+
+  /** Goes on under a later version. What it has seen of each place is news again, once. */
+  public void follow(Rulebook rulebook) {
+    watches = newWatches(rulebook);
+    if (!rosterHistory.equals(rulebook.mission().rosterHistory(agent))) {
+      rosterHistory = rulebook.mission().rosterHistory(agent);
+      limits = newLimits(rulebook);
+    }
+  }
+
+  private Watch[] newWatches(Rulebook rulebook) {
+    AgentSpec spec = rulebook.mission().agents().get(agent);
+    return rulebook.rules().stream().map(rule -> rule.newWatch(spec)).toArray(Watch[]::new);
+  }
+
+  private LimitsCheck newLimits(Rulebook rulebook) {
+    return new LimitsCheck(
+        rulebook, agent, (breach, _) -> breachedWindows.add(breach.window(), breach.window()));
+  }
+
+  /** Takes the agent's next event, already numbered. */
+  public Urgency observe(Event event) {
+    if (event.timeMs() < startsMs) {
+      limits.acceptEarly(event);
+      return Urgency.LATER;
+    }
+    long lastBreached = breachedWindows.max();
+    limits.accept(event);
+    Urgency urgency = breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
+    for (int rule = 0; rule < watches.length; rule++) {
+      Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
+      if (forRule.compareTo(urgency) > 0) {
+        urgency = forRule;
+      }
+    }
+    return urgency;
+  }
+
+  /**
+   * Takes a hint: bit {@code rule % 64} says that the agent's place is near that rule's limit.
+   *
+   * @return whether unsent events have just become urgent
+   */
+  public boolean setHotRules(long mask) {
+    boolean hotter = (mask & ~hotRules) != 0;
+    hotRules = mask;
+    return hotter;
+  }
+
+  public boolean withinLimits(long window) {
+    return !breachedWindows.contains(window);
+  }
+}

@@ -1,0 +1,184 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Box;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Near;
+import jigsaw.core.rule.Reducer;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.Track;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one agent's late events need beyond their own facts. A total that the squad has dropped is
+ * counted again from the stored events, and nothing more of the agent is sealed until it is.
+ */
+final class LatePieces {
+  private static final long SLICE_SECONDS = 120;
+
+  private final Rulebook rulebook;
+  private final int agent;
+  private final Track[] tracks;
+  private final SquadEvents stored;
+  private final FoldSink sink;
+  private final RangeSet uncountedSeconds = new RangeSet();
+
+  /** Ruled-out pieces of those totals. The shards hear of them if some evidence has expired. */
+  private final List<Doubt> suspects = new ArrayList<>(0);
+
+  private @Nullable Notice lastNotice;
+
+  /** Further pieces like it tell the shards nothing new. */
+  private record Notice(long fromSecond, long throughSecond, List<List<Integer>> places) {}
+
+  LatePieces(Rulebook rulebook, int agent, Track[] tracks, SquadEvents stored, FoldSink sink) {
+    this.rulebook = rulebook;
+    this.agent = agent;
+    this.tracks = tracks;
+    this.stored = stored;
+    this.sink = sink;
+  }
+
+  boolean isOwed() {
+    return !uncountedSeconds.isEmpty() || !suspects.isEmpty();
+  }
+
+  long prefetch() {
+    return (long) uncountedSeconds.rangeCount() + suspects.size();
+  }
+
+  /** Takes events that the tracks are given. */
+  void noteFolded(DecodedRun run) {
+    for (Track track : tracks) {
+      track.addUncounted(run, uncountedSeconds);
+    }
+  }
+
+  /**
+   * Takes an event that a Clear may have ruled out, and whose stay lasted at least until that time.
+   */
+  void noteRuledOut(Event event, long staysUntilMs) {
+    DecodedRun run = DecodedRun.of(agent, event);
+    List<Fact> facts = new ArrayList<>();
+    for (Rule rule : rulebook.rules()) {
+      rule.newReducer(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
+          .newTrack(agent)
+          .fold(run, null, null);
+    }
+    List<List<Integer>> places =
+        facts.stream().map(fact -> List.of(fact.rule(), fact.place())).distinct().toList();
+    Notice notice = new Notice(event.timeMs() / 1000, staysUntilMs / 1000, places);
+    if (!notice.equals(lastNotice)) {
+      lastNotice = notice;
+      places.forEach(
+          place ->
+              report(rulebook.rules().get(place.getFirst()), place.getLast(), event, staysUntilMs));
+    }
+  }
+
+  private void report(Rule rule, int place, Event event, long staysUntilMs) {
+    // A collect counts for the site that it names, wherever it was made.
+    Box site = rule.places().shape(place).box();
+    Fix at =
+        rule.placeNamedBy(event).length == 0 && event.hasFix()
+            ? new Fix(event.timeMs(), event.latE7(), event.lonE7())
+            : new Fix(event.timeMs(), (int) site.south(), (int) site.west());
+    long fromMs = event.timeMs();
+    long throughMs = Math.max(fromMs, rule.countsPresence() ? staysUntilMs : 0);
+    sink.doubt(new Doubt(rule.index(), agent, event.seq(), Doubt.RULED_OUT, fromMs, throughMs, at));
+    RangeSet dropped = new RangeSet();
+    tracks[rule.index()].addUncounted(DecodedRun.of(agent, event), dropped);
+    if (!dropped.isEmpty()) {
+      suspects.add(
+          new Doubt(rule.index(), agent, event.seq(), Missing.Cause.EXPIRED, fromMs, fromMs, at));
+    }
+  }
+
+  /** Counts some seconds again, and returns how many events that read; 0 if none can be now. */
+  int recount() {
+    int[] read = {1};
+    if (!uncountedSeconds.isEmpty()) {
+      long from = uncountedSeconds.first(0);
+      long to = uncountedSeconds.within(from, from + SLICE_SECONDS - 1).max() + 1;
+      if (!stored.isWhole()) {
+        return 0;
+      }
+      List<Reducer> fresh =
+          rulebook.rules().stream()
+              .filter(Rule::raisesEventRequests)
+              .map(rule -> rule.newReducer(rulebook.roster().squadOf(agent), sink))
+              .toList();
+      stored.scan(
+          from * 1000,
+          to * 1000,
+          batch -> {
+            read[0] += batch.events().size();
+            List<Event> due = new ArrayList<>(batch.events());
+            due.removeIf(
+                event ->
+                    event.timeMs()
+                            < Math.max(from * 1000, rulebook.mission().countsFromMs(batch.agent()))
+                        || event.timeMs() >= to * 1000);
+            fresh.forEach(reducer -> reducer.foldPast(batch.agent(), due, _ -> true));
+          });
+      // Reading is what finds damage.
+      if (!stored.isWhole()) {
+        return 0;
+      }
+      uncountedSeconds.remove(from, to - 1);
+    }
+    long countedToMs =
+        uncountedSeconds.isEmpty() ? Long.MAX_VALUE : uncountedSeconds.first(0) * 1000;
+    long expiredThroughMs = stored.expiredThroughMs();
+    for (Doubt suspect : suspects) {
+      if (suspect.fromMs() < countedToMs && suspect.fromMs() / 1000 * 1000 <= expiredThroughMs) {
+        sink.doubt(suspect);
+      }
+    }
+    suspects.removeIf(suspect -> suspect.fromMs() < countedToMs);
+    return read[0];
+  }
+
+  void write(ByteWriter out) {
+    uncountedSeconds.write(out);
+    out.list(suspects, Doubt::write);
+  }
+
+  void restore(ByteReader in) {
+    uncountedSeconds.addAll(RangeSet.read(in));
+    suspects.addAll(in.list(Doubt::read));
+  }
+
+  /** Takes what a reducer proves. */
+  private record FactsOnly(Consumer<Fact> facts) implements FoldSink {
+    @Override
+    public void fact(Fact fact) {
+      if (!(fact instanceof Near)) {
+        facts.accept(fact);
+      }
+    }
+
+    @Override
+    public void doubt(Doubt doubt) {}
+
+    @Override
+    public void breach(Breach breach) {}
+
+    @Override
+    public void coverage(Coverage coverage) {}
+  }
+}

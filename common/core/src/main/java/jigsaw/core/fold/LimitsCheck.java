@@ -1,0 +1,261 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
+import jigsaw.core.report.Breach;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.Unicode;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+
+/**
+ * Checks one agent's events against its own limits. What passes here stays within {@link Reach}.
+ */
+final class LimitsCheck {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final int agent;
+  private final RosterHistory rosterHistory;
+  private final Listener listener;
+  private final SpeedCheck speed;
+
+  // Copied out of the roster history, which most events then need not read.
+  private final Limits latest;
+  private final long amendedMs;
+  private final long leavesMs;
+  private long latestMs;
+  private long latestSeq;
+  private long offUntilMs;
+  private long offSeq;
+  private long emitWindow;
+  private long emitFirstSeq;
+  private long emitted;
+
+  /** What is checked of a roster row. Agents share the names of kinds, which so stay in cache. */
+  private record Limits(List<String> kinds, double sensorRangeM, long maxEmit, int area) {
+    static Limits of(AgentSpec spec) {
+      List<String> kinds = List.copyOf(spec.kinds().stream().map(String::intern).toList());
+      return new Limits(kinds, spec.sensorRangeM(), spec.maxEmit(), spec.area());
+    }
+  }
+
+  /** Hears each breach, with the event that completed it. */
+  interface Listener {
+    void breached(Breach breach, EventView event);
+  }
+
+  LimitsCheck(Rulebook rulebook, int agent, Listener listener) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.agent = agent;
+    this.rosterHistory = mission.rosterHistory(agent);
+    this.latest = Limits.of(rosterHistory.latest());
+    this.amendedMs = rosterHistory.amendedMs();
+    this.leavesMs = rosterHistory.service().leavesMs();
+    this.listener = listener;
+    this.speed = new SpeedCheck(rosterHistory, mission.positionErrorM(), Bearings.COARSE);
+  }
+
+  long prefetch() {
+    return latestMs + emitted + latest.area() + latest.kinds().size() + speed.prefetch();
+  }
+
+  /** Checks the next events of the log. */
+  void accept(DecodedRun run) {
+    boolean routine =
+        run.size() > 1
+            && run.first().timeMs() >= Math.max(latestMs, Math.max(offUntilMs, amendedMs))
+            && run.last().timeMs() < leavesMs
+            && latest.area() == AgentSpec.NO_AREA;
+    // With times in order and fixes that surely pass, only the actions are left to check.
+    int passed = routine ? speed.passOver(run) : 0;
+    if (passed > 0) {
+      latestMs = run.get(passed - 1).timeMs();
+      latestSeq = run.get(passed - 1).seq();
+      for (int i = 0; i < run.actionCount() && run.action(i).seq() <= latestSeq; i++) {
+        checkAction(run.action(i));
+      }
+    }
+    for (int i = passed; i < run.size(); i++) {
+      accept(run.get(i));
+    }
+  }
+
+  private void checkAction(EventView action) {
+    if (action.type() == EventType.EMIT) {
+      countEmission(action, latest);
+    } else {
+      checkCollect(action, latest);
+    }
+  }
+
+  /** Checks the next event of the log. */
+  void accept(EventView event) {
+    check(event, true);
+    if (event.timeMs() >= latestMs) {
+      latestMs = event.timeMs();
+      latestSeq = event.seq();
+    }
+    if (event.type() == EventType.EMIT) {
+      countEmission(event, limitsAt(event));
+    } else if (event.type() == EventType.OFF && event.value() > event.timeMs()) {
+      offUntilMs = event.value();
+      offSeq = event.seq();
+      if (event.hasFix()) {
+        speed.check(event.toEvent().stamped(event.seq(), offUntilMs), true);
+      }
+    }
+  }
+
+  /** Checks an event from beyond a gap against the log before the gap. */
+  void inspect(EventView event) {
+    check(event, false);
+    if (event.type() == EventType.EMIT && event.value() > limitsAt(event).maxEmit()) {
+      report(Limit.MAX_EMIT, event, 0);
+    }
+  }
+
+  /** Takes the next event if it is dated before the agent counts. Only its promise binds it. */
+  void acceptEarly(EventView event) {
+    checkClock(event);
+    if (latestSeq == 0) {
+      offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+      offSeq = event.seq();
+    }
+  }
+
+  private void checkClock(EventView event) {
+    if (event.timeMs() < latestMs) {
+      report(Limit.CLOCK, event, latestSeq);
+    }
+  }
+
+  private void check(EventView event, boolean next) {
+    Limits spec = limitsAt(event);
+    if (event.timeMs() >= leavesMs) {
+      report(Limit.RETIRED, event, 0);
+    }
+    checkClock(event);
+    if (event.timeMs() < offUntilMs) {
+      report(Limit.OFF, event, offSeq);
+    }
+    if (event.type() == EventType.COLLECT) {
+      checkCollect(event, spec);
+    }
+    if (!event.hasFix()) {
+      return;
+    }
+    long tooFarSeq = speed.check(event, next);
+    if (tooFarSeq != SpeedCheck.NONE_TOO_FAR) {
+      report(Limit.SPEED, event, tooFarSeq);
+    }
+    if (spec.area() != AgentSpec.NO_AREA
+        && rulebook.reach().area(spec.area()).distanceM(event.latE7(), event.lonE7())
+            > mission.positionErrorM()) {
+      report(Limit.AREA, event, 0);
+    }
+  }
+
+  private Limits limitsAt(EventView event) {
+    return event.timeMs() >= amendedMs ? latest : Limits.of(rosterHistory.at(event.timeMs()));
+  }
+
+  private void checkCollect(EventView event, Limits spec) {
+    if (!Unicode.contains(spec.kinds(), event.label())) {
+      report(Limit.KIND, event, 0);
+    }
+    for (Rule rule : rulebook.rules()) {
+      for (int site : rule.placeNamedBy(event)) {
+        if (event.hasFix()) {
+          if (!rule.places().isInRange(site, event, spec.sensorRangeM())) {
+            report(Limit.SENSOR_RANGE, event, 0);
+          }
+        } else {
+          checkWithinReach(event, rule, site);
+        }
+      }
+    }
+  }
+
+  private void checkWithinReach(EventView event, Rule rule, int site) {
+    Reach reach = rulebook.reach();
+    if (reach.earliestMs(rosterHistory.at(event.timeMs()), null, rule, site, event.timeMs())
+        == Reach.NEVER) {
+      report(Limit.SENSOR_RANGE, event, 0);
+      return;
+    }
+    Predicate<Event> tooFar =
+        fix -> {
+          Fix anchor = new Fix(fix.timeMs(), fix.latE7(), fix.lonE7());
+          AgentSpec spec =
+              rosterHistory.loosestDuring(Math.min(fix.timeMs(), event.timeMs()), event.timeMs());
+          return reach.earliestMs(spec, anchor, rule, site, event.timeMs()) == Reach.NEVER;
+        };
+    // Any but an outermost fix may expire before the breach is known.
+    speed.fixes().stream()
+        .filter(tooFar)
+        .findFirst()
+        .map(any -> speed.outermost().stream().filter(tooFar).findFirst().orElse(any))
+        .ifPresent(fix -> report(Limit.SENSOR_RANGE, event, fix.seq()));
+  }
+
+  private void countEmission(EventView event, Limits spec) {
+    long window = mission.windowOf(event.timeMs());
+    if (window < emitWindow) {
+      // Its clock ran backwards, which is a breach already; the amount is not this window's.
+      return;
+    }
+    if (window > emitWindow || emitFirstSeq == 0) {
+      emitWindow = window;
+      emitFirstSeq = event.seq();
+      emitted = 0;
+    }
+    emitted = Amounts.plus(emitted, event.value());
+    if (emitted > spec.maxEmit()) {
+      List<EventRange> emits = List.of(new EventRange(agent, emitFirstSeq, event.seq()));
+      listener.breached(new Breach(agent, emitWindow, Limit.MAX_EMIT, emits), event);
+    }
+  }
+
+  /** {@code otherSeq} is an earlier event that the proof needs, or 0. */
+  private void report(Limit limit, EventView event, long otherSeq) {
+    List<EventRange> events = new ArrayList<>();
+    events.add(new EventRange(agent, event.seq(), event.seq()));
+    if (otherSeq > 0) {
+      events.add(new EventRange(agent, otherSeq, otherSeq));
+    }
+    long window = mission.windowOf(Math.max(event.timeMs(), latestMs));
+    listener.breached(new Breach(agent, window, limit, EventRange.joined(events)), event);
+  }
+
+  void write(ByteWriter out) {
+    speed.write(out);
+    out.varint(latestMs).varint(latestSeq).varint(offUntilMs).varint(offSeq);
+    out.varint(emitWindow).varint(emitFirstSeq).varint(emitted);
+  }
+
+  void restore(ByteReader in, int version) {
+    speed.restore(in, version);
+    latestMs = in.varint();
+    latestSeq = in.varint();
+    offUntilMs = in.varint();
+    offSeq = in.varint();
+    emitWindow = in.varint();
+    emitFirstSeq = in.varint();
+    emitted = in.varint();
+  }
+}

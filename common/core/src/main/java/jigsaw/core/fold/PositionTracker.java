@@ -1,0 +1,280 @@
+package jigsaw.core.fold;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.Lookalike;
+import jigsaw.core.log.MutableEvent;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one agent's log in order: its last fix, and the doubts that its blind spells and lost
+ * fixes raise. It also takes the events from before the agent counts, whose doubt may outlast that.
+ */
+final class PositionTracker {
+  private final Rulebook rulebook;
+  private final int agent;
+  private final FoldSink sink;
+  private final long countsFromMs;
+  private @Nullable DoubtLimit limit;
+  private final MutableEvent lastFix = new MutableEvent();
+  private final EarlierAnchors earlier;
+
+  /** The event since which the position has been unknown, or null while it is known. */
+  private @Nullable Event unplacedSince;
+
+  private long blindUntilMs;
+
+  /** The rare blind spells that went on after a fix: the first number of each, by its end. */
+  private final NavigableMap<Long, Long> overlongBlinds = new TreeMap<>();
+
+  PositionTracker(Rulebook rulebook, int agent, FoldSink sink) {
+    this.rulebook = rulebook;
+    this.agent = agent;
+    this.sink = sink;
+    this.countsFromMs = rulebook.mission().countsFromMs(agent);
+    this.earlier = new EarlierAnchors(rulebook.mission(), agent);
+  }
+
+  long prefetch() {
+    return countsFromMs + blindUntilMs + lastFix.prefetch();
+  }
+
+  /** Where the agent's reach grows from. Its limits do not bind it to a fix that does not count. */
+  @Nullable Fix anchor() {
+    return lastFix.isEmpty() || lastFix.timeMs() < countsFromMs
+        ? rulebook.mission().agents().get(agent).start()
+        : fixOf(lastFix);
+  }
+
+  /** Where a doubt spreads from. If an early fix and the roster disagree, it could be anywhere. */
+  private @Nullable Fix lastKnown() {
+    Fix anchor = anchor();
+    if (lastFix.isEmpty() || lastFix.timeMs() >= countsFromMs) {
+      return anchor;
+    }
+    Fix early = fixOf(lastFix);
+    if (anchor == null) {
+      return early;
+    }
+    double allowedM =
+        rulebook
+            .reach()
+            .allowanceM(
+                rulebook.mission().rosterHistory(agent).at(countsFromMs),
+                Math.max(0, anchor.timeMs() - early.timeMs()));
+    return Geo.distanceM(early.latE7(), early.lonE7(), anchor.latE7(), anchor.lonE7()) <= allowedM
+        ? anchor
+        : null;
+  }
+
+  private static Fix fixOf(EventView event) {
+    long offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
+    return new Fix(Math.max(event.timeMs(), offUntilMs), event.latE7(), event.lonE7());
+  }
+
+  /** The first event of a blind spell that has outlasted a fix and lasts to that time, if any. */
+  long firstSeqBlindAt(long timeMs) {
+    return overlongBlinds.tailMap(timeMs, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Only the first of a run can end a doubt or raise one. */
+  void accept(DecodedRun run) {
+    accept(run.first(), run.lookalike());
+    if (run.size() > 1) {
+      lastFix.set(run.last());
+    }
+  }
+
+  void accept(Event event) {
+    accept(event, Lookalike.of(event));
+  }
+
+  private void accept(EventView event, @Nullable Lookalike lookalike) {
+    follow(lookalike != null && lookalike.isBlind() ? lookalike.blindFor(event) : event);
+    Concerns actions = lookalike == null || lookalike.isBlind() ? null : lookalike.actions();
+    if (actions != null) {
+      for (Rule rule : rulebook.rules()) {
+        if (isHidden(rule, actions, event.timeMs())) {
+          doubt(rule, event, Missing.Cause.UNKNOWN_ACTION, event.timeMs());
+        }
+      }
+    }
+  }
+
+  private void follow(EventView event) {
+    boolean blind = event.type() == EventType.BLIND;
+    // A log that is read from the middle has gaps that were no silence.
+    if (event.seq() == lastFix.seq() + 1) {
+      reportSilenceUntil(event.timeMs(), event.hasFix());
+    }
+    if (event.hasFix()) {
+      if (unplacedSince != null) {
+        reportUnplacedUntil(event.timeMs());
+        if (blindUntilMs > event.timeMs()) {
+          overlongBlinds.putIfAbsent(blindUntilMs, unplacedSince.seq());
+        }
+        blindUntilMs = 0;
+        unplacedSince = null;
+      }
+      Mission mission = rulebook.mission();
+      if (!isCounted() || mission.windowOf(event.timeMs()) != mission.windowOf(lastFix.timeMs())) {
+        earlier.add(anchor());
+      }
+      lastFix.set(event);
+      if (!blind) {
+        return;
+      }
+    }
+    if (!event.hasFix() || event.hidesPosition()) {
+      losePosition(event);
+    } else {
+      overlongBlinds.putIfAbsent(event.value(), event.seq());
+    }
+    for (Rule rule : rulebook.rules()) {
+      if (blind && isHidden(rule, new Concerns(event.label()), event.timeMs())) {
+        doubt(rule, event, Missing.Cause.BLIND, event.value());
+      } else if (!event.hasFix() && rule.needsFix(event)) {
+        doubt(rule, event, Missing.Cause.NO_FIX, event.timeMs());
+      }
+    }
+  }
+
+  private boolean isHidden(Rule rule, Concerns concerns, long timeMs) {
+    return rule.isHiddenBy(concerns, rulebook.mission().rosterHistory(agent).loosestSince(timeMs));
+  }
+
+  private void losePosition(EventView event) {
+    blindUntilMs = Math.max(blindUntilMs, event.type() == EventType.BLIND ? event.value() : 0);
+    if (unplacedSince == null) {
+      unplacedSince = event.toEvent();
+    } else if (event.timeMs() % rulebook.mission().windowMs() == 0
+        || event.timeMs() == countsFromMs) {
+      // A fix in this same instant would end the doubt just short of this event's window.
+      reportUnplacedUntil(event.timeMs() + 1);
+    }
+  }
+
+  /**
+   * The log is sealed through that event, and the next is not before that time. An event after it
+   * may have been taken already, and says nothing about the sealed windows.
+   */
+  void sealed(long lastSeq, long markedEndMs, long untilMs) {
+    if (unplacedSince != null && unplacedSince.seq() <= lastSeq) {
+      reportUnplacedUntil(untilMs);
+    }
+    if (lastFix.seq() <= lastSeq) {
+      reportSilenceUntil(markedEndMs, false);
+    }
+  }
+
+  /** If the position is unknown now, it was unknown up to this time. */
+  private void reportUnplacedUntil(long untilMs) {
+
+    for (Rule rule : rulebook.rules()) {
+      if (unplacedSince != null && rule.countsPresence()) {
+        Missing.Cause cause =
+            unplacedSince.hidesPosition() ? Missing.Cause.BLIND : Missing.Cause.NO_FIX;
+        doubt(rule, unplacedSince, cause, untilMs);
+      }
+    }
+  }
+
+  /** Under a tolerance, an agent that is not off has no fix once it has been silent too long. */
+  private void reportSilenceUntil(long untilMs, boolean fixed) {
+    Mission mission = rulebook.mission();
+    if (mission.tolerance().isNone() || unplacedSince != null) {
+      return;
+    }
+    EventView last = isCounted() ? lastFix : FlightPath.opening(mission, agent, lastFix);
+    long fromMs = mission.silentFromMs(last.timeMs(), untilMs);
+    if (!last.hasFix()) {
+      // It could be anywhere, unless a prompt first fix in the same window says where it came from.
+      boolean prompt =
+          fixed
+              && fromMs == Mission.NO_END
+              && mission.windowOf(untilMs) == mission.windowOf(countsFromMs);
+      fromMs = prompt ? Mission.NO_END : countsFromMs;
+    }
+    if (fromMs < untilMs && last.type() != EventType.OFF) {
+      Event since = last.toEvent().stamped(Math.max(1, last.seq()), fromMs);
+      for (Rule rule : rulebook.rules()) {
+        if (rule.countsPresence()) {
+          doubt(rule, since, Missing.Cause.NO_FIX, untilMs);
+        }
+      }
+    }
+  }
+
+  private void doubt(Rule rule, EventView since, Missing.Cause cause, long untilMs) {
+    long fromMs = Math.max(since.timeMs(), countsFromMs);
+    long throughMs = Math.max(since.timeMs(), untilMs - 1);
+    if (throughMs < fromMs) {
+      return;
+    }
+    Fix anchor = lastKnown();
+    List<Fix> narrowing =
+        isCounted() && lastFix.timeMs() <= fromMs ? earlier.narrowing(anchor) : List.of();
+    Doubt admitted =
+        limit()
+            .admit(
+                new Doubt(
+                    rule.index(), agent, since.seq(), cause, fromMs, throughMs, anchor, narrowing));
+    if (admitted != null) {
+      sink.doubt(admitted);
+    }
+  }
+
+  /** The last fix that counts. */
+  @Nullable Event lastCountedFix() {
+    return isCounted() ? lastFix.toEvent() : null;
+  }
+
+  private boolean isCounted() {
+    return !lastFix.isEmpty() && lastFix.timeMs() >= countsFromMs;
+  }
+
+  private DoubtLimit limit() {
+    if (limit == null) {
+      limit = new DoubtLimit(rulebook.rules().size());
+    }
+    return limit;
+  }
+
+  void write(@Nullable EventView tail, ByteWriter out) {
+    StoredEvents.write(lastFix, tail, out);
+    StoredEvents.writeOptional(unplacedSince, out);
+    out.varint(blindUntilMs)
+        .list(
+            overlongBlinds.entrySet(),
+            (spell, to) -> to.varint(spell.getKey()).varint(spell.getValue()));
+    earlier.write(out);
+  }
+
+  void restore(@Nullable EventView tail, ByteReader in, int version) {
+    StoredEvents.read(lastFix, tail, in);
+    unplacedSince = StoredEvents.readOptional(in);
+    blindUntilMs = in.varint();
+    for (int left = in.count(); left > 0; left--) {
+      overlongBlinds.put(in.varint(), in.varint());
+    }
+    if (version > 3) {
+      earlier.restore(in);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.core.fold;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Geo;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.verdict.Limit;
+
+/**
+ * Whether an agent's unsealed events show that it may have made pieces where its limits excused it.
+ * Reach shrinks with each seal, so a fix that was too fast but within reach is judged again then.
+ */
+final class StrayCheck {
+  /** An agent with more fixes in question has strayed. */
+  private static final int MOST_SUSPECTS = 256;
+
+  private final Rulebook rulebook;
+  private final int agent;
+  private final Sealer sealer;
+  private final List<Event> suspects = new ArrayList<>(0);
+  private long lastSeq;
+
+  StrayCheck(Rulebook rulebook, int agent, Sealer sealer) {
+    this.rulebook = rulebook;
+    this.agent = agent;
+    this.sealer = sealer;
+  }
+
+  /** The last event that strayed, sealed or not, or 0. */
+  long lastSeq() {
+    return lastSeq;
+  }
+
+  void breached(Limit limit, EventView event) {
+    boolean strays =
+        switch (limit) {
+          case AREA, SENSOR_RANGE, KIND, OFF -> true;
+          case CLOCK, TWO_ACCOUNTS, RETIRED -> false;
+          case MAX_EMIT ->
+              rulebook.mission().rosterHistory(agent).at(event.timeMs()).maxEmit() == 0;
+          case SPEED -> suspects.size() >= MOST_SUSPECTS || isBeyondReach(event);
+        };
+    if (strays) {
+      lastSeq = Math.max(lastSeq, event.seq());
+      suspects.removeIf(suspect -> suspect.seq() <= lastSeq);
+    } else if (limit == Limit.SPEED && event.seq() > lastSeq) {
+      suspects.add(event.toEvent());
+    }
+  }
+
+  /** Takes a new seal, with events from beyond a gap, which no check has compared with it. */
+  void sealed(List<Event> beyondGap) {
+    suspects.removeIf(suspect -> suspect.seq() <= sealer.sealed().seq());
+    judge(suspects);
+    judge(beyondGap);
+  }
+
+  private void judge(List<Event> events) {
+    for (Event event : events) {
+      if (event.hasFix()
+          && event.timeMs() >= rulebook.mission().countsFromMs(agent)
+          && isBeyondReach(event)) {
+        lastSeq = Math.max(lastSeq, event.seq());
+      }
+    }
+  }
+
+  private boolean isBeyondReach(EventView fix) {
+    Fix anchor = sealer.sealed().anchor();
+    AgentSpec spec =
+        rulebook.mission().rosterHistory(agent).loosestSince(sealer.markedEndMs(), anchor);
+    return anchor != null
+        && Geo.distanceM(anchor.latE7(), anchor.lonE7(), fix.latE7(), fix.lonE7())
+            > rulebook.reach().allowanceM(spec, Math.abs(fix.timeMs() - anchor.timeMs()));
+  }
+
+  void write(ByteWriter out) {
+    out.varint(lastSeq).list(suspects, StoredEvents::write);
+  }
+
+  void restore(ByteReader in, int version) {
+    lastSeq = in.varint();
+    if (version > 2) {
+      suspects.addAll(in.list(StoredEvents::read));
+    }
+  }
+}

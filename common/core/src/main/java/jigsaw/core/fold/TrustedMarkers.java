@@ -1,0 +1,104 @@
+package jigsaw.core.fold;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Outline;
+import jigsaw.core.spec.Mission;
+
+/**
+ * For the agents that have had a key revoked, the windows whose markers are still good. A stored
+ * marker may have been taken before the revocation, or by a node that had not heard of it. It is
+ * replicated and folded like any other, but the shards are not told that it seals anything.
+ */
+final class TrustedMarkers {
+  private final Mission mission;
+  private final Predicate<Marker> signed;
+  private final Map<Integer, RangeSet> windows = new TreeMap<>();
+
+  /** {@code signed} says whether a key that has not been revoked signed the marker. */
+  TrustedMarkers(Mission mission, Predicate<Marker> signed) {
+    this.mission = mission;
+    this.signed = signed;
+  }
+
+  void check(Marker marker) {
+    if (mission.history().revocations().containsKey(marker.agent()) && signed.test(marker)) {
+      windows
+          .computeIfAbsent(marker.agent(), _ -> new RangeSet())
+          .add(marker.window(), marker.window());
+    }
+  }
+
+  /** What the shards may be told. A digest covers the whole log, so only the last seal matters. */
+  Coverage limit(Coverage coverage) {
+    RangeSet trusted = windows.isEmpty() ? null : windows.get(coverage.agent());
+    return trusted != null && trusted.contains(mission.windowOf(coverage.markedEndMs() - 1))
+        ? coverage
+        : coverage.beforeTheft(mission);
+  }
+
+  /** A sink that passes on coverage only as far as it is trusted. */
+  FoldSink before(FoldSink sink) {
+    return mission.history().revocations().isEmpty() ? sink : new Limiting(sink);
+  }
+
+  void write(ByteWriter out) {
+    out.list(windows.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+  }
+
+  /** Markers that were checked under a version before the agent's revocation do not count. */
+  void restore(ByteReader in, int changeNumber) {
+    for (int left = in.count(); left > 0; left--) {
+      windows.put(in.index(), RangeSet.read(in));
+    }
+    windows.keySet().removeIf(agent -> mission.history().revokesAfter(changeNumber, agent));
+  }
+
+  private final class Limiting implements FoldSink {
+    private final FoldSink next;
+
+    Limiting(FoldSink next) {
+      this.next = next;
+    }
+
+    @Override
+    public void coverage(Coverage coverage) {
+      next.coverage(limit(coverage));
+    }
+
+    @Override
+    public void fact(Fact fact) {
+      next.fact(fact);
+    }
+
+    @Override
+    public void continuation(Fact fact) {
+      next.continuation(fact);
+    }
+
+    @Override
+    public void doubt(Doubt doubt) {
+      next.doubt(doubt);
+    }
+
+    @Override
+    public void breach(Breach breach) {
+      next.breach(breach);
+    }
+
+    @Override
+    public void outline(Outline outline) {
+      next.outline(outline);
+    }
+  }
+}

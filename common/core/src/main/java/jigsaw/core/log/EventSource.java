@@ -1,0 +1,27 @@
+package jigsaw.core.log;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads back stored events. Only events that have been folded are asked for or used. */
+public interface EventSource {
+  /**
+   * Some events from {@code fromSeq} on, none after {@code throughSeq}.
+   *
+   * @return null if {@code fromSeq} cannot be read now
+   */
+  @Nullable EventBatch read(int agent, long fromSeq, long throughSeq);
+
+  /** At least the agent's stored events with times in {@code [fromMs, toMs)}, each once. */
+  void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches);
+
+  /** Whether each of these events is stored or has expired, and none awaits its repair. */
+  default boolean holds(int agent, RangeSet numbers) {
+    return true;
+  }
+
+  /** Where the agent's log begins, or null if none of it has expired. */
+  default @Nullable LogBase base(int agent) {
+    return null;
+  }
+}

@@ -1,0 +1,226 @@
+package jigsaw.core.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Revocation;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of one agent's log one replica has folded and sealed.
+ *
+ * @param markedEndMs the end of the last window that a marker has sealed
+ * @param offUntilMs the {@code until} of the last sealed event if that is an off, and otherwise 0
+ * @param anchor the last sealed fix, or null if the agent could be anywhere
+ * @param received the folded events after {@code sealedSeq}
+ * @param heldEndMs the window end of the latest marker that waits for its events, or 0
+ * @param heldSeq that marker's last number
+ * @param strayedSeq the last event known to lie beyond the agent's reach or kinds, or 0
+ * @param fault why the agent's markers seal nothing, if they do not
+ * @param changeNumber the version of the mission that the replica follows
+ * @param pastChangeNumber the latest version for whose places it has folded the agent's past
+ */
+public record Coverage(
+    int agent,
+    long markedEndMs,
+    long offUntilMs,
+    long sealedSeq,
+    @Nullable Fix anchor,
+    RangeSet received,
+    long heldEndMs,
+    long heldSeq,
+    long strayedSeq,
+    Missing.@Nullable Cause fault,
+    int changeNumber,
+    int pastChangeNumber) {
+  private static final int ANCHORED = 1;
+  private static final int RECEIVED = 2;
+  private static final int UNUSUAL = 4;
+  private static final int FAULTY = 8;
+  private static final int AMENDED = 16;
+
+  /** What is known of an agent from the roster alone. */
+  public static Coverage initial(Mission mission, int agent) {
+    long startMs = mission.joinsMs(agent);
+    Fix start = mission.agents().get(agent).start();
+    // With nothing sealed, there is no past that any place could be owed.
+    return new Coverage(
+        agent,
+        startMs,
+        0,
+        0,
+        start,
+        new RangeSet(),
+        0,
+        0,
+        0,
+        null,
+        mission.changeNumber(),
+        mission.changeNumber());
+  }
+
+  /** The time before which the agent can have no unsealed event. */
+  public long sealedThroughMs() {
+    return strayedSeq > sealedSeq ? markedEndMs : Math.max(markedEndMs, offUntilMs);
+  }
+
+  /** The same, given that some replica has seen the agent stray at that event. */
+  public Coverage strayedAt(long seq) {
+    return seq <= Math.max(strayedSeq, sealedSeq)
+        ? this
+        : new Coverage(
+            agent,
+            markedEndMs,
+            offUntilMs,
+            sealedSeq,
+            anchor,
+            received,
+            heldEndMs,
+            heldSeq,
+            seq,
+            fault,
+            changeNumber,
+            pastChangeNumber);
+  }
+
+  public boolean strayed() {
+    return strayedSeq > sealedSeq;
+  }
+
+  /** Whether more markers of the agent are expected. */
+  public boolean isAwaited(Mission mission) {
+    ServicePeriod service = mission.service(agent);
+    return !service.lost() && !service.isOverBy(markedEndMs);
+  }
+
+  /** Whether it seals windows of a mission version that its replica did not know. */
+  public boolean outrunsItsChangeNumber(Mission mission) {
+    return changeNumber < mission.changeNumber()
+        && markedEndMs > mission.history().agreesWithUntilMs(changeNumber);
+  }
+
+  /**
+   * What is left if no marker counts for the time after the theft of the agent's key. Its place at
+   * the theft is not kept, so if it has been sealed since, it could be anywhere.
+   */
+  public Coverage beforeTheft(Mission mission) {
+    Map<Integer, Revocation> revocations = mission.history().revocations();
+    Revocation revocation = revocations.isEmpty() ? null : revocations.get(agent);
+    if (revocation == null) {
+      return this;
+    }
+    long trustedMs =
+        Math.max(mission.joinsMs(agent), mission.startOf(mission.windowOf(revocation.stolenMs())));
+    if (Math.max(markedEndMs, offUntilMs) <= trustedMs) {
+      return this;
+    }
+    return new Coverage(
+        agent,
+        Math.min(markedEndMs, trustedMs),
+        Math.min(offUntilMs, markedEndMs <= trustedMs ? trustedMs : 0),
+        sealedSeq,
+        markedEndMs <= trustedMs ? anchor : null,
+        received,
+        0,
+        0,
+        strayedSeq,
+        fault != null ? fault : Missing.Cause.REVOKED_KEY,
+        changeNumber,
+        pastChangeNumber);
+  }
+
+  /** All that is not sealed, as one entry. */
+  public Missing missingAs(Missing.Cause cause) {
+    return new Missing(agent, sealedSeq + 1, Missing.OPEN, sealedThroughMs(), cause);
+  }
+
+  /** What must still arrive before the agent is sealed through the given time. */
+  public List<Missing> missingThrough(long endMs) {
+    boolean marked = heldEndMs >= endMs;
+    long knownSeq = marked ? heldSeq : Math.max(sealedSeq, Math.max(heldSeq, received.max()));
+    RangeSet gaps = RangeSet.of(sealedSeq + 1, knownSeq).minus(received);
+    Missing.Cause waiting = gaps.isEmpty() ? Missing.Cause.SILENT : Missing.Cause.REPLAYING;
+    Missing.Cause cause = fault != null ? fault : strayed() ? Missing.Cause.STRAYED : waiting;
+    List<Missing> missing = new ArrayList<>();
+    for (int i = 0; i < gaps.rangeCount(); i++) {
+      missing.add(new Missing(agent, gaps.first(i), gaps.last(i), sealedThroughMs(), cause));
+    }
+    if (!marked || missing.isEmpty()) {
+      long next = Math.max(knownSeq, received.max()) + 1;
+      missing.add(new Missing(agent, next, Missing.OPEN, sealedThroughMs(), cause));
+    }
+    return missing;
+  }
+
+  public void write(ByteWriter out) {
+    write(new Columns(), out);
+  }
+
+  void write(Columns columns, ByteWriter out) {
+    boolean unusual = (offUntilMs | heldEndMs | heldSeq | strayedSeq) != 0;
+    out.u8(
+        (anchor != null ? ANCHORED : 0)
+            | (received.isEmpty() ? 0 : RECEIVED)
+            | (unusual ? UNUSUAL : 0)
+            | (fault != null ? FAULTY : 0)
+            | (changeNumber > 0 ? AMENDED : 0));
+    columns.source.write(agent, out);
+    columns.second.write(markedEndMs / 1000, out);
+    columns.seq.write(sealedSeq, out);
+    if (anchor != null) {
+      out.signed(anchor.timeMs() - markedEndMs);
+      columns.lat.write(Integer.toUnsignedLong(anchor.latE7()), out);
+      columns.lon.write(Integer.toUnsignedLong(anchor.lonE7()), out);
+    }
+    if (!received.isEmpty()) {
+      received.write(out);
+    }
+    if (unusual) {
+      out.varint(offUntilMs).varint(heldEndMs).varint(heldSeq).varint(strayedSeq);
+    }
+    if (fault != null) {
+      out.choice(fault);
+    }
+    if (changeNumber > 0) {
+      out.varint(changeNumber).varint(pastChangeNumber);
+    }
+  }
+
+  public static Coverage read(ByteReader in) {
+    return read(new Columns(), in);
+  }
+
+  static Coverage read(Columns columns, ByteReader in) {
+    int parts = in.u8();
+    int agent = columns.source.readIndex(in);
+    long markedEndMs = columns.second.read(in) * 1000;
+    long sealedSeq = columns.seq.read(in);
+    Fix anchor =
+        (parts & ANCHORED) != 0
+            ? new Fix(
+                markedEndMs + in.signed(), (int) columns.lat.read(in), (int) columns.lon.read(in))
+            : null;
+    RangeSet received = (parts & RECEIVED) != 0 ? RangeSet.read(in) : new RangeSet();
+    boolean unusual = (parts & UNUSUAL) != 0;
+    return new Coverage(
+        agent,
+        markedEndMs,
+        unusual ? in.varint() : 0,
+        sealedSeq,
+        anchor,
+        received,
+        unusual ? in.varint() : 0,
+        unusual ? in.varint() : 0,
+        unusual ? in.varint() : 0,
+        (parts & FAULTY) != 0 ? in.choice(Missing.Cause.values()) : null,
+        (parts & AMENDED) != 0 ? in.index() : 0,
+        (parts & AMENDED) != 0 ? in.index() : 0);
+  }
+}

@@ -1,0 +1,139 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Near;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/** All squads' partial state for one rule and place, and what it proves. */
+public interface PlaceState {
+  long PREVIEW_MS = 1000;
+
+  /** Merges the fact, and tells {@code changed} the times whose windows it may have broken. */
+  void merge(Fact fact, Span changed);
+
+  /** Whether merging the fact would add nothing. */
+  boolean knows(Fact fact);
+
+  /**
+   * Drops what agents promised for a time that a change has since put after their service, and says
+   * whether there was any.
+   */
+  default boolean endServices() {
+    return false;
+  }
+
+  /**
+   * Release 0.2.0 reported a stay as if events showed all of it. Notes, by each agent's coverage,
+   * which part can only be promised.
+   */
+  default void boundStays(IntFunction<Coverage> coverageOf) {}
+
+  /** What proves the rule broken in the window, or null if nothing does. */
+  @Nullable Finding judge(long window);
+
+  /**
+   * Gives the windows in {@code [fromWindow, toWindow)} that some history within the mission's
+   * tolerance could break, once for each agent that would take part.
+   *
+   * @param version of the way in which the shard decides
+   */
+  default void tooClose(long fromWindow, long toWindow, int version, CloseWindows found) {}
+
+  /**
+   * False only if the suspects, within their limits, cannot break the rule in {@code [fromMs,
+   * toMs)}.
+   */
+  boolean atRisk(long fromMs, long toMs, List<Suspect> suspects);
+
+  /** Whether the next few pieces could break the rule. */
+  boolean nearLimit(long nowMs);
+
+  /** How many agents are in the place, if one more would break the rule, or else 0. */
+  default int occupantsIfFull() {
+    return 0;
+  }
+
+  /** For how long agents and squads may keep a piece back while the place is not hot. */
+  default long longestHeldMs() {
+    return FoldSink.LONGEST_DEFERRAL_MS;
+  }
+
+  /**
+   * The squads whose traffic would all become urgent if the place were hot, where that is known.
+   */
+  default IntStream activeSquads(long nowMs) {
+    return IntStream.empty();
+  }
+
+  /** How much of its limit the place has used now, by what has been received. */
+  Usage usage(long nowMs);
+
+  /**
+   * A throwaway state with these facts merged, none of them {@link Near}, or null if they surely
+   * neither break the rule nor bring the place near its limit now. It need hold only what the last
+   * {@link #PREVIEW_MS} and the time to come rest on. This state does not change.
+   */
+  @Nullable PlaceState preview(List<Fact> unmerged, long nowMs);
+
+  /**
+   * The pieces that end in {@code [fromMs, toMs)}, as facts of that rule and place which bring them
+   * back after {@link #forget}.
+   */
+  List<Fact> facts(int rule, int place, long fromMs, long toMs);
+
+  /**
+   * Windows that start in {@code [fromMs, toMs)} are over. To judge one again may miss a breach.
+   */
+  void forget(long fromMs, long toMs);
+
+  /** Gives the events from before that time and its lookback that a proof could still name. */
+  default void forEachEarlierPiece(long timeMs, EarlierPieces pieces) {}
+
+  void write(ByteWriter out);
+
+  void restore(ByteReader in);
+
+  /**
+   * Takes events; {@code lasting} says that they matter to the time asked about, or a later one.
+   */
+  interface EarlierPieces {
+    void accept(EventRange events, boolean lasting);
+  }
+
+  /** Takes the windows {@code [from, to)}, and events that are too close to breaking them. */
+  interface CloseWindows {
+    void accept(long from, long to, Missing events);
+  }
+
+  /** Takes a span of time, both ends included. */
+  interface Span {
+    void accept(long fromMs, long throughMs);
+  }
+
+  /** An agent that may have made unseen pieces from the given time on. */
+  record Suspect(int agent, long sinceMs) {}
+
+  /** The rule is broken. */
+  sealed interface Finding {}
+
+  /** These events prove it. */
+  record Proved(List<EventRange> events) implements Finding {}
+
+  /** The totals prove it; the squads must name events that add up to the place's limit. */
+  record Counted(EventRequest eventRequest) implements Finding {}
+
+  /**
+   * The rule breaks when {@code used} reaches {@code breaksAt}; {@code close} is worth a warning.
+   */
+  record Usage(long used, long breaksAt, boolean close) {}
+}

@@ -1,0 +1,50 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+
+/** Turns one squad's durable events into facts for one rule. */
+public interface Reducer {
+  Track newTrack(int agent);
+
+  /** Folds events, which it has seen before, for places that have been added since. */
+  default void foldPast(int agent, List<Event> events, IntPredicate added) {}
+
+  /**
+   * Answers an event request; only a rule whose {@link PlaceState} raises event requests gets one.
+   */
+  default EventResponse respondTo(EventRequest eventRequest, FoldedEvents folded) {
+    throw new MalformedException("rule " + eventRequest.rule() + " requests no events");
+  }
+
+  /** Events up to this time have been passed over. Those that are still stored can be read. */
+  default void skippedThrough(long timeMs) {}
+
+  /** No more events before this time are awaited. Later state may go too, if there is much. */
+  default void forgetBefore(long timeMs) {}
+
+  default void write(ByteWriter out) {}
+
+  /** Reads what a checkpoint of that version of the squad's fold holds. */
+  default void restore(ByteReader in, int version) {}
+
+  /** The events that the squad has folded. */
+  interface FoldedEvents {
+    RangeSet of(int agent);
+
+    /** False while a scan would miss events that await their repair. */
+    boolean isWhole();
+
+    /** At least the folded events with times in {@code [fromMs, toMs)}, each once. */
+    void scan(long fromMs, long toMs, Consumer<EventBatch> batches);
+  }
+}

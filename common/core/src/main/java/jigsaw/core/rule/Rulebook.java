@@ -1,0 +1,112 @@
+package jigsaw.core.rule;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.report.Columns;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Near;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.spec.RuleSpec;
+
+/** A mission made ready to evaluate. Immutable and thread-safe. */
+public final class Rulebook implements Fact.Reader {
+  /** State outlives the last marker by this much, to catch events written behind a marker. */
+  public static final int SPARE_WINDOWS = 3;
+
+  /** A longer lookback holds most of any backlog, so that nothing is gained by favouring it. */
+  private static final long LONGEST_RECENT_LOOKBACK_MS = 300_000;
+
+  private final Mission mission;
+  private final Roster roster;
+  private final Reach reach;
+  private final List<Rule> rules;
+  private final long recentMs;
+
+  public Rulebook(Mission mission) {
+    this.mission = mission;
+    this.roster = new Roster(mission);
+    this.reach = new Reach(mission);
+    this.rules =
+        IntStream.range(0, mission.rules().size()).mapToObj(i -> compile(mission, i)).toList();
+    this.recentMs =
+        2 * mission.windowMs()
+            + mission.rules().stream()
+                .mapToLong(RuleSpec::withinMs)
+                .filter(withinMs -> withinMs <= LONGEST_RECENT_LOOKBACK_MS)
+                .max()
+                .orElse(0);
+  }
+
+  public Mission mission() {
+    return mission;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Reach reach() {
+    return reach;
+  }
+
+  /** How far back the last two windows look. That much of a backlog travels ahead of the rest. */
+  public long recentMs() {
+    return recentMs;
+  }
+
+  /** The rules that count presence, as a hint's mask names them. */
+  public long presenceRules() {
+    long mask = 0;
+    for (int i = 0; i < rules.size(); i++) {
+      mask |= rules.get(i).countsPresence() ? 1L << i : 0;
+    }
+    return mask;
+  }
+
+  public List<Rule> rules() {
+    return rules;
+  }
+
+  /**
+   * The earliest piece that matters to a place added after the version, or {@link Mission#NO_END}.
+   */
+  public long sinceMsOfPlacesAfter(int changeNumber) {
+    return rules.stream()
+        .mapToLong(rule -> rule.sinceMsOfPlacesAfter(changeNumber))
+        .reduce(Mission.NO_END, Math::min);
+  }
+
+  public Shape shape(int rule, int place) {
+    return rules.get(rule).places().shape(place);
+  }
+
+  @Override
+  public Fact readFact(int rule, int place, Columns columns, ByteReader in) {
+    requirePlace(rule, place);
+    return rules.get(rule).readFact(place, columns, in);
+  }
+
+  @Override
+  public Near readNear(int rule, int place, Columns columns, ByteReader in) {
+    requirePlace(rule, place);
+    if (mission.tolerance().isNone()) {
+      throw new MalformedException("the mission has no tolerance");
+    }
+    return new Near(rules.get(rule).readNearFact(place, columns, in));
+  }
+
+  /** Throws {@link MalformedException} if there is no such place. */
+  public void requirePlace(int rule, int place) {
+    if (rule >= rules.size() || place < 0 || place >= rules.get(rule).places().count()) {
+      throw new MalformedException("the mission has no place " + place + " in rule " + rule);
+    }
+  }
+
+  private static Rule compile(Mission mission, int index) {
+    return RuleTypes.named(mission.rules().get(index).type()).compile(mission, index);
+  }
+}

@@ -1,0 +1,51 @@
+package jigsaw.core.rule;
+
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One agent's way into a {@link Reducer}. It remembers where the agent is, so that most runs need
+ * nothing of the squad's state. It sees each event once, in any order, and no checkpoint holds it.
+ */
+public interface Track {
+  /** Folds new events; their neighbours in the log are given if they were folded earlier. */
+  void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after);
+
+  /**
+   * Reads a little of all that the next run will need, and returns any number that depends on it.
+   * The processor then waits for that memory all at once, and not piece by piece.
+   */
+  default long prefetch() {
+    return 0;
+  }
+
+  /** A marker proves that the agent had no event after this one and before the given time. */
+  default void stayed(Event last, long untilMs) {}
+
+  /**
+   * Under a tolerance, takes consecutive events as a path that the agent may have strayed from.
+   *
+   * @param run null if the path goes straight from {@code before} to {@code after}
+   * @param opens whether {@code before} only says where the agent was when it began to count
+   */
+  default void moved(
+      @Nullable EventView before,
+      @Nullable DecodedRun run,
+      @Nullable EventView after,
+      boolean opens) {}
+
+  /** The same for the end of a path: the agent has no further event before that time. */
+  default void movedOn(Event last, long untilMs, boolean opens) {}
+
+  /** Gives the sink the facts that could wait for the agent's coverage, or for a checkpoint. */
+  default void flush() {}
+
+  /**
+   * Adds the seconds of those events whose facts depend on earlier events that have been forgotten.
+   * A new reducer gives them, from all the squad's events of those seconds.
+   */
+  default void addUncounted(DecodedRun run, RangeSet seconds) {}
+}

@@ -1,0 +1,232 @@
+package jigsaw.core.rule.budget;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.geo.Locator;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.Reducer;
+import jigsaw.core.rule.Track;
+import org.jspecify.annotations.Nullable;
+
+/** Adds up one squad's emissions, and names the events behind its totals when asked. */
+final class EmissionReducer implements Reducer {
+  /** Event requests that look back further than this, or come this late, are answered from disk. */
+  private static final long MOST_LOOKBACK_SECONDS = 300;
+
+  private static final long LATENESS_SECONDS = 30;
+  private static final long MOST_BACKLOG_SECONDS = 600;
+
+  /** Over an hour of one zone, for a squad with a dark agent. Older totals are counted again. */
+  private static final int MOST_TALLIES = 4096;
+
+  private final BudgetRule rule;
+  private final int squad;
+  private final FoldSink sink;
+  private final Tallies tallies = new Tallies();
+  private final Subtotals subtotals;
+  private final @Nullable NearEmissions near;
+  private long latestSecond;
+
+  /** The totals of earlier seconds have been dropped, or were never counted here. */
+  private long wholeFromSecond;
+
+  EmissionReducer(BudgetRule rule, int squad, FoldSink sink) {
+    this.rule = rule;
+    this.squad = squad;
+    this.sink = sink;
+    this.near = rule.mission().tolerance().isNone() ? null : new NearEmissions(rule, squad, sink);
+    this.subtotals = new Subtotals(rule);
+  }
+
+  @Override
+  public Track newTrack(int agent) {
+    return new EmissionTrack(agent);
+  }
+
+  private final class EmissionTrack implements Track {
+    private final int agent;
+    private final double marginM = near == null ? 0 : rule.mission().tolerance().outerFixM();
+    private final Locator locator = new Locator(rule.places());
+
+    /** For the first zone that holds the agent, and for the others. */
+    private final Tallies.Cursor[] cursors = {tallies.new Cursor(), tallies.new Cursor()};
+
+    EmissionTrack(int agent) {
+      this.agent = agent;
+    }
+
+    @Override
+    public long prefetch() {
+      long sum = locator.prefetch() + wholeFromSecond + subtotals.prefetch();
+      for (Tallies.Cursor cursor : cursors) {
+        sum += cursor.prefetch();
+      }
+      return sum;
+    }
+
+    @Override
+    public void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after) {
+      if (run.actionCount() == 0 || !run.first().hasFix()) {
+        return;
+      }
+      int[] zones = locator.holdingAll(run.first(), run, marginM);
+      if (zones != null) {
+        for (int i = 0; i < zones.length; i++) {
+          countAll(run, zones[i], cursors[Math.min(i, cursors.length - 1)]);
+        }
+      } else {
+        for (int i = 0; i < run.actionCount(); i++) {
+          count(agent, run.action(i), _ -> true);
+        }
+      }
+    }
+
+    /** Reports each second's total once. */
+    private void countAll(DecodedRun run, int zone, Tallies.Cursor cursor) {
+      Tallies.Tally raised = null;
+      for (int i = 0; i < run.actionCount(); i++) {
+        EventView emit = run.action(i);
+        if (BudgetRule.emits(emit)) {
+          Tallies.Tally tally = cursor.add(zone, agent, emit);
+          counted(agent, emit, tally);
+          if (tally != raised && raised != null) {
+            report(raised);
+          }
+          raised = tally;
+        }
+      }
+      if (raised != null) {
+        report(raised);
+      }
+    }
+
+    @Override
+    public void addUncounted(DecodedRun run, RangeSet seconds) {
+      for (int i = 0;
+          i < run.actionCount() && run.action(i).timeMs() < wholeFromSecond * 1000;
+          i++) {
+        EventView emit = run.action(i);
+        if (rule.zonesOf(emit).length + rule.zonesBeside(emit).length > 0) {
+          seconds.add(emit.timeMs() / 1000, emit.timeMs() / 1000);
+        }
+      }
+    }
+  }
+
+  private void report(Tallies.Tally tally) {
+    subtotals.invalidate(tally.zone, tally.second);
+    latestSecond = Math.max(latestSecond, tally.second);
+    sink.fact(
+        new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
+  }
+
+  @Override
+  public void foldPast(int agent, List<Event> events, IntPredicate added) {
+    for (Event event : events) {
+      IntPredicate owed =
+          zone ->
+              added.test(zone)
+                  && event.timeMs() / 1000 * 1000 + rule.lookbackMs() > rule.span(zone).fromMs();
+      count(agent, event, owed);
+    }
+  }
+
+  private void count(int agent, EventView event, IntPredicate wanted) {
+    for (int zone : rule.zonesOf(event)) {
+      if (wanted.test(zone)) {
+        Tallies.Tally tally = tallies.add(zone, agent, event);
+        counted(agent, event, tally);
+        report(tally);
+      }
+    }
+    for (int zone : rule.zonesBeside(event)) {
+      if (near != null && wanted.test(zone)) {
+        near.count(agent, event, zone);
+        latestSecond = Math.max(latestSecond, event.timeMs() / 1000);
+      }
+    }
+  }
+
+  private void counted(int agent, EventView emit, Tallies.Tally tally) {
+    boolean large = rule.isLarge(emit, tally.zone);
+    if (large) {
+      tally.large = Amounts.plus(tally.large, emit.value());
+    }
+    if (near != null && (large || tally.total == emit.value())) {
+      near.counted(agent, emit, tally);
+    }
+  }
+
+  @Override
+  public EventResponse respondTo(EventRequest eventRequest, FoldedEvents folded) {
+    if (tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)) {
+      return tallies.respondTo(eventRequest, squad, folded);
+    }
+    return subtotals.respondTo(eventRequest, squad, folded);
+  }
+
+  @Override
+  public void skippedThrough(long timeMs) {
+    tallies.forgetEventsBefore(timeMs / 1000 + 1);
+    subtotals.clear();
+    wholeFromSecond = Math.max(wholeFromSecond, timeMs / 1000 + 1);
+  }
+
+  @Override
+  public void forgetBefore(long timeMs) {
+    long keptSeconds = Math.min(rule.lookbackSeconds(), MOST_LOOKBACK_SECONDS) + LATENESS_SECONDS;
+    // A backlog may still break any window that is not sealed, and reading it back stalls the
+    // stripe.
+    long openSecond = Math.clamp(timeMs / 1000, latestSecond - MOST_BACKLOG_SECONDS, latestSecond);
+    tallies.forgetEventsBefore(openSecond - keptSeconds);
+    long overSecond = Math.max(timeMs / 1000, tallies.startOfLatest(MOST_TALLIES));
+    if (near != null) {
+      overSecond = Math.max(overSecond, near.startOfLatest(MOST_TALLIES));
+    }
+    wholeFromSecond = Math.max(wholeFromSecond, Math.min(overSecond, tallies.eventsFromSecond()));
+    tallies.forgetBefore(wholeFromSecond);
+    if (near != null) {
+      near.forgetBefore(wholeFromSecond);
+    }
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    tallies.write(out.varint(latestSecond));
+    out.varint(wholeFromSecond);
+    if (near != null) {
+      near.write(out);
+    }
+  }
+
+  @Override
+  public void restore(ByteReader in, int version) {
+    latestSecond = in.varint();
+    if (latestSecond < 0 || latestSecond > Event.MAX_TIME_MS / 1000) {
+      throw new MalformedException("no event can be dated at second " + latestSecond);
+    }
+    if (version == 1) {
+      tallies.restoreTotals(in);
+      tallies.forgetEventsBefore(latestSecond + 1);
+    } else if (version == 2) {
+      tallies.restoreTotals(in);
+      tallies.restoreEvents(in);
+    } else {
+      tallies.restore(in);
+    }
+    wholeFromSecond = version < 3 ? tallies.eventsFromSecond() : in.varint();
+    if (near != null) {
+      near.restore(in);
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package jigsaw.core.rule.budget;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.Fact;
+import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Span;
+import org.jspecify.annotations.Nullable;
+
+/** A zone's emissions by second: the largest total that each squad has reported, summed. */
+final class ZoneState implements PlaceState {
+  private static final long NO_SECOND = -1;
+  private static final double WARNING_SHARE = 0.8;
+  private static final long UNSEEN_MS = 1000;
+
+  /**
+   * Twice what can be unseen: half a second that is on its way, and the present second of a squad
+   * whose urgent total came from a replica that has yet to fold the rest.
+   */
+  private static final int MARGIN_SECONDS = 3;
+
+  private static final int MINUTE = MinuteTotals.SECONDS;
+  private static final int HOUR = 60 * MINUTE;
+
+  private final BudgetRule rule;
+  private final Mission mission;
+  private final int zone;
+  private final long budget;
+  private final long lookbackSeconds;
+
+  /** Keyed by the minute's first second. */
+  private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
+
+  /** Sums of {@link #minutes} that a long lookback has asked for, by the hour's first second. */
+  private final NavigableMap<Long, Hour> hours = new TreeMap<>();
+
+  private record Hour(long sum, List<Integer> squads) {}
+
+  /** The same for the latest large emissions. Only hints read it, so it is not saved. */
+  private final NavigableMap<Long, MinuteTotals> large = new TreeMap<>();
+
+  ZoneState(BudgetRule rule, int zone) {
+    this.rule = rule;
+    this.mission = rule.mission();
+    this.zone = zone;
+    this.budget = rule.limit(zone);
+    this.lookbackSeconds = rule.lookbackSeconds();
+  }
+
+  @Override
+  public void merge(Fact fact, Span changed) {
+    SquadTotal total = (SquadTotal) fact;
+    MinuteTotals minute =
+        minutes.computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals());
+    if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
+      hours.remove(total.second() - total.second() % HOUR);
+      changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
+      if (total.large() > 0) {
+        large
+            .computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals())
+            .raise(total.squad(), (int) (total.second() % MINUTE), total.large());
+        large.headMap(large.lastKey() - MINUTE).clear();
+      }
+    }
+  }
+
+  @Override
+  public boolean knows(Fact fact) {
+    return gainFrom((SquadTotal) fact) <= 0;
+  }
+
+  private long gainFrom(SquadTotal total) {
+    MinuteTotals minute = minutes.get(minuteOf(total.second()));
+    return total.total()
+        - (minute == null ? 0 : minute.totalOf(total.squad(), (int) (total.second() % MINUTE)));
+  }
+
+  @Override
+  public @Nullable Finding judge(long window) {
+    long to = firstSecondReaching(budget, mission.startOf(window), mission.endOf(window));
+    if (to == NO_SECOND) {
+      return null;
+    }
+    long from = to - lookbackSeconds;
+    return new Counted(
+        new EventRequest(
+            rule.index(), zone, window, from * 1000, to * 1000, squadsEmitting(from, to)));
+  }
+
+  private List<Integer> squadsEmitting(long from, long to) {
+    Set<Integer> squads = new TreeSet<>();
+    long first = firstWholeHour(from, to);
+    long end = endOfWholeHours(first, to);
+    addSquadsByMinute(from, first, squads);
+    for (long start = first; start < end; start += HOUR) {
+      squads.addAll(hour(start).squads());
+    }
+    addSquadsByMinute(end, to, squads);
+    return List.copyOf(squads);
+  }
+
+  private void addSquadsByMinute(long from, long to, Set<Integer> squads) {
+    minutes
+        .subMap(minuteOf(from), to)
+        .forEach((start, minute) -> minute.addSquadsEmitting(from - start, to - start, squads));
+  }
+
+  @Override
+  public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
+    long windowsInLookback = Math.ceilDiv(rule.spec().withinMs() - 1000, mission.windowMs()) + 1;
+    long unseen = 0;
+    for (Suspect suspect : suspects) {
+      long windowsUnseen = mission.windowOf(toMs - 1) - mission.windowOf(suspect.sinceMs()) + 1;
+      long maxEmit =
+          mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs()).maxEmit();
+      unseen =
+          Amounts.plus(
+              unseen, Amounts.times(maxEmit, Math.clamp(windowsUnseen, 0, windowsInLookback)));
+    }
+    return unseen >= budget || firstSecondReaching(budget - unseen, fromMs, toMs) != NO_SECOND;
+  }
+
+  @Override
+  public boolean nearLimit(long nowMs) {
+    return nearLimit(nowMs, 0);
+  }
+
+  @Override
+  public long longestHeldMs() {
+    return UNSEEN_MS;
+  }
+
+  @Override
+  public IntStream activeSquads(long nowMs) {
+    return squadsEmitting(nowMs / 1000 - 2, nowMs / 1000 + 1).stream().mapToInt(squad -> squad);
+  }
+
+  @Override
+  public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
+    long gain = 0;
+    for (Fact fact : unmerged) {
+      gain = Amounts.plus(gain, Math.max(0, gainFrom((SquadTotal) fact)));
+    }
+    // The gain is both in the lookback and in the latest rate.
+    if (!nearLimit(nowMs, Amounts.times(gain, 1 + MARGIN_SECONDS))) {
+      return null;
+    }
+    ZoneState ahead = new ZoneState(rule, zone);
+    ahead.minutes.putAll(minutes);
+    ahead.hours.putAll(hours);
+    large.forEach((start, minute) -> ahead.large.put(start, minute.draft()));
+    for (Fact fact : unmerged) {
+      ahead.minutes.computeIfPresent(
+          minuteOf(((SquadTotal) fact).second()), (_, minute) -> minute.draft());
+      ahead.merge(fact, (_, _) -> {});
+    }
+    return ahead;
+  }
+
+  private boolean nearLimit(long nowMs, long more) {
+    // Allow for those seconds, and for one more emission that is too small to be urgent by itself.
+    long next = nowMs / 1000 + 1;
+    long rate = Math.max(smallIn(next - 2), smallIn(next - 1));
+    long soon =
+        Amounts.plus(sum(next - lookbackSeconds, next), Amounts.times(rate, MARGIN_SECONDS));
+    return Amounts.plus(soon, more)
+        >= budget - Math.ceilDiv(budget, BudgetRule.LARGE_SHARE_DIVISOR);
+  }
+
+  @Override
+  public Usage usage(long nowMs) {
+    long next = nowMs / 1000 + 1;
+    long used = sum(next - lookbackSeconds, next);
+    return new Usage(
+        used, budget, used < budget && (double) used >= WARNING_SHARE * (double) budget);
+  }
+
+  @Override
+  public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
+    long from = fromMs / 1000;
+    long to = toMs / 1000;
+    List<Fact> facts = new ArrayList<>();
+    minutes
+        .subMap(minuteOf(from), to)
+        .forEach(
+            (start, minute) ->
+                minute.forEach(
+                    from - start,
+                    to - start,
+                    (squad, second, total) ->
+                        facts.add(
+                            new SquadTotal(ruleIndex, place, squad, start + second, total, 0))));
+    return facts;
+  }
+
+  @Override
+  public void forget(long fromMs, long toMs) {
+    long to = minuteOf(toMs / 1000 - lookbackSeconds);
+    long from = Math.min(fromMs / 1000, to);
+    minutes.subMap(from, to).clear();
+    hours.subMap(from - HOUR, to).clear();
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.list(minutes.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+  }
+
+  @Override
+  public void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      minutes.put(in.varint(), MinuteTotals.read(in));
+    }
+  }
+
+  /** The first whole second in {@code (fromMs, toMs]} whose lookback holds at least the amount. */
+  private long firstSecondReaching(long amount, long fromMs, long toMs) {
+    long first = fromMs / 1000 + 1;
+    if (sum(first - lookbackSeconds, toMs / 1000) < amount) {
+      return NO_SECOND;
+    }
+    long last = Math.min(toMs / 1000, Math.max(first, minutes.lastKey() + MINUTE));
+    for (long second = first; second <= last; second++) {
+      if (sum(second - lookbackSeconds, second) >= amount) {
+        return second;
+      }
+    }
+    return NO_SECOND;
+  }
+
+  /** The second's total, without what was urgent by its size and so was never unseen. */
+  private long smallIn(long second) {
+    MinuteTotals minute = large.get(minuteOf(second));
+    long from = second - minuteOf(second);
+    return Math.max(0, sum(second, second + 1) - (minute == null ? 0 : minute.sum(from, from + 1)));
+  }
+
+  /** The first second after that one with emissions, or {@link Long#MAX_VALUE}. */
+  long nextSecond(long after) {
+    for (Map.Entry<Long, MinuteTotals> entry : minutes.tailMap(minuteOf(after)).entrySet()) {
+      for (long second = Math.max(0, after + 1 - entry.getKey()); second < MINUTE; second++) {
+        if (entry.getValue().sum(second, second + 1) > 0) {
+          return entry.getKey() + second;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  long sum(long from, long to) {
+    long first = firstWholeHour(from, to);
+    long end = endOfWholeHours(first, to);
+    long sum = sumByMinute(from, first);
+    for (long start = first; start < end; start += HOUR) {
+      sum = Amounts.plus(sum, hour(start).sum());
+    }
+    return end < to ? Amounts.plus(sum, sumByMinute(end, to)) : sum;
+  }
+
+  private static long firstWholeHour(long from, long to) {
+    return to - from < HOUR ? to : Math.ceilDiv(from, HOUR) * HOUR;
+  }
+
+  private static long endOfWholeHours(long first, long to) {
+    return Math.max(first, to - Math.floorMod(to, HOUR));
+  }
+
+  private Hour hour(long start) {
+    return hours.computeIfAbsent(
+        start,
+        _ -> {
+          Set<Integer> squads = new TreeSet<>();
+          addSquadsByMinute(start, start + HOUR, squads);
+          return new Hour(sumByMinute(start, start + HOUR), List.copyOf(squads));
+        });
+  }
+
+  private long sumByMinute(long from, long to) {
+    long sum = 0;
+    for (long start = minuteOf(from); start < to; start += MINUTE) {
+      MinuteTotals minute = minutes.get(start);
+      if (minute != null) {
+        sum = Amounts.plus(sum, minute.sum(from - start, to - start));
+      }
+    }
+    return sum;
+  }
+
+  private static long minuteOf(long second) {
+    return second - Math.floorMod(second, MINUTE);
+  }
+}

@@ -1,0 +1,185 @@
+package jigsaw.core.spec;
+
+import java.util.List;
+import jigsaw.core.log.Event;
+
+/**
+ * A mission, with every rule, place and agent that it has ever had. Everywhere else an agent, a
+ * rule and a place are indexes into these lists, and a window is its index counted from the epoch.
+ *
+ * @param endsMs {@link #NO_END} if the mission has no end
+ */
+public record Mission(
+    String name,
+    int version,
+    long startsMs,
+    long endsMs,
+    long windowMs,
+    double positionErrorM,
+    List<AgentSpec> agents,
+    List<PlaceSpec> areas,
+    List<RuleSpec> rules,
+    MissionHistory history,
+    Tolerance tolerance) {
+  public static final long NO_END = Event.MAX_TIME_MS + 1;
+
+  /** A mission that has had no changes, and has no tolerance. */
+  public Mission(
+      String name,
+      int version,
+      long startsMs,
+      long endsMs,
+      long windowMs,
+      double positionErrorM,
+      List<AgentSpec> agents,
+      List<PlaceSpec> areas,
+      List<RuleSpec> rules) {
+    this(
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        MissionHistory.NONE,
+        Tolerance.NONE);
+  }
+
+  /** How many changes it has had. */
+  public int changeNumber() {
+    return history.changesFromMs().size();
+  }
+
+  public int versionOf(int changeNumber) {
+    return version - changeNumber() + changeNumber;
+  }
+
+  /** The index that the rule had before any change of its terms. Other numbers stay as they are. */
+  public int firstRuleNamedAs(int rule) {
+    if (rule < 0 || rule >= rules.size()) {
+      return rule;
+    }
+    return rules.stream().map(RuleSpec::name).toList().indexOf(rules.get(rule).name());
+  }
+
+  public ServicePeriod service(int agent) {
+    return history.services().isEmpty()
+        ? ServicePeriod.WHOLE
+        : history.services().getOrDefault(agent, ServicePeriod.WHOLE);
+  }
+
+  public RosterHistory rosterHistory(int agent) {
+    return new RosterHistory(agents.get(agent), service(agent));
+  }
+
+  /** The squad that the agent first joined. It keeps and folds its evidence, wherever it moves. */
+  public String homeSquad(int agent) {
+    int earlier = service(agent).earlierLog();
+    return earlier == ServicePeriod.FIRST_LOG
+        ? rosterHistory(agent).firstSquad()
+        : homeSquad(earlier);
+  }
+
+  /** 1, and one more for each time that its name had been enrolled before. */
+  public int logNumber(int agent) {
+    int earlier = service(agent).earlierLog();
+    return earlier == ServicePeriod.FIRST_LOG ? 1 : 1 + logNumber(earlier);
+  }
+
+  /** The start of the agent's first window. */
+  public long joinsMs(int agent) {
+    return Math.max(startOf(firstWindow()), service(agent).joinsMs());
+  }
+
+  /** Nothing that the agent did before this time happened, as far as the mission goes. */
+  public long countsFromMs(int agent) {
+    return Math.max(startsMs, service(agent).joinsMs());
+  }
+
+  public Mission endingAt(long newEndsMs) {
+    return new Mission(
+        name,
+        version,
+        startsMs,
+        newEndsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        history,
+        tolerance);
+  }
+
+  public Mission withTolerance(Tolerance newTolerance) {
+    return new Mission(
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        agents,
+        areas,
+        rules,
+        history,
+        newTolerance);
+  }
+
+  public long windowOf(long timeMs) {
+    return Math.floorDiv(timeMs, windowMs);
+  }
+
+  public long startOf(long window) {
+    return window * windowMs;
+  }
+
+  public long endOf(long window) {
+    return (window + 1) * windowMs;
+  }
+
+  /**
+   * From when an agent has no fix, if it gave none after {@code fixMs} and before {@code untilMs};
+   * {@link #NO_END} if that is too short a silence. Windows that end before the silence is too long
+   * are not held up to see whether it will be.
+   */
+  public long silentFromMs(long fixMs, long untilMs) {
+    return tolerance.isNone() || untilMs - fixMs <= tolerance.silenceMs()
+        ? NO_END
+        : Math.max(fixMs, startOf(windowOf(fixMs + tolerance.silenceMs())));
+  }
+
+  public long firstWindow() {
+    return windowOf(startsMs);
+  }
+
+  public long lastWindow() {
+    return windowOf(endsMs - 1);
+  }
+
+  public Mission withAgents(List<AgentSpec> newAgents) {
+    return withContent(newAgents, areas, rules, history);
+  }
+
+  Mission withContent(
+      List<AgentSpec> newAgents,
+      List<PlaceSpec> newAreas,
+      List<RuleSpec> newRules,
+      MissionHistory newHistory) {
+    return new Mission(
+        name,
+        version,
+        startsMs,
+        endsMs,
+        windowMs,
+        positionErrorM,
+        newAgents,
+        newAreas,
+        newRules,
+        newHistory,
+        tolerance);
+  }
+}

@@ -1,0 +1,199 @@
+package jigsaw.core.spec;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKBReader;
+import org.locationtech.jts.io.WKBWriter;
+
+/**
+ * The binary form of a mission, in which nodes and agents store and exchange it. The tolerance, the
+ * revocations and the rules' default limits come last, and only if they add anything: missions that
+ * were stored without them keep their bytes, and so their digests, and agents that know nothing of
+ * them can read the rest.
+ */
+public final class MissionCodec {
+  private static final int VERSION = 1;
+
+  private MissionCodec() {}
+
+  public static byte[] encode(Mission mission) {
+    ByteWriter out = new ByteWriter();
+    out.u8(VERSION)
+        .text(mission.name())
+        .varint(mission.version())
+        .varint(mission.startsMs())
+        .varint(mission.endsMs())
+        .varint(mission.windowMs())
+        .float64(mission.positionErrorM())
+        .list(mission.agents(), MissionCodec::writeAgent)
+        .list(mission.areas(), MissionCodec::writePlace)
+        .list(mission.rules(), MissionCodec::writeRule)
+        .list(mission.history().changesFromMs(), (fromMs, to) -> to.varint(fromMs))
+        .list(
+            new TreeMap<>(mission.history().services()).entrySet(),
+            (entry, to) -> writeService(entry.getValue(), to.varint(entry.getKey())));
+    Tolerance tolerance = mission.tolerance();
+    Map<Integer, Revocation> revocations = mission.history().revocations();
+    boolean defaults =
+        mission.rules().stream()
+            .anyMatch(rule -> rule.defaultLimit() != RuleSpec.sharedLimit(rule.places()));
+    if (!tolerance.isNone() || !revocations.isEmpty() || defaults) {
+      out.varint(tolerance.clockMs()).float64(tolerance.fixM()).varint(tolerance.silenceMs());
+    }
+    if (!revocations.isEmpty() || defaults) {
+      out.list(
+          new TreeMap<>(revocations).entrySet(),
+          (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    }
+    if (defaults) {
+      mission.rules().forEach(rule -> out.signed(rule.defaultLimit()));
+    }
+    return out.toBytes();
+  }
+
+  /**
+   * To compare missions by: without the default limits, which judge nothing and older ones lack.
+   */
+  public static byte[] encodeJudgedTerms(Mission mission) {
+    List<RuleSpec> rules =
+        mission.rules().stream().map(rule -> rule.withDefaultLimit(RuleSpec.NO_LIMIT)).toList();
+    return encode(mission.withContent(mission.agents(), mission.areas(), rules, mission.history()));
+  }
+
+  public static Mission decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    in.version(VERSION, "the mission");
+    Mission mission =
+        new Mission(
+            in.text(),
+            in.index(),
+            in.varint(),
+            in.varint(),
+            in.varint(),
+            in.float64(),
+            in.list(MissionCodec::readAgent),
+            in.list(MissionCodec::readPlace),
+            in.list(MissionCodec::readRule),
+            new MissionHistory(in.list(ByteReader::varint), readServices(in), Map.of()),
+            in.remaining() == 0 ? Tolerance.NONE : readTolerance(in));
+    mission = in.remaining() == 0 ? mission : withRevocations(mission, in);
+    return in.remaining() == 0 ? mission : withDefaultLimits(mission, in);
+  }
+
+  private static Mission withDefaultLimits(Mission mission, ByteReader in) {
+    List<RuleSpec> rules = new ArrayList<>();
+    mission.rules().forEach(rule -> rules.add(rule.withDefaultLimit(in.signed())));
+    return mission.withContent(
+        mission.agents(), mission.areas(), List.copyOf(rules), mission.history());
+  }
+
+  private static Mission withRevocations(Mission mission, ByteReader in) {
+    Map<Integer, Revocation> revocations = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      revocations.put(in.index(), Revocation.read(in));
+    }
+    MissionHistory history = mission.history();
+    return mission.withContent(
+        mission.agents(),
+        mission.areas(),
+        mission.rules(),
+        new MissionHistory(history.changesFromMs(), history.services(), Map.copyOf(revocations)));
+  }
+
+  private static Tolerance readTolerance(ByteReader in) {
+    try {
+      return new Tolerance(in.varint(), in.float64(), in.varint());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  static void writeService(ServicePeriod service, ByteWriter out) {
+    out.varint(service.joinsMs()).varint(service.leavesMs());
+    out.bool(service.lost()).signed(service.earlierLog());
+    out.list(service.earlierRows(), (row, to) -> writeAgent(row.spec(), to.varint(row.untilMs())));
+  }
+
+  private static Map<Integer, ServicePeriod> readServices(ByteReader in) {
+    Map<Integer, ServicePeriod> services = new HashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      services.put(in.index(), readService(in));
+    }
+    return Map.copyOf(services);
+  }
+
+  static ServicePeriod readService(ByteReader in) {
+    return new ServicePeriod(
+        in.varint(), in.varint(), in.bool(), (int) in.signed(), in.list(MissionCodec::readRow));
+  }
+
+  private static ServicePeriod.Row readRow(ByteReader in) {
+    long untilMs = in.varint();
+    return new ServicePeriod.Row(readAgent(in), untilMs);
+  }
+
+  static void writeAgent(AgentSpec agent, ByteWriter out) {
+    out.text(agent.name()).text(agent.squad()).text(agent.region());
+    Fix.write(agent.start(), out);
+    out.float64(agent.maxSpeedMps())
+        .list(agent.kinds(), (kind, to) -> to.text(kind))
+        .float64(agent.sensorRangeM())
+        .varint(agent.maxEmit())
+        .signed(agent.area())
+        .text(agent.key());
+  }
+
+  static AgentSpec readAgent(ByteReader in) {
+    return new AgentSpec(
+        in.text(),
+        in.text(),
+        in.text(),
+        Fix.read(in),
+        in.float64(),
+        in.list(ByteReader::text),
+        in.float64(),
+        in.varint(),
+        (int) in.signed(),
+        in.text());
+  }
+
+  static void writePlace(PlaceSpec place, ByteWriter out) {
+    out.text(place.name()).blob(new WKBWriter().write(place.shape())).varint(place.limit());
+    place.span().write(out);
+  }
+
+  static PlaceSpec readPlace(ByteReader in) {
+    String name = in.text();
+    try {
+      return new PlaceSpec(name, new WKBReader().read(in.blob()), in.varint(), Span.read(in));
+    } catch (ParseException e) {
+      throw new MalformedException("the shape of " + name + ": " + e.getMessage());
+    }
+  }
+
+  private static void writeRule(RuleSpec rule, ByteWriter out) {
+    out.text(rule.name())
+        .text(rule.type())
+        .choice(rule.scope())
+        .list(rule.places(), MissionCodec::writePlace)
+        .varint(rule.withinMs())
+        .list(rule.kinds(), (kind, to) -> to.text(kind));
+  }
+
+  private static RuleSpec readRule(ByteReader in) {
+    return new RuleSpec(
+        in.text(),
+        in.text(),
+        in.choice(RuleSpec.Scope.values()),
+        in.list(MissionCodec::readPlace),
+        in.varint(),
+        in.list(ByteReader::text));
+  }
+}

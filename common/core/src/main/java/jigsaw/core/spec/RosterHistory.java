@@ -1,0 +1,68 @@
+package jigsaw.core.spec;
+
+import java.util.stream.Stream;
+import jigsaw.core.log.Event;
+import org.jspecify.annotations.Nullable;
+
+/** One agent's roster rows over time. Its squad, region and limits can all change. */
+public record RosterHistory(AgentSpec latest, ServicePeriod service) {
+
+  public String firstSquad() {
+    return rowAt(Long.MIN_VALUE).spec().squad();
+  }
+
+  /** When its latest row came into force, or 0. */
+  public long amendedMs() {
+    return service.earlierRows().isEmpty() ? 0 : service.earlierRows().getLast().untilMs();
+  }
+
+  public AgentSpec at(long timeMs) {
+    return service.earlierRows().isEmpty() ? latest : rowAt(timeMs).spec();
+  }
+
+  public ServicePeriod.Row rowAt(long timeMs) {
+    for (ServicePeriod.Row row : service.earlierRows()) {
+      if (timeMs < row.untilMs()) {
+        return row;
+      }
+    }
+    return new ServicePeriod.Row(latest, Mission.NO_END);
+  }
+
+  /** Limits that allow all that any row from that time on allows. */
+  public AgentSpec loosestSince(long timeMs) {
+    return loosestDuring(timeMs, Event.MAX_TIME_MS);
+  }
+
+  /** The limits that bound what it did after being sealed through a time, from its last fix. */
+  public AgentSpec loosestSince(long timeMs, @Nullable Fix anchor) {
+    return loosestSince(anchor == null ? timeMs : Math.min(timeMs, anchor.timeMs()));
+  }
+
+  public AgentSpec loosestDuring(long fromMs, long throughMs) {
+    if (service.earlierRows().isEmpty()) {
+      return latest;
+    }
+    ServicePeriod.Row row = rowAt(fromMs);
+    AgentSpec loosest = row.spec();
+    while (row.untilMs() <= Math.min(throughMs, Event.MAX_TIME_MS)) {
+      row = rowAt(row.untilMs());
+      loosest = looser(loosest, row.spec());
+    }
+    return loosest;
+  }
+
+  private static AgentSpec looser(AgentSpec one, AgentSpec other) {
+    return new AgentSpec(
+        one.name(),
+        one.squad(),
+        one.region(),
+        one.start(),
+        Math.max(one.maxSpeedMps(), other.maxSpeedMps()),
+        Stream.concat(one.kinds().stream(), other.kinds().stream()).distinct().toList(),
+        Math.max(one.sensorRangeM(), other.sensorRangeM()),
+        Math.max(one.maxEmit(), other.maxEmit()),
+        one.area() == other.area() ? one.area() : AgentSpec.NO_AREA,
+        one.key());
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * A verdict as immutable data: its answer, the events that prove it and the evidence that it lacks.
+ */
+package jigsaw.core.verdict;

@@ -1,0 +1,76 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A budget of days that stays broken raises an event request about all those days in every window.
+ */
+class LongLookbackTest {
+  private static final int DAY = 86_400;
+
+  @Test
+  void eachEventIsReadBackOnlyAFewTimes() {
+    ScriptedShard shard = new ScriptedShard(budget(100, 7 * DAY));
+    int events = 2000;
+    for (int second = 10; second <= 10 * events; second += 10) {
+      shard.record(0, Event.emit(at(second - 5), lat(0), lon(0), 1));
+      if (second % 500 == 0) {
+        shard.seal(second, 0, 1);
+        shard.decide(second);
+      }
+    }
+
+    assertThat(shard.verdict(0, 980).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(0, 990).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(0, 10 * events - 10).events())
+        .containsExactly(new EventRange(0, 1, events));
+    assertThat(shard.scanned()).isLessThan(10L * events);
+  }
+
+  @Test
+  void aLateEmissionCountsInAnHourThatWasAddedUpBefore() {
+    ScriptedShard shard = new ScriptedShard(budget(100, 3 * 3600));
+    shard.record(0, Event.emit(at(1), lat(0), lon(0), 60));
+    shard.record(0, Event.emit(at(9000), lat(0), lon(0), 40));
+    shard.seal(11_000, 0);
+    shard.decide(11_003);
+    assertThat(shard.verdict(0, 10_790).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(0, 10_810).answer()).isEqualTo(Answer.UNKNOWN);
+
+    shard.record(1, Event.emit(at(5000), lat(0), lon(0), 60));
+    shard.decide(11_004);
+
+    assertThat(shard.verdict(0, 10_810).events())
+        .containsExactly(new EventRange(0, 2, 2), new EventRange(1, 1, 1));
+  }
+
+  private static Mission budget(long under, int seconds) {
+    PlaceSpec zone = new PlaceSpec("zone", Field.square(-10, -10, 20), under);
+    RuleSpec rule =
+        new RuleSpec(
+            "radio", "budget", RuleSpec.Scope.REACH, List.of(zone), 1000L * seconds, List.of());
+    return new Mission(
+        "m",
+        1,
+        at(0),
+        Mission.NO_END,
+        10_000,
+        5,
+        List.of(Field.agent("a", 0), Field.agent("b", 0)),
+        List.of(),
+        List.of(rule));
+  }
+}

@@ -1,0 +1,70 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.verdict.Answer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An agent whose unsealed fixes leave the reach of its last seal blocks every place. */
+class StrayingTest {
+  private final ScriptedShard shard = new ScriptedShard(Field.agent("a", 1000));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJumpWithinReachStraysOnceASealMovesTheAnchorUp(boolean restart) {
+    shard.record(0, fix(9, 1000));
+    shard.record(0, fix(10, 950));
+    if (restart) {
+      shard.restart();
+    }
+
+    assertThat(secondWindowOnceTheFirstIsSealed()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aFixBeyondAGapStraysOnceASealMovesTheAnchorUp() {
+    shard.recordOnly(0, fix(9, 1000));
+    shard.recordOnly(0, fix(10, 1000));
+    shard.record(0, fix(11, 950));
+    shard.deliver(0, 1);
+
+    assertThat(secondWindowOnceTheFirstIsSealed()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aLawfulStepAfterAJumpWithinReachCanLeaveIt() {
+    shard.record(0, fix(9, 1000));
+    shard.seal(10, 0);
+    shard.record(0, fix(12, 1000));
+    shard.record(0, fix(13, 956));
+    shard.record(0, fix(14, 943));
+    shard.decide(23);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void aJumpThatStaysWithinReachBlocksNothingBeyondIt() {
+    shard.record(0, fix(9, 1000));
+    shard.record(0, fix(15, 1000));
+    shard.record(0, fix(16, 950));
+
+    assertThat(secondWindowOnceTheFirstIsSealed()).isEqualTo(Answer.CLEAR);
+  }
+
+  private Answer secondWindowOnceTheFirstIsSealed() {
+    shard.sealLate(10, 0);
+    shard.decide(23);
+    return shard.verdict(CELLS, 10).answer();
+  }
+
+  private static Event fix(long seconds, double eastM) {
+    return Event.position(at(seconds), Field.lat(0), Field.lon(eastM));
+  }
+}

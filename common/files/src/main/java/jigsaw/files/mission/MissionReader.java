@@ -1,0 +1,249 @@
+package jigsaw.files.mission;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import jigsaw.core.rule.RuleSyntax;
+import jigsaw.core.rule.RuleType;
+import jigsaw.core.rule.RuleTypes;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Unicode;
+import jigsaw.files.places.PlacesReader;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.FileProblem;
+import jigsaw.files.text.FileProblems;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Spelling;
+import jigsaw.files.text.Times;
+import jigsaw.files.text.Values;
+import jigsaw.files.text.YamlSection;
+
+/** Reads the mission file and the files that it names. */
+final class MissionReader {
+  private static final List<RuleSyntax> RULE_TYPES =
+      RuleTypes.ALL.stream().map(RuleType::syntax).toList();
+
+  /** Areas are read as the places of a rule with no settings. */
+  private static final RuleSyntax AREAS = new RuleSyntax("area", false, false, "", 0, false);
+
+  private static final long DEFAULT_WINDOW_MS = 10_000;
+  private static final double DEFAULT_POSITION_ERROR_M = 30;
+  private static final List<String> KEYS =
+      List.of(
+          "name",
+          "version",
+          "starts",
+          "ends",
+          "window",
+          "position_error",
+          ToleranceYaml.KEY,
+          "roster",
+          "areas",
+          "rules");
+
+  private final FileProblems findings;
+  private final YamlSection top;
+  private final Map<String, YamlSection> ruleOfKind = new LinkedHashMap<>();
+  private final Set<String> ruleNames = new HashSet<>();
+  private final PlacesReader places;
+
+  MissionReader(Path file, Consumer<FileProblem> notes) {
+    findings = new FileProblems(notes);
+    top = YamlSection.parse(file, findings);
+    places = new PlacesReader(findings);
+  }
+
+  /** Refuses any file that does not lie beside the mission's. */
+  MissionReader confined() {
+    findings.confined = true;
+    return this;
+  }
+
+  Mission read() {
+    top.allowOnly(KEYS, "key");
+    String name = top.required("name", Values::name, "");
+    int version = top.optional("version", MissionReader::version, 1);
+    long startsMs = top.required("starts", Times::parse, 0L);
+    long endsMs = top.optional("ends", Times::parse, Mission.NO_END);
+    if (endsMs <= startsMs) {
+      top.error("ends", "the mission must end after it starts");
+    }
+    long windowMs = top.optional("window", Values::wholeSecondsMs, DEFAULT_WINDOW_MS);
+    double errorM = top.optional("position_error", Values::metres, DEFAULT_POSITION_ERROR_M);
+    Tolerance tolerance = ToleranceYaml.read(top);
+
+    List<RuleSpec> rules = new ArrayList<>();
+    top.sections("rules").forEach(section -> rule(section, windowMs).ifPresent(rules::add));
+    Path areasFile = top.file("areas");
+    List<PlaceSpec> areas =
+        areasFile == null ? List.of() : places.read(areasFile, AREAS, PlacesReader.NO_LIMIT);
+    boolean areasSound =
+        areasFile == null ? !top.mentions("areas") : !findings.anyErrorIn(areasFile);
+
+    top.require("roster");
+    Path rosterFile = top.file("roster");
+    List<AgentSpec> agents = List.of();
+    if (rosterFile != null) {
+      RosterReader roster =
+          new RosterReader(rosterFile, findings, startsMs, areasSound ? areas : null);
+      agents = roster.read();
+      matchKinds(roster);
+      places.refuseSwapped(agents);
+    }
+    findings.throwIfAny();
+    return new Mission(
+            name, version, startsMs, endsMs, windowMs, errorM, agents, areas, List.copyOf(rules))
+        .withTolerance(tolerance);
+  }
+
+  private static RuleSyntax syntaxOf(String type) {
+    for (RuleSyntax syntax : RULE_TYPES) {
+      if (syntax.type().equalsIgnoreCase(type)) {
+        return syntax;
+      }
+    }
+    throw new IllegalArgumentException(
+        Spelling.unknown("rule type", type, RULE_TYPES.stream().map(RuleSyntax::type).toList()));
+  }
+
+  private Optional<RuleSpec> rule(YamlSection rule, long windowMs) {
+    RuleSyntax syntax = rule.optional("type", MissionReader::syntaxOf, AREAS);
+    boolean typed = RULE_TYPES.contains(syntax);
+    if (typed) {
+      rule.allowOnly(syntax.keys(), syntax.type() + " rule key");
+    } else {
+      rule.allowOnly(
+          RULE_TYPES.stream().flatMap(each -> each.keys().stream()).distinct().toList(),
+          "rule key");
+      rule.require("type");
+    }
+    String name = rule.required("name", this::newRuleName, "");
+    if (!typed) {
+      return Optional.empty();
+    }
+    RuleSpec.Scope scope =
+        rule.optional(
+            "scope",
+            word -> Json.constant(RuleSpec.Scope.values(), word, "scope"),
+            RuleSpec.Scope.REACH);
+    long withinMs =
+        syntax.hasWithin() ? rule.required("within", Values::wholeSecondsMs, windowMs) : 0;
+    List<String> kinds = List.of();
+    if (syntax.hasKinds()) {
+      kinds = kinds(rule);
+      if (withinMs < windowMs) {
+        rule.error(
+            "within", "within: it must be at least the window, " + Durations.format(windowMs));
+      }
+    }
+    long limit = PlacesReader.NO_LIMIT;
+    if (syntax.hasLimit() && rule.mentions(syntax.limitKey())) {
+      limit = rule.optional(syntax.limitKey(), text -> Values.integer(text, syntax.minLimit()), 1L);
+    }
+    rule.require("places");
+    Path file = rule.file("places");
+    List<PlaceSpec> rulePlaces = file == null ? List.of() : places.read(file, syntax, limit);
+    rulePlaces.stream()
+        .filter(place -> place.limit() == PlacesReader.NO_LIMIT)
+        .findFirst()
+        .ifPresent(
+            place ->
+                rule.error(
+                    syntax.limitKey(),
+                    "'"
+                        + syntax.limitKey()
+                        + "' is missing, and the feature '"
+                        + place.name()
+                        + "' has none of its own"));
+    return Optional.of(
+        new RuleSpec(
+            name,
+            syntax.type(),
+            scope,
+            rulePlaces,
+            withinMs,
+            kinds,
+            syntax.hasLimit() ? limit : 0));
+  }
+
+  private List<String> kinds(YamlSection rule) {
+    List<String> kinds = rule.scalars("kinds", MissionReader::kind);
+    if (rule.isEmptyList("kinds")) {
+      rule.error("kinds", "kinds: a rule needs at least one kind");
+    }
+    if (Unicode.composed(kinds).size() < kinds.size()) {
+      rule.error("kinds", "kinds: a kind is listed twice");
+    }
+    kinds.forEach(kind -> ruleOfKind.putIfAbsent(Unicode.composed(kind), rule));
+    return kinds;
+  }
+
+  /**
+   * A misspelt kind would make an agent irrelevant, or a rule unbreakable: a silent false Clear.
+   */
+  private void matchKinds(RosterReader roster) {
+    Set<String> carried = roster.kinds();
+    Set<String> blamed = new HashSet<>();
+    ruleOfKind.forEach(
+        (kind, rule) -> {
+          List<String> spare =
+              carried.stream().filter(each -> !ruleOfKind.containsKey(each)).toList();
+          String meant = carried.contains(kind) ? null : Spelling.misspelt(kind, spare);
+          if (meant != null) {
+            blamed.add(meant);
+            rule.error(
+                "kinds",
+                "no agent carries the kind '"
+                    + kind
+                    + "'; did you mean '"
+                    + meant
+                    + "', as in the roster?");
+          } else if (!carried.contains(kind)) {
+            rule.note(
+                "kinds",
+                "no agent carries the kind '"
+                    + kind
+                    + "', so agents within their limits cannot break this rule");
+          }
+        });
+    for (String kind : carried) {
+      String meant = Spelling.misspelt(kind, ruleOfKind.keySet());
+      if (meant != null && !blamed.contains(kind)) {
+        roster.refuseKind(
+            kind, "no rule knows the kind '" + kind + "'; did you mean '" + meant + "'?");
+      }
+    }
+  }
+
+  private String newRuleName(String text) {
+    if (text.equals(Names.LIMITS)) {
+      throw new IllegalArgumentException("'limits' is the name of the built-in rule");
+    }
+    if (!ruleNames.add(Unicode.composed(Values.name(text)))) {
+      throw new IllegalArgumentException("another rule is named '" + text + "'");
+    }
+    return text;
+  }
+
+  private static String kind(String text) {
+    if (text.matches(".*" + RosterReader.KIND_SEPARATORS + ".*")) {
+      throw new IllegalArgumentException(
+          "'" + text + "' is not one word, so no roster could list it");
+    }
+    return Values.name(text);
+  }
+
+  private static int version(String text) {
+    return (int) Values.atMost((double) Values.integer(text, 1), Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,270 @@
+package jigsaw.files.mission;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.Unicode;
+import jigsaw.files.text.CsvTable;
+import jigsaw.files.text.Degrees;
+import jigsaw.files.text.FileProblems;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Spelling;
+import jigsaw.files.text.TableNumbers;
+import jigsaw.files.text.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the roster. */
+final class RosterReader {
+  static final List<String> COLUMNS =
+      List.of(
+          "agent",
+          "squad",
+          "region",
+          "lat",
+          "lon",
+          "max_speed",
+          "kinds",
+          "sensor_range",
+          "max_emit",
+          "area",
+          "key");
+  static final String KIND_SEPARATORS = "[\\s,;|]+";
+  private static final List<String> REQUIRED = List.of("agent", "squad", "region", "max_speed");
+  private static final Map<String, String> SYNONYMS =
+      Map.of("latitude", "lat", "longitude", "lon", "long", "lon", "lng", "lon");
+  private static final int KEY_BYTES = 32;
+
+  /** What comes before the key itself in the X.509 form that OpenSSL and the JDK write. */
+  private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
+
+  private final Path file;
+  private final FileProblems findings;
+  private final long startsMs;
+  private final @Nullable List<String> areaNames;
+  private final Map<String, Integer> columns = new HashMap<>();
+  private final Map<String, Long> lineOfAgent = new HashMap<>();
+  private final Map<String, Long> lineOfKind = new LinkedHashMap<>();
+  private final Map<String, String> groupSpellings = new HashMap<>();
+  private TableNumbers numbers = new TableNumbers(',', List.of());
+
+  /** The areas are null if they could not be read; references to them then go unchecked. */
+  RosterReader(Path file, FileProblems findings, long startsMs, @Nullable List<PlaceSpec> areas) {
+    this.file = file;
+    this.findings = findings;
+    this.startsMs = startsMs;
+    this.areaNames = areas == null ? null : areas.stream().map(PlaceSpec::name).toList();
+  }
+
+  List<AgentSpec> read() {
+    CsvTable table;
+    try {
+      table =
+          CsvTable.read(
+              file, cell -> columnOf(cell) != null, "the columns " + String.join(",", COLUMNS));
+    } catch (InputException e) {
+      findings.errors(e);
+      return List.of();
+    }
+    if (table.above().stream()
+        .anyMatch(line -> line.chars().anyMatch(Character::isLetterOrDigit))) {
+      findings.note(
+          file, table.header().line(), "the header is here, and the lines above it are ignored");
+    }
+    if (!readHeader(table.header())) {
+      return List.of();
+    }
+    if (!table.rows().iterator().hasNext()) {
+      findings.error(file, table.header().line(), "the roster has no agents");
+    }
+    numbers =
+        new TableNumbers(
+            table.separator(),
+            table.stream().flatMap(row -> Stream.of(cell(row, "lat"), cell(row, "lon"))).toList());
+    int width = table.header().cells().size();
+    List<AgentSpec> agents = new ArrayList<>();
+    for (CsvTable.Row row : table.rows()) {
+      if (row.cells().stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
+        findings.error(
+            file,
+            row.line(),
+            "the row has "
+                + row.cells().size()
+                + " cells, and the header "
+                + width
+                + "; quote a cell that holds '"
+                + table.separator()
+                + "'");
+      } else {
+        agents.add(agent(row));
+      }
+    }
+    return List.copyOf(agents);
+  }
+
+  /** The kinds that the agents carry, composed. */
+  Set<String> kinds() {
+    return lineOfKind.keySet();
+  }
+
+  void refuseKind(String kind, String cause) {
+    findings.error(file, lineOfKind.getOrDefault(kind, 0L), cause);
+  }
+
+  private boolean readHeader(CsvTable.Row header) {
+    List<String> absent = new ArrayList<>(COLUMNS);
+    header.cells().stream().map(RosterReader::columnOf).forEach(absent::remove);
+    List<String> missing = new ArrayList<>(REQUIRED);
+    missing.retainAll(absent);
+    boolean usable = missing.isEmpty();
+    for (int i = 0; i < header.cells().size(); i++) {
+      String cell = header.cells().get(i);
+      String column = columnOf(cell);
+      String meant = Spelling.suggestion(cell, absent);
+      if (column != null) {
+        if (columns.put(column, i) != null) {
+          findings.error(file, header.line(), "the column '" + column + "' is given twice");
+        }
+      } else if (meant != null) {
+        findings.error(file, header.line(), Spelling.unknown("column", cell, absent));
+        missing.remove(meant);
+        usable = false;
+      } else if (!cell.isEmpty()) {
+        findings.note(file, header.line(), "the column '" + cell + "' is ignored");
+      }
+    }
+    missing.forEach(
+        column -> findings.error(file, header.line(), "the column '" + column + "' is missing"));
+    return usable;
+  }
+
+  private AgentSpec agent(CsvTable.Row row) {
+    String name = required(row, "agent", Values::name, "");
+    Long earlier =
+        name.isEmpty() ? null : lineOfAgent.putIfAbsent(Unicode.composed(name), row.line());
+    if (earlier != null) {
+      findings.error(file, row.line(), "the agent '" + name + "' is already on line " + earlier);
+    }
+    List<String> kinds = optional(row, "kinds", RosterReader::splitKinds, List.of());
+    kinds.forEach(kind -> lineOfKind.putIfAbsent(Unicode.composed(kind), row.line()));
+    Function<String, Double> size = text -> Values.atMost(numbers.quantity(text), 40_000_000);
+    return new AgentSpec(
+        name,
+        required(row, "squad", text -> group(row, "squad", text), ""),
+        required(row, "region", text -> group(row, "region", text), ""),
+        start(row),
+        required(row, "max_speed", size, 0.0),
+        kinds,
+        kinds.isEmpty()
+            ? optional(row, "sensor_range", size, 0.0)
+            : required(row, "sensor_range", size, 0.0),
+        optional(row, "max_emit", text -> Values.integer(text, 0), AgentSpec.UNLIMITED),
+        optional(row, "area", this::area, AgentSpec.NO_AREA),
+        optional(row, "key", RosterReader::key, ""));
+  }
+
+  /** A squad or a region, as it was first spelt. */
+  private String group(CsvTable.Row row, String column, String text) {
+    String first =
+        groupSpellings.computeIfAbsent(column + Spelling.bare(Values.name(text)), _ -> text);
+    if (Unicode.same(first, text)) {
+      return first;
+    }
+    findings.note(file, row.line(), "'%s' is another %s than '%s'".formatted(text, column, first));
+    return text;
+  }
+
+  private @Nullable Fix start(CsvTable.Row row) {
+    if (cell(row, "lat").isEmpty() && cell(row, "lon").isEmpty()) {
+      return null;
+    }
+    double lat = required(row, "lat", numbers::degrees, 0.0);
+    double lon = required(row, "lon", numbers::degrees, 0.0);
+    try {
+      Degrees.check(lat, lon);
+    } catch (IllegalArgumentException e) {
+      findings.error(file, row.line(), String.valueOf(e.getMessage()));
+      return null;
+    }
+    Fix start = new Fix(startsMs, Degrees.toE7(lat), Degrees.toE7(lon));
+    // As in an event, exactly 0, 0 stands for no fix.
+    return start.latE7() == 0 && start.lonE7() == 0 ? null : start;
+  }
+
+  private int area(String name) {
+    if (areaNames == null) {
+      return AgentSpec.NO_AREA;
+    }
+    int area = Unicode.indexOf(areaNames, name);
+    if (area < 0) {
+      throw new IllegalArgumentException(
+          areaNames.isEmpty()
+              ? "it names '" + name + "', but the mission file has no 'areas'"
+              : Spelling.unknown("area", name, areaNames));
+    }
+    return area;
+  }
+
+  private <T> T required(CsvTable.Row row, String column, Function<String, T> parse, T standIn) {
+    if (cell(row, column).isEmpty()) {
+      findings.error(file, row.line(), "'" + column + "' is empty");
+    }
+    return optional(row, column, parse, standIn);
+  }
+
+  private <T> T optional(CsvTable.Row row, String column, Function<String, T> parse, T fallback) {
+    String cell = cell(row, column);
+    try {
+      return cell.isEmpty() ? fallback : parse.apply(cell);
+    } catch (IllegalArgumentException e) {
+      findings.error(file, row.line(), column + ": " + e.getMessage());
+      return fallback;
+    }
+  }
+
+  private String cell(CsvTable.Row row, String column) {
+    return row.cell(columns.getOrDefault(column, Integer.MAX_VALUE));
+  }
+
+  private static List<String> splitKinds(String text) {
+    return Stream.of(text.split(KIND_SEPARATORS, -1))
+        .filter(kind -> !kind.isEmpty())
+        .map(Values::name)
+        .distinct()
+        .toList();
+  }
+
+  private static String key(String text) {
+    String expected = "expected an Ed25519 public key: " + KEY_BYTES + " bytes in base64";
+    byte[] key;
+    try {
+      key = Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(expected, e);
+    }
+    int extra = key.length - KEY_BYTES;
+    if (extra != 0 && (extra < 0 || !Arrays.equals(Arrays.copyOf(key, extra), X509_PREFIX))) {
+      throw new IllegalArgumentException(expected + ", not " + key.length);
+    }
+    return Base64.getEncoder().encodeToString(Arrays.copyOfRange(key, extra, key.length));
+  }
+
+  private static @Nullable String columnOf(String heading) {
+    String plain = Spelling.plain(heading);
+    return COLUMNS.stream()
+        .filter(column -> Spelling.plain(column).equals(plain))
+        .findFirst()
+        .orElse(SYNONYMS.get(plain));
+  }
+}

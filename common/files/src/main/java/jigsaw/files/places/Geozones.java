@@ -1,0 +1,93 @@
+package jigsaw.files.places;
+
+import java.util.stream.Stream;
+import jigsaw.files.text.Degrees;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Spelling;
+import org.locationtech.jts.geom.Coordinate;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What the European geozone formats, ED-318 and its forerunner ED-269, add to GeoJSON. */
+final class Geozones {
+  /** Where an ED-269 file may keep its zones instead of under "features". */
+  static final String ZONE_LIST = "UASZoneList";
+
+  private static final double METRES_PER_FOOT = 0.3048;
+  private static final double MAX_RADIUS_M = 500_000;
+  private static final int CIRCLE_CORNERS = 128;
+
+  /** The sides of a circle's polygon lie outside the circle, by 0.1% of its radius at most. */
+  private static final double CIRCLE_MARGIN = 1.001;
+
+  private static final double EQUATOR_RADIUS_M = 6_378_137;
+  private static final double ECCENTRICITY_SQUARED = 0.00669437999014;
+
+  private Geozones() {}
+
+  static boolean isZone(JsonNode feature) {
+    return feature.path("properties").has("identifier")
+        && feature.path("properties").has("country");
+  }
+
+  /** ED-269 says so under "restriction", and ED-318 under "type". */
+  static boolean restrictsNothing(JsonNode feature) {
+    return Stream.of("restriction", "type")
+        .map(key -> Spelling.plain(feature.path("properties").path(key).stringValue("")))
+        .anyMatch("norestriction"::equals);
+  }
+
+  /** An ED-269 zone as an ED-318 feature, and anything else as it is. */
+  static JsonNode asFeature(JsonNode zone) {
+    if (!zone.has("identifier") || !zone.path("geometry").isArray()) {
+      return zone;
+    }
+    ObjectNode feature = Json.MAPPER.createObjectNode().set("properties", zone);
+    ArrayNode layers =
+        feature.putObject("geometry").put("type", "GeometryCollection").putArray("geometries");
+    for (JsonNode volume : zone.path("geometry")) {
+      JsonNode outline = volume.path("horizontalProjection");
+      if (outline.path("type").stringValue("").equalsIgnoreCase("circle")) {
+        boolean feet = volume.path("uomDimensions").stringValue("").equalsIgnoreCase("ft");
+        ObjectNode centre =
+            layers.addObject().put("type", "Point").set("coordinates", outline.path("center"));
+        centre
+            .putObject("extent")
+            .put("radius", outline.path("radius").asDouble(0) * (feet ? METRES_PER_FOOT : 1));
+      } else {
+        layers.add(outline);
+      }
+    }
+    return feature;
+  }
+
+  /** The coordinates of a Polygon round a circle. Throws IllegalArgumentException. */
+  static ArrayNode circle(Coordinate centreE7, double radiusM) {
+    if (!(radiusM > 0 && radiusM <= MAX_RADIUS_M)) {
+      throw new IllegalArgumentException("a circle needs a radius, of at most 500 km");
+    }
+    double lat = Math.toRadians(centreE7.y / Degrees.SCALE);
+    double sinLat = StrictMath.sin(lat);
+    double cosLat = StrictMath.cos(lat);
+    double flattening = 1 - ECCENTRICITY_SQUARED * sinLat * sinLat;
+    double eastRadiusM = EQUATOR_RADIUS_M / Math.sqrt(flattening);
+    double northRadiusM = eastRadiusM * (1 - ECCENTRICITY_SQUARED) / flattening;
+    ArrayNode rings = Json.MAPPER.createArrayNode();
+    ArrayNode ring = rings.addArray();
+    for (int i = 0; i <= CIRCLE_CORNERS; i++) {
+      double bearing = 2 * Math.PI * (i % CIRCLE_CORNERS) / CIRCLE_CORNERS;
+      double north = CIRCLE_MARGIN * radiusM * StrictMath.cos(bearing) / northRadiusM;
+      double east = CIRCLE_MARGIN * radiusM * StrictMath.sin(bearing) / eastRadiusM;
+      double arc = StrictMath.hypot(north, east);
+      double along = StrictMath.sin(arc) / arc;
+      double sinCorner = sinLat * StrictMath.cos(arc) + cosLat * along * north;
+      double turn =
+          StrictMath.atan2(along * east * cosLat, StrictMath.cos(arc) - sinLat * sinCorner);
+      ring.addArray()
+          .add(Math.IEEEremainder(centreE7.x / Degrees.SCALE + Math.toDegrees(turn), 360))
+          .add(Math.toDegrees(StrictMath.asin(sinCorner)));
+    }
+    return rings;
+  }
+}

@@ -1,0 +1,40 @@
+package jigsaw.files.trace;
+
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.spec.Unicode;
+import jigsaw.files.text.Spelling;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** The field {@code concerns} of a line: a list of words. */
+public final class ConcernsJson {
+  private ConcernsJson() {}
+
+  /** Throws IllegalArgumentException with the cause, such as a kind that is not among these. */
+  public static Concerns read(JsonNode field, Set<String> kinds) {
+    if (field.isNull()) {
+      return Concerns.ALL;
+    }
+    Concerns concerns =
+        Concerns.of(
+            field.isArray()
+                ? field.valueStream().map(word -> word.isString() ? word.asString() : "").toList()
+                : List.of());
+    for (String kind : concerns.kinds()) {
+      if (kinds.stream().noneMatch(known -> Unicode.same(known, kind))) {
+        throw new IllegalArgumentException(Spelling.unknown("kind", kind, kinds));
+      }
+    }
+    return concerns;
+  }
+
+  static void write(Concerns concerns, JsonGenerator out) {
+    if (!concerns.isAll()) {
+      out.writeArrayPropertyStart("concerns");
+      concerns.words().forEach(out::writeString);
+      out.writeEndArray();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package jigsaw.files.verdict;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import jigsaw.core.rule.RuleTypes;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.Times;
+
+/** Verdicts for a person: what broke, where, who, and what is awaited. Thread-safe. */
+public final class VerdictText {
+  private static final int MAX_LISTED = 8;
+  private static final String INDENT = "\n    ";
+
+  private final Mission mission;
+  private final Names names;
+
+  public VerdictText(Mission mission) {
+    this.mission = mission;
+    this.names = new Names(mission);
+  }
+
+  /** A headline and indented details, without a final line break. */
+  public String describe(Verdict verdict) {
+    String answer = verdict.contradicted() ? "CONTRADICTED" : verdict.answer().name();
+    StringBuilder text =
+        new StringBuilder(String.format("%-9s  %s", answer, describe(verdict.subject())));
+    String meaning = meaning(verdict);
+    if (!meaning.isEmpty()) {
+      text.append(INDENT).append(meaning);
+    }
+    if (!verdict.events().isEmpty()) {
+      text.append(INDENT).append("by ").append(list(verdict.events(), this::describe, ", "));
+    }
+    if (!verdict.contradicts().isEmpty()) {
+      text.append(INDENT)
+          .append(
+              list(
+                  verdict.contradicts(),
+                  clear -> "contradicts the Clear of " + describe(clear),
+                  INDENT));
+    }
+    if (!verdict.missing().isEmpty()) {
+      text.append(INDENT).append(list(verdict.missing(), this::describe, INDENT));
+    }
+    return text.toString();
+  }
+
+  /** The end of a sentence about lost evidence, or nothing. */
+  public static String lasting(Missing missing) {
+    return missing.untilMs() == Missing.UNTOLD
+        ? ""
+        : ", which leaves doubt until " + Times.format(missing.untilMs());
+  }
+
+  /** One blocker, and what is awaited from it or was lost. */
+  public String describe(Missing missing) {
+    String agent = names.agent(missing.agent());
+    String since = Times.format(missing.sinceMs());
+    String awaits =
+        "awaits "
+            + agent
+            + " "
+            + (missing.last() == Missing.OPEN
+                ? "from #" + missing.first()
+                : numbers(missing.first(), missing.last()));
+    return switch (missing.cause()) {
+      case SILENT -> awaits + ": sealed through " + since;
+      case REPLAYING -> awaits + ": replaying its backlog since " + since;
+      case STRAYED -> awaits + ": beyond its limits since " + since + ", so it could be anywhere";
+      case WRONG_DIGEST -> awaits + ": its marker after " + since + " does not match its events";
+      case REVOKED_KEY -> awaits + ": only a revoked key has sealed it since " + since;
+      case TWO_ACCOUNTS -> awaits + ": it gave two accounts of its log after " + since;
+      case BLIND -> "lost: " + agent + " was blind from " + since + lasting(missing);
+      case FOLDING -> "awaits the squad of " + agent + ": it is reading the past since " + since;
+      case EXPIRED ->
+          "lost: the evidence of " + agent + " up to #" + missing.last() + " has expired";
+      case TOO_CLOSE ->
+          "too close: " + agent + " " + numbers(missing.first(), missing.last()) + " from " + since;
+      case NO_FIX -> "lost: " + agent + " had no fix from " + since + lasting(missing);
+      case UNKNOWN_ACTION ->
+          "lost: "
+              + agent
+              + " "
+              + numbers(missing.first(), missing.last())
+              + " looks like an action, but its type is not 'collect' or 'emit'";
+      case DECLARED_LOST -> "lost: an operator gave up on " + agent + " from " + since;
+    };
+  }
+
+  private String describe(Verdict.Subject about) {
+    String what = about.rule() == VerdictJson.ALL_RULES ? mission.name() : names.rule(about.rule());
+    if (about.place() != VerdictJson.ALL_PLACES) {
+      what +=
+          (about.rule() == Verdict.LIMITS ? " of " : " at ")
+              + names.place(about.rule(), about.place());
+    }
+    String from = Times.format(about.fromMs());
+    String to = Times.format(about.toMs());
+    int clock = from.indexOf('T') + 1;
+    return what
+        + ", "
+        + from
+        + " to "
+        + (to.regionMatches(0, from, 0, clock) ? to.substring(clock) : to);
+  }
+
+  private String describe(EventRange range) {
+    return names.agent(range.agent()) + " " + numbers(range.first(), range.last());
+  }
+
+  private String meaning(Verdict verdict) {
+    if (verdict.contradicted()) {
+      return "was Clear, until an agent beyond its limits brought a piece; see its limits Violation";
+    }
+    if (verdict.answer() == Answer.CLEAR && !verdict.isAllClear()) {
+      return "in question: a late piece may break it, and the evidence that would tell has expired";
+    }
+    if (verdict.answer() == Answer.UNKNOWN) {
+      return verdict.atRisk()
+          ? "at risk: what is missing could break the rule"
+          : "not at risk: within their limits its blockers cannot break the rule";
+    }
+    if (verdict.broke() != null) {
+      return breach(verdict.broke(), mission.agents().get(verdict.place()));
+    }
+    if (verdict.answer() == Answer.CLEAR || verdict.rule() < 0 || verdict.place() < 0) {
+      return "";
+    }
+    RuleSpec rule = mission.rules().get(verdict.rule());
+    long limit = rule.places().get(verdict.place()).limit();
+    return RuleTypes.named(rule.type())
+        .describeViolation(rule, limit, Durations.format(rule.withinMs()));
+  }
+
+  private static String breach(Limit limit, AgentSpec agent) {
+    return switch (limit) {
+      case SPEED -> "it moved faster than its max_speed of " + agent.maxSpeedMps() + " m/s";
+      case AREA -> "it left its area";
+      case SENSOR_RANGE ->
+          "it collected from beyond its sensor_range of " + agent.sensorRangeM() + " m";
+      case KIND -> "it collected a kind that it does not carry";
+      case MAX_EMIT -> "it emitted more than its max_emit of " + agent.maxEmit() + " in a window";
+      case CLOCK -> "its clock ran backwards";
+      case TWO_ACCOUNTS -> "it gave two accounts of one event or window";
+      case RETIRED -> "it recorded an event after it was retired or declared lost";
+      case OFF -> "it recorded an event while it had promised to be off";
+    };
+  }
+
+  private static String numbers(long first, long last) {
+    return "#" + first + (last == first ? "" : "-" + last);
+  }
+
+  private static <T> String list(List<T> items, Function<T, String> describe, String separator) {
+    String shown =
+        items.stream().limit(MAX_LISTED).map(describe).collect(Collectors.joining(separator));
+    int more = items.size() - MAX_LISTED;
+    return more > 0 ? shown + separator + "and " + more + " more" : shown;
+  }
+}

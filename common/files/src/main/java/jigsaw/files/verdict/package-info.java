@@ -1,0 +1,2 @@
+/** A verdict as JSON for programs and as a sentence for people. */
+package jigsaw.files.verdict;

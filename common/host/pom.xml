@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.swarmjigsaw</groupId>
+    <artifactId>jigsaw-parent</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>jigsaw-host</artifactId>
+  <description>What the logic needs of a machine: threads, clocks, disks and links</description>
+</project>

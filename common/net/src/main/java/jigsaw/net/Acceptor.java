@@ -1,0 +1,186 @@
+package jigsaw.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A listening port. Handshakes run on its own loop, so a storm of them stalls no other. Until its
+ * first frame, a connection is bounded in time and size, and such connections in number.
+ */
+final class Acceptor {
+  private static final int MAX_OPENING = 2_048;
+  private static final int DEADLINE_S = 10;
+  private static final int BACKLOG = 8_192;
+  private static final long READY_POLL_MICROS = 20_000;
+
+  /** Takes a connection from its first frame on. */
+  interface Admission {
+    /**
+     * Called on the acceptor's loop. Moves the connection on, or throws {@link MalformedException}.
+     *
+     * @param arrival counts connections in the order of their arrival
+     */
+    void admit(Connection connection, long arrival, byte[] firstFrame);
+  }
+
+  private final NettyLoop loop;
+  private final Supplier<SslContext> tls;
+  private final int maxFrameBytes;
+  private final Admission admission;
+  private final SecureRandom random = new SecureRandom();
+  private int opening;
+  private long arrivals;
+
+  Acceptor(NettyLoop loop, Supplier<SslContext> tls, int maxFrameBytes, Admission admission) {
+    this.loop = loop;
+    this.tls = tls;
+    this.maxFrameBytes = maxFrameBytes;
+    this.admission = admission;
+  }
+
+  /** Listens until the loop stops, and returns the port. */
+  int open(InetSocketAddress address) throws BindException {
+    ChannelFuture binding = listen(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw cannotListen(address, binding.cause());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  /**
+   * Takes the port now, and listens once the condition holds. Until then the kernel refuses
+   * callers, at no cost to a node that is busy starting.
+   */
+  int openWhen(BooleanSupplier ready, InetSocketAddress address) throws BindException {
+    if (ready.getAsBoolean()) {
+      return open(address);
+    }
+    Socket reservation = new Socket();
+    try {
+      reservation.setReuseAddress(true);
+      reservation.bind(address);
+    } catch (IOException e) {
+      throw cannotListen(address, e);
+    }
+    loop.execute(() -> awaitReady(ready, reservation));
+    return reservation.getLocalPort();
+  }
+
+  private void awaitReady(BooleanSupplier ready, Socket reservation) {
+    if (!ready.getAsBoolean()) {
+      loop.schedule(READY_POLL_MICROS, () -> awaitReady(ready, reservation));
+      return;
+    }
+    SocketAddress address = reservation.getLocalSocketAddress();
+    try {
+      reservation.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    listen(address)
+        .addListener(
+            outcome -> {
+              if (!outcome.isSuccess()) {
+                loop.fail(cannotListen(address, outcome.cause()));
+              }
+            });
+  }
+
+  private ChannelFuture listen(SocketAddress address) {
+    return new ServerBootstrap()
+        .group(loop.events())
+        .channelFactory((ChannelFactory<ServerChannel>) Transport::newServerSocket)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_BACKLOG, BACKLOG)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                new Visitor(channel).begin();
+              }
+            })
+        .bind(address);
+  }
+
+  private static BindException cannotListen(SocketAddress address, Throwable cause) {
+    return new BindException("cannot listen on " + address + ": " + cause.getMessage());
+  }
+
+  /** A connection that has not yet sent its first frame. */
+  private final class Visitor implements Link.Handler {
+    private final Connection connection;
+    private final Greeting greeting = Greeting.fresh(random);
+    private final long arrival = ++arrivals;
+    private Loop.@Nullable Timer deadline;
+
+    Visitor(Channel channel) {
+      connection = new Connection(channel, loop, this);
+    }
+
+    void begin() {
+      deadline =
+          loop.schedule(
+              TimeUnit.SECONDS.toMicros(DEADLINE_S),
+              () -> connection.refuse("it did not say who it is within " + DEADLINE_S + " s"));
+      count(1);
+      SslHandler handshake = Tls.newHandler(tls.get(), connection.channel());
+      connection.channel().pipeline().addLast(handshake, connection);
+      handshake
+          .handshakeFuture()
+          .addListener(
+              outcome -> {
+                if (outcome.isSuccess()) {
+                  connection.append(greeting.encode());
+                  connection.flush();
+                }
+              });
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      leave();
+      connection.establish(greeting, maxFrameBytes);
+      admission.admit(connection, arrival, frame);
+    }
+
+    @Override
+    public void onClose() {
+      leave();
+    }
+
+    private void leave() {
+      if (deadline != null) {
+        deadline.cancel();
+        deadline = null;
+        count(-1);
+      }
+    }
+
+    /** While the acceptor is full, newcomers wait in the kernel's backlog. */
+    private void count(int change) {
+      opening += change;
+      connection.channel().parent().config().setAutoRead(opening < MAX_OPENING);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package jigsaw.net;
+
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+
+/** A node's port for agents. It hands each link to the loop that serves its agent. */
+public final class AgentListener {
+  private AgentListener() {}
+
+  /**
+   * Listens until the host closes, and returns the port. Either function may throw {@link
+   * MalformedException} to close the link.
+   *
+   * @param ready until it holds, connections are refused
+   * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
+   * @param accept takes the link and that frame on the picked loop, and must close a link whose
+   *     agent does not prove its key
+   */
+  public static int open(
+      NettyHost host,
+      Supplier<NodeIdentity> identity,
+      InetSocketAddress address,
+      BooleanSupplier ready,
+      Function<byte[], Loop> loopFor,
+      BiFunction<Link, byte[], Link.Handler> accept)
+      throws BindException {
+    return new Acceptor(
+            NettyLoop.requireSockets(host.newLoop("agent-door")),
+            new RenewedContext(identity, Tls::fromAgents),
+            Link.MAX_FRAME_BYTES,
+            (connection, _, hello) ->
+                connection.moveTo(
+                    NettyLoop.requireSockets(loopFor.apply(hello)),
+                    () -> accept.apply(connection, hello)))
+        .openWhen(ready, address);
+  }
+}

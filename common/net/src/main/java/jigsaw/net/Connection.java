@@ -1,0 +1,213 @@
+package jigsaw.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Link;
+import org.jspecify.annotations.Nullable;
+
+/** Frames over one TLS socket, used on one loop at a time. */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  /** Senders watch {@link #queuedBytes}. One that lets it grow this far loses the connection. */
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private final Channel channel;
+  private final Framing framing = new Framing();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Runnable flushTask = this::flush;
+  private NettyLoop loop;
+  private Handler handler;
+  private int maxFrameBytes = Greeting.MAX_FIRST_FRAME_BYTES;
+  private byte[] binding = {};
+  private @Nullable ByteBuf unflushed;
+  private @Nullable List<byte[]> readWhileMoving;
+  private boolean closed;
+
+  Connection(Channel channel, NettyLoop loop, Handler handler) {
+    this.channel = channel;
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  NettyLoop loop() {
+    return loop;
+  }
+
+  boolean isOpen() {
+    return !closed;
+  }
+
+  /** Ends the opening exchange, during which only a small frame is taken. */
+  void establish(Greeting greeting, int newMaxFrameBytes) {
+    binding = greeting.challenge();
+    maxFrameBytes = newMaxFrameBytes;
+  }
+
+  void handOver(Handler newHandler) {
+    handler = newHandler;
+  }
+
+  /**
+   * Carries on at another loop. There {@code arrive} gives the handler for all later frames; it is
+   * not called if the connection breaks on the way.
+   */
+  void moveTo(NettyLoop target, Supplier<Handler> arrive) {
+    List<byte[]> frames = new ArrayList<>();
+    readWhileMoving = frames;
+    Runnable resume =
+        () -> {
+          readWhileMoving = null;
+          if (!closed) {
+            deliver(() -> handler = arrive.get());
+            frames.forEach(this::deliverFrame);
+          }
+        };
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              loop = target;
+              target.events().register(channel).addListener(_ -> target.run(resume));
+            });
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (closed) {
+      return;
+    }
+    if (unflushed == null) {
+      loop.execute(flushTask);
+    }
+    append(frame);
+  }
+
+  /** Adds a frame that leaves at the next {@link #flush}. */
+  void append(byte[] frame) {
+    if (unflushed == null) {
+      unflushed = channel.alloc().directBuffer(Framing.MAX_HEADER_BYTES + frame.length);
+    }
+    int before = unflushed.readableBytes();
+    Framing.write(frame, unflushed);
+    queuedBytes.addAndGet(unflushed.readableBytes() - before);
+  }
+
+  void flush() {
+    ByteBuf bytes = unflushed;
+    if (bytes == null) {
+      return;
+    }
+    unflushed = null;
+    int count = bytes.readableBytes();
+    channel.writeAndFlush(bytes).addListener(_ -> queuedBytes.addAndGet(-count));
+    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      refuse("it has stopped reading");
+    }
+  }
+
+  /** Any thread may call this. */
+  @Override
+  public long queuedBytes() {
+    return queuedBytes.get();
+  }
+
+  @Override
+  public byte[] binding() {
+    return binding.clone();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      flush();
+      ChannelFuture _ = channel.close();
+    }
+  }
+
+  /** Closes the connection, logs why, and tells the handler. */
+  void refuse(String cause) {
+    if (!closed) {
+      BadInputLog.log(closingMessage(), cause);
+      breakOff();
+    }
+  }
+
+  /** Closes the connection and tells the handler. */
+  void breakOff() {
+    if (!closed) {
+      close();
+      loop.run(handler::onClose);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    try {
+      byte[] frame;
+      while (!closed && (frame = framing.read(in, maxFrameBytes)) != null) {
+        if (readWhileMoving == null) {
+          deliverFrame(frame);
+        } else {
+          readWhileMoving.add(frame);
+        }
+      }
+    } catch (MalformedException e) {
+      refuse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    breakOff();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      loop.fail(cause);
+    }
+    // A reset is an ordinary end; TLS that fails is worth a line.
+    boolean reset = cause instanceof IOException && !(cause instanceof SSLException);
+    if (!closed && !reset) {
+      BadInputLog.log(closingMessage(), cause);
+    }
+    breakOff();
+  }
+
+  private void deliverFrame(byte[] frame) {
+    if (!closed) {
+      deliver(() -> handler.onFrame(frame));
+    }
+  }
+
+  private void deliver(Runnable call) {
+    try {
+      call.run();
+    } catch (MalformedException e) {
+      refuse(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      loop.fail(e);
+    }
+  }
+
+  private String closingMessage() {
+    return "Closed the connection of "
+        + channel.localAddress()
+        + " with "
+        + channel.remoteAddress();
+  }
+}

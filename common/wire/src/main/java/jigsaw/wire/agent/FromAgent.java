@@ -1,0 +1,170 @@
+package jigsaw.wire.agent;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.Marker;
+
+/** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
+public sealed interface FromAgent {
+  /** The protocol's latest version. Version 2 has no times in pings and pongs, and no Pace. */
+  int VERSION = 3;
+
+  int OLDEST_VERSION = 2;
+
+  int HELLO = 0x01;
+  int PING = 0x02;
+  int ASK = 0x03;
+  int TIMED_PING = 0x0A;
+
+  /** The lowest bit of this tag says replay lane, and the next says urgent. */
+  int EVENTS = 0x04;
+
+  /** The lowest bit of this tag says replay lane. */
+  int MARKERS = 0x08;
+
+  byte[] encode();
+
+  /** Reads a version of the protocol, and refuses one that this code does not speak. */
+  static int readVersion(ByteReader in) {
+    int version = in.u8();
+    if (version < OLDEST_VERSION || version > VERSION) {
+      throw new MalformedException(
+          "the agent protocol has version "
+              + version
+              + ", not "
+              + OLDEST_VERSION
+              + " to "
+              + VERSION);
+    }
+    return version;
+  }
+
+  /** Whether the frame holds urgent events, without reading them. */
+  static boolean isUrgent(byte[] frame) {
+    return frame.length > 0 && (frame[0] & ~1) == EVENTS + 2;
+  }
+
+  /** The time of the frame's first event, without reading the rest; 0 if it has no such event. */
+  static long firstTimeMs(byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    try {
+      if ((in.u8() & ~3) != EVENTS) {
+        return 0;
+      }
+      long firstSeq = in.varint();
+      in.count();
+      return EventCodec.read(firstSeq, EventCodec.ORIGIN, in).timeMs();
+    } catch (MalformedException e) {
+      return 0;
+    }
+  }
+
+  /**
+   * Reads a frame.
+   *
+   * @param agent who has proved its key on this link; anything before that
+   * @throws MalformedException if it is no frame of this version
+   */
+  static FromAgent decode(int agent, byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    int tag = in.u8();
+    Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
+    FromAgent message =
+        switch (tag) {
+          case HELLO ->
+              new Hello(
+                  readVersion(in),
+                  in.text(),
+                  in.text(),
+                  in.varint(),
+                  in.raw(Marker.SIGNATURE_BYTES));
+          case PING -> new Ping(ToAgent.Pong.NO_TIME);
+          case TIMED_PING -> new Ping(in.varint());
+          case ASK -> new Ask(in.index(), in.index());
+          case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
+              new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
+          case MARKERS, MARKERS + 1 -> new Markers(lane, in.list(from -> Marker.read(agent, from)));
+          default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
+        };
+    if (in.remaining() > 0) {
+      throw new MalformedException(in.remaining() + " bytes follow a frame with tag " + tag);
+    }
+    return message;
+  }
+
+  /**
+   * Says who is calling. The signature covers both names and the link's binding.
+   *
+   * @param wallMs the agent's clock, for operators to see; it decides nothing
+   */
+  record Hello(int version, String mission, String agent, long wallMs, byte[] signature)
+      implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(HELLO)
+          .u8(version)
+          .text(mission)
+          .text(agent)
+          .varint(wallMs)
+          .raw(signature)
+          .toBytes();
+    }
+  }
+
+  /**
+   * Asks for a {@link ToAgent.Pong} at once. It needs no credit.
+   *
+   * @param wallMs the machine's own clock, or {@link ToAgent.Pong#NO_TIME}
+   */
+  record Ping(long wallMs) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return wallMs == ToAgent.Pong.NO_TIME
+          ? new byte[] {PING}
+          : new ByteWriter(8).u8(TIMED_PING).varint(wallMs).toBytes();
+    }
+  }
+
+  /**
+   * Asks for a {@link ToAgent.Page} of how the mission has changed. It needs no credit.
+   *
+   * @param changeNumber how many changes the agent knows
+   * @param offset how many bytes of the mission update it has
+   */
+  record Ask(int changeNumber, int offset) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(ASK).varint(changeNumber).varint(offset).toBytes();
+    }
+  }
+
+  /**
+   * Events, in any order and perhaps sent before.
+   *
+   * @param urgent acknowledge at once; the acknowledgement of others may be held
+   */
+  record Events(Lane lane, boolean urgent, EventBatch batch) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(32 + 10 * batch.events().size());
+      batch.write(out.u8(EVENTS + lane.ordinal() + (urgent ? 2 : 0)));
+      return out.toBytes();
+    }
+  }
+
+  /** Markers, in any order, perhaps sent before and perhaps ahead of their events. */
+  record Markers(Lane lane, List<Marker> markers) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(128)
+          .u8(MARKERS + lane.ordinal())
+          .list(markers, Marker::write)
+          .toBytes();
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package jigsaw.wire.agent;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Placement;
+
+/** A frame that a node sends to an agent. */
+public sealed interface ToAgent {
+  int WELCOME = 0x11;
+  int REFUSED = 0x12;
+  int ACK = 0x13;
+  int REJECT = 0x14;
+  int HINT = 0x15;
+  int PONG = 0x16;
+  int TIMED_PONG = 0x1A;
+  int MOVED = 0x17;
+  int NUDGE = 0x18;
+  int PAGE = 0x19;
+  int PACE = 0x1B;
+  int NODES = 0x1C;
+
+  byte[] encode();
+
+  /** Reads a frame, or throws {@link MalformedException}. */
+  static ToAgent decode(byte[] frame) {
+    ByteReader in = new ByteReader(frame);
+    int tag = in.u8();
+    ToAgent message =
+        switch (tag) {
+          case WELCOME -> new Welcome(FromAgent.readVersion(in), in.varint(), Credit.read(in));
+          case REFUSED -> new Refused(in.choice(Refused.Cause.values()), in.text());
+          case ACK -> new Ack(RangeSet.read(in), RangeSet.read(in), Credit.read(in));
+          case REJECT ->
+              new Reject(
+                  in.choice(Reject.Cause.values()),
+                  RangeSet.read(in),
+                  RangeSet.read(in),
+                  in.varint());
+          case HINT -> new Hint(in.varint());
+          case PONG -> new Pong(Pong.NO_TIME);
+          case TIMED_PONG -> new Pong(in.varint());
+          case PACE -> new Pace(in.varint(), in.bool());
+          case NUDGE -> new Nudge(in.index());
+          case PAGE ->
+              new Page(
+                  in.varint(),
+                  new FromAgent.Ask(in.index(), in.index()),
+                  in.index(),
+                  in.bool(),
+                  in.blob());
+          case MOVED -> new Moved(in.varint(), in.list(Address::read));
+          case NODES -> new Nodes(in.varint(), in.list(Address::read));
+          default -> throw new MalformedException("a node's frame has the unknown tag " + tag);
+        };
+    if (in.remaining() > 0) {
+      throw new MalformedException(in.remaining() + " bytes follow a frame with tag " + tag);
+    }
+    return message;
+  }
+
+  /**
+   * Accepts a Hello.
+   *
+   * @param version the version of the protocol that the link follows: that of the Hello
+   * @param wallMs the node's clock
+   */
+  record Welcome(int version, long wallMs, Credit credit) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(WELCOME).u8(version).varint(wallMs);
+      credit.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /** Ends the link, before or after Welcome. The detail is for a person. */
+  record Refused(Refused.Cause cause, String detail) implements ToAgent {
+    /** Why. The order is part of the wire format. */
+    public enum Cause {
+      /** A frame that could not be read, was out of turn, or went beyond the credit. */
+      PROTOCOL,
+      WRONG_MISSION,
+      UNKNOWN_AGENT,
+      BAD_SIGNATURE,
+      /** This node holds no replica of the agent's squad. */
+      WRONG_NODE,
+      /** The node is starting or overloaded; another try may succeed. */
+      BUSY
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(REFUSED).choice(cause).text(detail).toBytes();
+    }
+  }
+
+  /**
+   * Says what has become durable since the last Ack. It names only what was sent on this link and
+   * found equal to the stored content. Both sets are empty in one that only grants credit.
+   *
+   * @param events numbers of events
+   * @param windows windows of markers
+   */
+  record Ack(RangeSet events, RangeSet windows, Credit credit) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(32).u8(ACK);
+      events.write(out);
+      windows.write(out);
+      credit.write(out);
+      return out.toBytes();
+    }
+  }
+
+  /**
+   * Says what will not be acknowledged as it was sent. The link stays open.
+   *
+   * @param wallMs the node's clock, from which an agent works out when future input is due
+   */
+  record Reject(Reject.Cause cause, RangeSet events, RangeSet windows, long wallMs)
+      implements ToAgent {
+    /** Why. The order is part of the wire format. */
+    public enum Cause {
+      /** Not yet due by the node's clock. The agent sends it again when it is. */
+      FUTURE_DATED,
+      /** Other content is stored under that number or window. */
+      CONFLICT,
+      /** A marker that this agent's roster key did not sign for this mission. */
+      BAD_SIGNATURE,
+      /** A marker for a window that the mission does not have. */
+      OUTSIDE_MISSION
+    }
+
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(REJECT).choice(cause);
+      events.write(out);
+      windows.write(out);
+      return out.varint(wallMs).toBytes();
+    }
+  }
+
+  /**
+   * Says which rules are near their limit where this agent is. A link starts with none.
+   *
+   * @param hotRules a bit for each rule, by its index in the mission
+   */
+  record Hint(long hotRules) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(HINT).varint(hotRules).toBytes();
+    }
+  }
+
+  /**
+   * Answers an Ask with the next bytes of a mission update.
+   *
+   * @param changeNumber the one that the mission update leads to
+   */
+  record Page(
+      long placementVersion, FromAgent.Ask ask, int changeNumber, boolean last, byte[] bytes)
+      implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(PAGE).varint(placementVersion);
+      return out.varint(ask.changeNumber())
+          .varint(ask.offset())
+          .varint(changeNumber)
+          .bool(last)
+          .blob(bytes)
+          .toBytes();
+    }
+  }
+
+  /**
+   * Answers a Ping.
+   *
+   * @param clusterMs the cluster's time, or {@link #NO_TIME} if the Ping had none
+   */
+  record Pong(long clusterMs) implements ToAgent {
+    public static final long NO_TIME = -1;
+
+    @Override
+    public byte[] encode() {
+      return clusterMs == NO_TIME
+          ? new byte[] {PONG}
+          : new ByteWriter(8).u8(TIMED_PONG).varint(clusterMs).toBytes();
+    }
+  }
+
+  /** Says that a replica, perhaps the sender, is silent or slow. An agent that uses it pings it. */
+  record Nudge(int node) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().u8(NUDGE).varint(node).toBytes();
+    }
+  }
+
+  /**
+   * From version 3 on, says how the node is doing. A link starts with no lag.
+   *
+   * @param lagMs about how long live frames wait there, or 0 if it keeps up
+   * @param cutOff it hears no other replica, so it can make nothing durable
+   */
+  record Pace(long lagMs, boolean cutOff) implements ToAgent {
+    public static final Pace KEEPING_UP = new Pace(0, false);
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(8).u8(PACE).varint(lagMs).bool(cutOff).toBytes();
+    }
+  }
+
+  /** A node, and where agents reach it. */
+  record Address(int node, String name, String host, int port) {
+    static Address of(Placement placement, int node) {
+      Placement.Node at = placement.nodes().get(node);
+      return new Address(node, at.name(), at.host(), at.agentPort());
+    }
+
+    static Address read(ByteReader in) {
+      return new Address(in.index(), in.text(), in.text(), in.index());
+    }
+
+    void write(ByteWriter out) {
+      out.varint(node).text(name).text(host).varint(port);
+    }
+  }
+
+  /** Says where the agent's squad is, before or after Welcome. The highest version counts. */
+  record Moved(long placementVersion, List<Address> replicas) implements ToAgent {
+    public static Moved of(Placement placement, int squad) {
+      return new Moved(
+          placement.version(),
+          placement.squadReplicas().get(squad).stream()
+              .map(node -> Address.of(placement, node))
+              .toList());
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(MOVED)
+          .varint(placementVersion)
+          .list(replicas, Address::write)
+          .toBytes();
+    }
+  }
+
+  /** From version 3 on, names every node that is not revoked. The highest version counts. */
+  record Nodes(long placementVersion, List<Address> addresses) implements ToAgent {
+    public static Nodes of(Placement placement) {
+      return new Nodes(
+          placement.version(),
+          IntStream.range(0, placement.nodes().size())
+              .filter(node -> !placement.nodes().get(node).isRevoked())
+              .mapToObj(node -> Address.of(placement, node))
+              .toList());
+    }
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .u8(NODES)
+          .varint(placementVersion)
+          .list(addresses, Address::write)
+          .toBytes();
+    }
+  }
+}

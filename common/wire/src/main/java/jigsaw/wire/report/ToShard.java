@@ -1,0 +1,117 @@
+package jigsaw.wire.report;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * What a stripe of a node sends to a shard's leader, on {@link #topic}. Any member may be tried:
+ * one that does not lead answers with {@link FromShard.Leader}.
+ */
+public sealed interface ToShard {
+  int FORMAT = 3;
+
+  /** Stands for no stream. Streams have any other random number, and never reuse one. */
+  long NO_STREAM = 0;
+
+  /** The most bytes of one report or event response. */
+  int MAX_BODY_BYTES = 1 << 20;
+
+  static String topic(int shard) {
+    return "shard-in/" + shard;
+  }
+
+  /** The sender's stripe, which is where answers go. */
+  int stripe();
+
+  /** The version that it is written for, if that matters. A shard takes any up to its own. */
+  default int missionVersion() {
+    return 0;
+  }
+
+  /**
+   * One report of a stream. The shard applies a stream's reports in order and once each. The sender
+   * keeps a report and resends it, unchanged, until it is acknowledged.
+   *
+   * @param replaces the stream that the shard holds for this node and stripe, as {@link
+   *     FromShard.UnknownStream} told it, or at first {@link #NO_STREAM}. Report 1 opens the stream
+   *     only while that is true, so no late message can reopen an old stream. Once a report is
+   *     acknowledged, later ones give {@link #NO_STREAM}.
+   * @param prerequisites what other streams had committed, and this one builds on and will not
+   *     repeat. A shard that lacks any of it ignores the report, and a {@link Claim} finds out why.
+   * @param number from 1
+   * @param report the bytes of core's Report
+   */
+  record Numbered(
+      int stripe,
+      long stream,
+      long replaces,
+      List<Prerequisite> prerequisites,
+      long number,
+      int missionVersion,
+      byte[] report)
+      implements ToShard {}
+
+  /** A position in a stream of the same stripe, on this node or another. */
+  record Prerequisite(int node, StreamPosition position) {
+    public void write(ByteWriter out) {
+      position.write(out.varint(node));
+    }
+
+    public static Prerequisite read(ByteReader in) {
+      return new Prerequisite(in.index(), StreamPosition.read(in));
+    }
+  }
+
+  /**
+   * The answer to a {@link FromShard.Ask}. It is not acknowledged: the shard asks again.
+   *
+   * @param eventResponse the bytes of core's EventResponse
+   */
+  record Answer(int stripe, int missionVersion, byte[] eventResponse) implements ToShard {}
+
+  /**
+   * The shard has acknowledged this much. If it no longer has that, it answers with {@link
+   * FromShard.Forgotten}, and otherwise not at all.
+   */
+  record Claim(int stripe, Prerequisite committed) implements ToShard {}
+
+  default byte[] toBytes() {
+    ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
+    switch (this) {
+      case Numbered m -> {
+        // Most reports are a few dozen bytes, and need neither.
+        boolean plain = m.replaces == NO_STREAM && m.prerequisites.isEmpty();
+        out.u8(plain ? 3 : 0).int64(m.stream);
+        if (!plain) {
+          out.varint(m.replaces).list(m.prerequisites, Prerequisite::write);
+        }
+        out.varint(m.number).varint(m.missionVersion).blob(m.report);
+      }
+      case Claim m -> m.committed.write(out.u8(2));
+      case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.eventResponse);
+    }
+    return out.toBytes();
+  }
+
+  static ToShard read(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    in.version(FORMAT, "a message to a shard");
+    int stripe = in.index();
+    int kind = in.index(4);
+    boolean plain = kind == 3;
+    return switch (kind) {
+      case 0, 3 ->
+          new Numbered(
+              stripe,
+              in.int64(),
+              plain ? NO_STREAM : in.varint(),
+              plain ? List.of() : in.list(Prerequisite::read),
+              in.varint(),
+              in.index(),
+              in.blob());
+      case 1 -> new Answer(stripe, in.index(), in.blob());
+      default -> new Claim(stripe, Prerequisite.read(in));
+    };
+  }
+}

@@ -1,6 +1,0 @@
-package jigsaw.judge.oracle;
-
-import java.util.List;
-
-/** When one agent could count for a place: with a witness, and after rounding outwards. */
-record Leeway(int place, int agent, List<Tally.Span> surely, List<Tally.Span> possibly) {}

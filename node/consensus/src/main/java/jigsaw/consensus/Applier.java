@@ -1,0 +1,260 @@
+package jigsaw.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between MicroRaft and the {@link StateMachine}. Proposal entries wait here until
+ * MicroRaft's task is over, where an exception is not swallowed, and for as long as a restore is
+ * still fetching the ledger.
+ *
+ * <p>MicroRaft wants a snapshot at once, and a state takes long to encode. A snapshot is therefore
+ * the last state that was captured, plus the entries since.
+ */
+final class Applier implements io.microraft.statemachine.StateMachine {
+  private static final int FORMAT = 2;
+
+  /** A backlog is applied in slices, or the others would take this member for dead meanwhile. */
+  private static final long SLICE_NANOS = 2_000_000;
+
+  private static final int SLICE_ENTRIES = 64;
+
+  /** A snapshot copies the entries since the capture, so large ones bring the next forward. */
+  private static final long MAX_BYTES_BETWEEN_CAPTURES = 8 << 20;
+
+  private record Proposal(long index, byte[] data) {}
+
+  /** The state after the first so many entries and bytes since the capture that is in use. */
+  private record Capture(Chunks state, int entries, long bytes) {}
+
+  private final StateMachine machine;
+  private final RaftMember.Parts parts;
+  private final RaftTasks tasks;
+  private final Runnable onInstall;
+  private final SnapshotTaker captures;
+  private final List<Proposal> appliedSinceCapture = new ArrayList<>();
+  private final ArrayDeque<Proposal> waiting = new ArrayDeque<>();
+  private Chunks captured;
+  private @Nullable Capture unused;
+  private long bytesSinceCapture;
+  private long bytesSinceSnapshot;
+  private long waitingBytes;
+  private boolean sliceScheduled;
+  private TargetMembers goal = TargetMembers.NONE;
+
+  /** The pieces so far of a large entry. */
+  private ByteWriter joined = new ByteWriter();
+
+  /** The state of the restore that is not complete yet. */
+  private byte @Nullable [] restoring;
+
+  private long restoresAsked;
+  private long restoresBegun;
+
+  /** The machine must be empty. */
+  Applier(StateMachine machine, RaftMember.Parts parts, RaftTasks tasks, Runnable onInstall) {
+    this.machine = machine;
+    this.parts = parts;
+    this.tasks = tasks;
+    this.onInstall = onInstall;
+    captures = new SnapshotTaker(parts.loop(), parts.slices(), parts.worker());
+    captured = Chunks.of(machine.snapshot().toBytes());
+  }
+
+  boolean ready() {
+    return restoring == null;
+  }
+
+  /** Whether the machine has all that is known to be committed. */
+  boolean caughtUp() {
+    return ready() && waiting.isEmpty();
+  }
+
+  /** How far the machine has come, of the entries through that index. */
+  long appliedOf(long committedIndex) {
+    return waiting.isEmpty() ? committedIndex : waiting.getFirst().index - 1;
+  }
+
+  TargetMembers goal() {
+    return goal;
+  }
+
+  static TargetMembers goalIn(byte[] firstChunkOfSnapshot) {
+    ByteReader in = new ByteReader(firstChunkOfSnapshot);
+    in.versionUpTo(FORMAT, "a snapshot");
+    return TargetMembers.read(in);
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  long bytesSinceSnapshot() {
+    return bytesSinceSnapshot;
+  }
+
+  /** Passes on what has been committed or installed: all of it, or a slice and the rest later. */
+  void deliver(boolean all) {
+    if (restoring != null && restoresBegun < restoresAsked) {
+      restoresBegun = restoresAsked;
+      long restore = restoresBegun;
+      machine.restore(restoring, () -> tasks.execute(() -> complete(restore)));
+    }
+    if (!ready() || waiting.isEmpty() || (sliceScheduled && !all)) {
+      return;
+    }
+    long startNanos = parts.loop().monotonicNanos();
+    for (int applied = 1; !waiting.isEmpty(); applied++) {
+      applyNext();
+      boolean spent =
+          applied >= SLICE_ENTRIES || parts.loop().monotonicNanos() - startNanos > SLICE_NANOS;
+      if (spent && !all && !waiting.isEmpty()) {
+        sliceScheduled = true;
+        // A timer and not a task: a loop may run all its tasks before it next reads a socket.
+        parts.loop().schedule(1, () -> tasks.runNow(() -> sliceScheduled = false));
+        return;
+      }
+    }
+  }
+
+  /** Captures the state a little ahead of the snapshot that is to hold it. */
+  void captureIfDue(long entriesUntilSnapshot) {
+    int entries = appliedSinceCapture.size();
+    long bytes = bytesSinceCapture;
+    int period = parts.settings().entriesPerSnapshot();
+    boolean due =
+        (entriesUntilSnapshot <= period / 4 && entries > period / 2)
+            || entries >= period
+            || bytes > MAX_BYTES_BETWEEN_CAPTURES;
+    if (!due || !ready() || captures.isBusy() || unused != null) {
+      return;
+    }
+    captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes));
+  }
+
+  /**
+   * Lets snapshots hold the newest capture, if it goes no further than the index. Whoever adopts
+   * such a snapshot can no longer rebuild that much of the ledger, so a second member must have it
+   * already.
+   *
+   * @return whether there was such a capture
+   */
+  boolean useCaptureThrough(long index) {
+    if (unused == null || appliedSinceCapture.get(unused.entries - 1).index > index) {
+      return false;
+    }
+    captured = unused.state;
+    appliedSinceCapture.subList(0, unused.entries).clear();
+    bytesSinceCapture -= unused.bytes;
+    unused = null;
+    return true;
+  }
+
+  void stop() {
+    captures.abandon();
+  }
+
+  /** A snapshot taken during a restore adds nothing to the ledger. */
+  void syncLedger(Runnable synced) {
+    if (ready()) {
+      machine.sync(synced);
+    } else {
+      synced.run();
+    }
+  }
+
+  @Override
+  public Object runOperation(long index, Object operation) {
+    bytesSinceSnapshot += Entries.sizeOf(operation);
+    if (operation instanceof byte[] data) {
+      enqueue(new Proposal(index, data));
+    } else if (operation instanceof Piece piece) {
+      join(index, piece);
+    } else if (operation instanceof TargetMembers proposed) {
+      goal = goal.orNewer(proposed);
+    }
+    return true;
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return Entries.Kind.NEW_TERM;
+  }
+
+  @Override
+  public void takeSnapshot(long index, Consumer<Object> chunks) {
+    bytesSinceSnapshot = 0;
+    tasks.vital(
+        () -> {
+          ByteWriter head = new ByteWriter().u8(FORMAT);
+          goal.write(head);
+          head.blob(joined.toBytes());
+          head.list(
+              Stream.concat(appliedSinceCapture.stream(), waiting.stream()).toList(),
+              (entry, out) -> out.varint(entry.index).blob(entry.data));
+          Chunks.of(head.varint(captured.sizeBytes()).toBytes()).parts().forEach(chunks);
+          captured.parts().forEach(chunks);
+        });
+  }
+
+  @Override
+  public void installSnapshot(long index, List<Object> chunks) {
+    tasks.vital(
+        () -> {
+          onInstall.run();
+          ByteWriter whole = new ByteWriter();
+          chunks.forEach(chunk -> whole.raw((byte[]) chunk));
+          ByteReader in = new ByteReader(whole.array(), 0, whole.size());
+          int format = in.versionUpTo(FORMAT, "a snapshot");
+          goal = TargetMembers.read(in);
+          joined = new ByteWriter().raw(format == 1 ? new byte[0] : in.blob());
+          captures.abandon();
+          unused = null;
+          appliedSinceCapture.clear();
+          bytesSinceCapture = 0;
+          bytesSinceSnapshot = 0;
+          waiting.clear();
+          waitingBytes = 0;
+          in.list(from -> new Proposal(from.varint(), from.blob())).forEach(this::enqueue);
+          restoring = in.blob();
+          captured = Chunks.of(restoring);
+          restoresAsked++;
+        });
+  }
+
+  /** A leader may fail after some pieces. The next first piece then takes their place. */
+  private void join(long index, Piece piece) {
+    if (piece.offset() == 0) {
+      joined = new ByteWriter();
+    }
+    if (piece.offset() == joined.size() && joined.raw(piece.bytes()).size() == piece.wholeBytes()) {
+      enqueue(new Proposal(index, joined.toBytes()));
+      joined = new ByteWriter();
+    }
+  }
+
+  private void enqueue(Proposal entry) {
+    waiting.add(entry);
+    waitingBytes += entry.data.length;
+  }
+
+  private void applyNext() {
+    Proposal next = waiting.remove();
+    waitingBytes -= next.data.length;
+    appliedSinceCapture.add(next);
+    bytesSinceCapture += next.data.length;
+    machine.apply(next.index, next.data);
+  }
+
+  private void complete(long restore) {
+    if (restore == restoresAsked) {
+      restoring = null;
+    }
+  }
+}

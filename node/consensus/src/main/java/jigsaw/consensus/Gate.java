@@ -1,0 +1,273 @@
+package jigsaw.consensus;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start-up gate. An old disk looks like a good one, so after every start a member hears from
+ * all the other members, and takes the best of the logs and the highest term, before it runs Raft.
+ *
+ * <p>The members are those at the end of the best log heard. A member that missed a replacement
+ * thus learns from the survivors whom else to ask, and that it need not wait for the dead.
+ */
+final class Gate {
+  private static final long FIRST_PLACEMENT = 1;
+
+  private final Channel channel;
+  private final RandomGenerator random;
+  private final RaftHistory own;
+  private final GateResponder responder;
+  private final Set<Integer> shutOutOnDisk;
+  private final Consumer<RaftHistory> open;
+  private final Map<Integer, GateAnswer> answers = new TreeMap<>();
+  private final Map<Integer, Standing> standings = new TreeMap<>();
+  private final Set<Integer> candidates = new TreeSet<>();
+  private final int self;
+  private int highestTerm;
+  private @Nullable Fetch fetch;
+  private boolean overridden;
+  private boolean ended;
+
+  /**
+   * @param own what the disk holds, or else the state that would found the group
+   * @param shutOutOnDisk the revoked nodes that the disk itself names
+   * @param open gets the history to start from, once
+   */
+  Gate(
+      Channel channel,
+      RandomGenerator random,
+      RaftHistory own,
+      GateResponder responder,
+      Set<Integer> shutOutOnDisk,
+      Consumer<RaftHistory> open) {
+    this.channel = channel;
+    this.random = random;
+    this.own = own;
+    this.shutOutOnDisk = shutOutOnDisk;
+    this.open = open;
+    self = channel.self();
+    this.responder = responder;
+    askSelf();
+  }
+
+  void start() {
+    channel.on(Channel.Kind.SUMMARY, this::onSummary);
+    channel.on(Channel.Kind.HISTORY, this::onChunk);
+  }
+
+  /** More nodes that may know the group. */
+  void alsoAsk(List<Integer> nodes) {
+    candidates.addAll(nodes);
+  }
+
+  void tick() {
+    askSelf();
+    candidates.addAll(awaited());
+    if (fetch != null && !fetch.tick()) {
+      answers.remove(fetch.node());
+      fetch = null;
+    }
+    if (fetch == null) {
+      candidates.stream()
+          .filter(node -> node != self)
+          .forEach(node -> channel.send(node, Channel.Kind.PROBE, out -> {}));
+      advance();
+    }
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  List<Integer> voters() {
+    return best().members().voters();
+  }
+
+  List<Integer> awaited() {
+    List<Integer> members = silentMembers();
+    return members.isEmpty() && isMember() ? silentSuccessors() : members;
+  }
+
+  /**
+   * The members that have not answered. One without a vote may have got it since, and committed
+   * entries with this member alone. A group is founded only if its founders and its placed members
+   * all hold nothing, and agree on who those are.
+   *
+   * <p>A removed member is awaited until its removal is known to be committed: it may have led
+   * since. A revoked one will never answer, and is needed unless this disk is from after the
+   * revocation.
+   */
+  private List<Integer> silentMembers() {
+    GateAnswer best = best();
+    boolean committed =
+        answers.values().stream()
+            .anyMatch(
+                answer -> answer.members().equals(best.members()) && answer.leavers().isEmpty());
+    return Stream.concat(
+            best.members().all().stream(), committed ? Stream.of() : best.leavers().stream())
+        .filter(node -> !shutOutOnDisk.contains(node))
+        .filter(
+            node -> {
+              GateAnswer answer = answers.get(node);
+              return answer == null || (best.holdsNothing() && !answer.equals(best));
+            })
+        .toList();
+  }
+
+  /**
+   * The other nodes to which the group may have moved. Its former members may all have missed or
+   * forgotten that, and would then start a second group. Not so if a majority of them still runs,
+   * since any change of members is known to one of every majority.
+   */
+  private List<Integer> silentSuccessors() {
+    List<Integer> voters = voters();
+    Collection<Standing> heard = standings.values();
+    long running =
+        voters.stream().map(standings::get).filter(one -> one != null && one.running()).count();
+    if (running > voters.size() / 2) {
+      return List.of();
+    }
+    TargetMembers goal =
+        answers.values().stream()
+            .map(GateAnswer::goal)
+            .reduce(TargetMembers.NONE, TargetMembers::orNewer);
+    long knownVersion = Math.max(FIRST_PLACEMENT, goal.placementVersion());
+    // No one records where the placements since that goal have put the group.
+    Stream<Integer> successors =
+        heard.stream().anyMatch(one -> one.placementVersion() > knownVersion)
+            ? IntStream.range(0, heard.stream().mapToInt(Standing::nodeCount).max().orElse(0))
+                .boxed()
+            : goal.members().stream();
+    return successors
+        .filter(node -> !answers.containsKey(node) && !channel.isShutOut(node))
+        .toList();
+  }
+
+  String waitingFor() {
+    if (fetch != null) {
+      return "is copying the log of " + names(List.of(fetch.node()));
+    }
+    if (!isMember()) {
+      return "waits for the leader to add it to the members " + names(voters());
+    }
+    List<Integer> revoked = awaited().stream().filter(channel::isShutOut).toList();
+    if (!revoked.isEmpty()) {
+      return ("cannot ask the revoked %s whether its own disk is out of date. If that is the disk"
+              + " that it stopped with, 'jigsaw cluster override-gate' loses nothing")
+          .formatted(names(revoked));
+    }
+    return "waits for an answer from %s, because its own disk may be out of date"
+        .formatted(names(awaited()));
+  }
+
+  /** Stops waiting for the silent voters, and says what that may cost. */
+  String override() {
+    GateAnswer best = best();
+    if (!isMember()) {
+      return "is not among the members %s, so nothing was done".formatted(names(voters()));
+    }
+    String cost =
+        ("starts without an answer from %s. Entries after index %d that only they hold are"
+                + " lost, so what was decided and shown in them may be decided again, differently."
+                + " If those nodes are in fact running, restart them before they can reach this one")
+            .formatted(names(awaited()), Math.max(0, best.lastIndex()));
+    overridden = true;
+    advance();
+    return cost;
+  }
+
+  private String names(Collection<Integer> nodes) {
+    return nodes.stream().map(channel::nameOf).collect(Collectors.joining(", "));
+  }
+
+  private void onSummary(int node, ByteReader message) {
+    // Answers stand still during a fetch, or a busy group would outrun every copy.
+    if (!ended && fetch == null) {
+      standings.put(node, Standing.read(message));
+      record(node, GateAnswer.read(message));
+      advance();
+    }
+  }
+
+  private void onChunk(int node, ByteReader chunk) {
+    RaftHistory fetched =
+        ended || fetch == null || fetch.node() != node ? null : fetch.accept(chunk);
+    if (fetched == null) {
+      return;
+    }
+    fetch = null;
+    record(node, fetched.summary());
+    if (!best().isAheadOf(fetched.summary()) && satisfied()) {
+      pass(fetched);
+    }
+  }
+
+  private void advance() {
+    if (ended || fetch != null || !satisfied()) {
+      return;
+    }
+    int source = bestNode();
+    if (source == self) {
+      pass(own);
+    } else {
+      fetch = new Fetch(channel, source, random.nextLong(), own.snapshot());
+      fetch.request();
+    }
+  }
+
+  private boolean satisfied() {
+    return isMember() && (overridden || awaited().isEmpty());
+  }
+
+  private boolean isMember() {
+    GateAnswer best = best();
+    return (best.holdsNothing() ? voters() : best.members().all()).contains(self);
+  }
+
+  private void pass(RaftHistory best) {
+    ended = true;
+    open.accept(own.continuedBy(best, highestTerm));
+  }
+
+  private void askSelf() {
+    standings.put(self, responder.standing());
+    record(self, responder.summary());
+  }
+
+  private void record(int node, GateAnswer answer) {
+    answers.put(node, answer);
+    highestTerm = Math.max(highestTerm, Math.max(answer.term(), answer.lastTerm()));
+    candidates.addAll(answer.members().all());
+    candidates.addAll(answer.leavers());
+  }
+
+  private GateAnswer best() {
+    return answerOf(bestNode());
+  }
+
+  private int bestNode() {
+    int best = self;
+    for (Map.Entry<Integer, GateAnswer> answer : answers.entrySet()) {
+      if (answer.getValue().isAheadOf(answerOf(best))) {
+        best = answer.getKey();
+      }
+    }
+    return best;
+  }
+
+  private GateAnswer answerOf(int node) {
+    return Objects.requireNonNull(answers.get(node));
+  }
+}

@@ -1,0 +1,59 @@
+package jigsaw.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import jigsaw.host.Loop;
+
+/**
+ * How far other members have a whole ledger. Raft's own indexes do not say so, because a member
+ * takes entries while it is still fetching what its snapshot refers to.
+ */
+final class MemberReadiness {
+  private record Word(long placementVersion, long heardNanos) {}
+
+  private final Channel channel;
+  private final Loop loop;
+  private final long lifeNanos;
+  private final Map<Integer, Word> words = new HashMap<>();
+  private long appliedElsewhere;
+  private long toldIndex;
+
+  MemberReadiness(Channel channel, Loop loop, int heartbeatMs) {
+    this.channel = channel;
+    this.loop = loop;
+    lifeNanos = RaftMember.TIMEOUT_BEATS * heartbeatMs * 1_000_000L;
+  }
+
+  void start() {
+    channel.on(
+        Channel.Kind.READY,
+        (node, in) -> {
+          words.put(node, new Word(in.varint(), loop.monotonicNanos()));
+          appliedElsewhere = Math.max(appliedElsewhere, in.varint());
+        });
+  }
+
+  /** Says that this member serves, and has applied the goal and all through the index. */
+  void tell(int leader, TargetMembers goal, long appliedIndex, boolean membersAreChanging) {
+    if (membersAreChanging || appliedIndex > toldIndex) {
+      toldIndex = appliedIndex;
+      channel.send(
+          leader,
+          Channel.Kind.READY,
+          out -> out.varint(goal.placementVersion()).varint(appliedIndex));
+    }
+  }
+
+  /** The highest index that another member has said it has applied. */
+  long appliedElsewhere() {
+    return appliedElsewhere;
+  }
+
+  /** Whether the node has just said so of this goal. */
+  boolean isReady(int node, TargetMembers goal) {
+    Word word = words.get(node);
+    return word != null
+        && word.placementVersion >= goal.placementVersion()
+        && loop.monotonicNanos() - word.heardNanos < lifeNanos;
+  }
+}

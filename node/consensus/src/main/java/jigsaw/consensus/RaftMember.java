@@ -1,0 +1,369 @@
+package jigsaw.consensus;
+
+import io.microraft.Ordered;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import jigsaw.host.Loop;
+import jigsaw.host.Slices;
+
+/** A member that has passed the gate: a MicroRaft node and what it runs on. */
+final class RaftMember {
+  /** The heartbeats after which a silent leader or follower is given up. */
+  static final long TIMEOUT_BEATS = 5;
+
+  /** While no change of members is wanted, only every so many beats look at them. */
+  private static final int SETTLED_BEATS = 10;
+
+  private static final int MAX_PROPOSALS = 1024;
+  private static final long MAX_PROPOSED_BYTES = 32 << 20;
+
+  /** The log lives on the heap, so large entries bring the next snapshot forward. */
+  private static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 32 << 20;
+
+  /** What a member is made of, apart from its state. */
+  record Parts(
+      String group,
+      GroupSettings settings,
+      Loop loop,
+      Slices slices,
+      Loop worker,
+      RandomGenerator random,
+      Channel channel,
+      KeepAlive keepAlive,
+      HistoryStore store) {}
+
+  private final RaftTasks tasks;
+  private final RaftSnapshots snapshots;
+  private final Applier applier;
+  private final RaftTransport transport;
+  private final RaftNodeImpl node;
+  private final Reads reads;
+  private final LogSyncs syncs;
+  private final Parts parts;
+  private final ScaledClock clock;
+  private final MemberReadiness readiness;
+  private final StepDownNotices resignations;
+  private final RandomGenerator random;
+  private final IntPredicate revoked;
+  private final Runnable afterStep;
+  private final int entriesPerSnapshot;
+  private long appliedIndex;
+  private int proposals;
+  private long proposedBytes;
+  private boolean changing;
+  private long settledBeats;
+
+  /** The store must hold the history already, with this member's vote for itself. */
+  RaftMember(Parts parts, RaftHistory history, StateMachine machine, Runnable afterStep) {
+    this.parts = parts;
+    revoked = parts.channel::isShutOut;
+    this.afterStep = afterStep;
+    random = parts.random;
+    entriesPerSnapshot = parts.settings.entriesPerSnapshot();
+    int heartbeatMs = parts.settings.heartbeatMs();
+    tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
+    snapshots = new RaftSnapshots(parts.store, parts.loop, parts.worker);
+    applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
+    transport = new RaftTransport(parts, tasks, applier);
+    clock = new ScaledClock(parts.loop, heartbeatMs);
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(parts.group)
+                .setRestoredState(restored(history, parts.channel.self()))
+                .setConfig(config(parts.settings, history))
+                .setExecutor(tasks)
+                .setClock(clock)
+                .setRandom(new Random(parts.random.nextLong()))
+                .setTransport(transport)
+                .setStateMachine(applier)
+                .setStore(new StoreAdapter(parts.store, tasks))
+                .build();
+    syncs = new LogSyncs(node, parts.store, tasks);
+    resignations = new StepDownNotices(node.state(), parts.channel, clock);
+    readiness = new MemberReadiness(parts.channel, parts.loop, heartbeatMs);
+    reads = new Reads(node, parts.channel, tasks, random);
+  }
+
+  void start() {
+    transport.connect(node, syncs);
+    parts.keepAlive.start(
+        busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))), parts.store::isRewriting);
+    reads.start();
+    readiness.start();
+    resignations.start();
+    tasks.afterEach(this::afterTask);
+    whenDone(node.start(), tasks, index -> {}, () -> {});
+  }
+
+  /** Runs the outcome as a task of its own, where MicroRaft cannot swallow what it throws. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The action only queues, and cannot fail.
+  static <T> void whenDone(
+      CompletableFuture<Ordered<T>> future, RaftTasks tasks, LongConsumer done, Runnable failed) {
+    future.whenComplete(
+        (result, failure) ->
+            tasks.execute(failure == null ? () -> done.accept(result.getCommitIndex()) : failed));
+  }
+
+  void propose(Object operation, Consumer<Boolean> committed) {
+    if (!leading() || proposals >= MAX_PROPOSALS || proposedBytes >= MAX_PROPOSED_BYTES) {
+      tasks.execute(() -> committed.accept(false));
+    } else if (operation instanceof byte[] data && data.length > Group.MAX_ENTRY_BYTES) {
+      List<Piece> pieces = Piece.of(data);
+      List<Boolean> outcomes = new ArrayList<>();
+      for (Piece piece : pieces) {
+        replicate(
+            piece,
+            outcome -> {
+              outcomes.add(outcome);
+              if (outcomes.size() == pieces.size()) {
+                committed.accept(!outcomes.contains(false));
+              }
+            });
+      }
+    } else {
+      replicate(operation, committed);
+    }
+  }
+
+  private void replicate(Object operation, Consumer<Boolean> committed) {
+    int bytes = Entries.sizeOf(operation);
+    proposals++;
+    proposedBytes += bytes;
+    Consumer<Boolean> finish =
+        outcome -> {
+          proposals--;
+          proposedBytes -= bytes;
+          committed.accept(outcome);
+        };
+    whenDone(
+        node.replicate(operation), tasks, index -> finish.accept(true), () -> finish.accept(false));
+  }
+
+  void read(Consumer<Boolean> current) {
+    reads.read(current);
+  }
+
+  void tick(TargetMembers wanted) {
+    clock.advance();
+    parts.keepAlive.ticked(Endpoint.nodesOf(node.state().remoteMembers()), parts.store.isSyncing());
+    reads.tick();
+    if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
+      tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
+    }
+    if (isSettled(wanted) && ++settledBeats % SETTLED_BEATS != 0) {
+      return;
+    }
+    if (leading() && !changing) {
+      moveTowards(wanted);
+    }
+    tellLeader();
+  }
+
+  private boolean isSettled(TargetMembers wanted) {
+    TargetMembers goal = applier.goal();
+    return wanted.placementVersion() <= goal.placementVersion()
+        && goal.members().stream().noneMatch(revoked::test)
+        && Replacement.isReached(node.state(), goal);
+  }
+
+  private void onAlive(Endpoint busy) {
+    LeaderState leader = node.state().leaderState();
+    FollowerState follower = leader == null ? null : leader.getFollowerStateOrNull(busy);
+    if (follower != null) {
+      follower.responseReceived(-1, clock.millis());
+    } else if (busy.equals(node.state().leader())) {
+      node.leaderHeartbeatReceived();
+    }
+  }
+
+  private void tellLeader() {
+    if (serving() && follows()) {
+      TargetMembers goal = applier.goal().without(revoked);
+      readiness.tell(leader(), goal, appliedIndex, !Replacement.isReached(node.state(), goal));
+    }
+  }
+
+  private boolean follows() {
+    return node.state().role() != RaftRole.LEADER && leader() != Group.NO_LEADER;
+  }
+
+  void stop() {
+    tasks.afterEach(() -> {});
+    tasks.stop();
+    parts.keepAlive.stop();
+    snapshots.stop();
+    applier.stop();
+    reads.failAll();
+    tasks.runNow(() -> whenDone(node.terminate(), tasks, index -> {}, () -> {}));
+  }
+
+  boolean serving() {
+    return applier.ready() && node.getStatus() != RaftNodeStatus.INITIAL;
+  }
+
+  boolean leading() {
+    RaftState state = node.state();
+    if (state.role() != RaftRole.LEADER
+        || !serving()
+        || appliedIndex == 0
+        || appliedIndex < state.log().snapshotIndex()) {
+      return false;
+    }
+    RaftLog log = state.log();
+    BaseLogEntry applied =
+        appliedIndex == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(appliedIndex);
+    return applied.getTerm() == state.term();
+  }
+
+  int leader() {
+    return Endpoint.nodeOf(node.getLeaderEndpoint());
+  }
+
+  GroupStatus status(String group) {
+    String waitingFor =
+        !serving()
+            ? "is restoring its state and ledger"
+            : leader() == Group.NO_LEADER ? "waits for a majority to elect a leader" : "";
+    List<Integer> voters = Endpoint.nodesOf(node.state().votingMembers());
+    return new GroupStatus(
+        group,
+        serving(),
+        leader(),
+        node.state().term(),
+        appliedIndex,
+        voters,
+        List.of(),
+        waitingFor);
+  }
+
+  private long entriesUntilSnapshot() {
+    return entriesPerSnapshot - node.state().lastApplied() % entriesPerSnapshot;
+  }
+
+  /**
+   * MicroRaft keeps some entries before a snapshot, even ones that the last snapshot has dropped.
+   * Its log then has holes, on which a leader fails for good.
+   */
+  private boolean isFarFromSnapshots() {
+    int kept = RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(entriesPerSnapshot);
+    return entriesUntilSnapshot() >= kept
+        && node.state().lastApplied() - node.state().log().snapshotIndex() >= kept;
+  }
+
+  private void moveTowards(TargetMembers wanted) {
+    TargetMembers goal = applier.goal().without(revoked);
+    RaftMembers next = Replacement.nextStep(node.state(), goal, readiness, transport);
+    Optional<Endpoint> successor = Replacement.successor(node.state(), goal, transport, random);
+    Runnable done = () -> changing = false;
+    changing = true;
+    RaftMembers rest = Replacement.withoutRevoked(node.state(), revoked);
+    if (rest != null) {
+      propose(rest.toChange(), _ -> done.run());
+    } else if (wanted.placementVersion() > goal.placementVersion()) {
+      propose(wanted, _ -> done.run());
+    } else if (next != null) {
+      propose(next.toChange(), _ -> done.run());
+    } else if (successor.isPresent()) {
+      whenDone(node.transferLeadership(successor.get()), tasks, _ -> done.run(), done);
+    } else {
+      done.run();
+    }
+  }
+
+  private void afterTask() {
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      throw new IllegalStateException(
+          "MicroRaft stopped group " + node.getGroupId() + "; see the log");
+    }
+    if (node.state().logReplicationQuorumSize() != node.state().leaderElectionQuorumSize()) {
+      throw new IllegalStateException("group " + node.getGroupId() + " would commit with half");
+    }
+    syncs.syncIfLeading();
+    long changeIndex = node.state().effectiveGroupMembers().getLogIndex();
+    parts.store.noteCommitted(
+        changeIndex <= node.state().commitIndex() ? changeIndex : 0, applier.goal());
+    resignations.announce();
+    SnapshotEntry snapshot = node.state().log().snapshotEntry();
+    if (snapshots.isNew(snapshot)) {
+      snapshots.storeOwn(snapshot, applier::syncLedger);
+    }
+    if (!applier.ready()) {
+      afterStep.run(); // It stops serving before the restore begins.
+    }
+    // A proposer is told of its commit only after the entry is applied.
+    applier.deliver(proposals > 0);
+    applier.captureIfDue(entriesUntilSnapshot());
+
+    if (serving()) {
+      appliedIndex = applier.appliedOf(node.state().lastApplied());
+    }
+    // A leader's ledger is whole, so a follower's is never the only one.
+    if (applier.useCaptureThrough(follows() ? Long.MAX_VALUE : readiness.appliedElsewhere())) {
+      tellLeader();
+    }
+    afterStep.run();
+    if (serving()) {
+      reads.onApplied(appliedIndex);
+    }
+  }
+
+  private void storeInstalledSnapshot() {
+    SnapshotEntry snapshot = node.state().log().snapshotEntry();
+    if (snapshots.isNew(snapshot)) {
+      snapshots.storeInstalled(snapshot);
+    }
+  }
+
+  private static RaftConfig config(GroupSettings settings, RaftHistory history) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(TIMEOUT_BEATS)
+        .setLeaderElectionTimeoutMillis(3300)
+        .setRaftNodeReportPublishPeriodSecs(100_000)
+        .setCommitCountToTakeSnapshot(settings.entriesPerSnapshot())
+        // This also sizes the log's ring, which would silently overwrite a longer restored log.
+        .setMaxPendingLogEntryCount(2 * MAX_PROPOSALS + history.entries().size())
+        // Members' snapshots of one index differ in their bytes, so chunks must not be mixed.
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
+  }
+
+  private static RestoredRaftState restored(RaftHistory history, int self) {
+    RaftSnapshot snapshot = history.snapshot();
+    RaftMembers base = snapshot.members();
+    return new RestoredRaftState(
+        Entries.MODELS
+            .createRaftEndpointPersistentStateBuilder()
+            .setLocalEndpoint(new Endpoint(self))
+            .setVoting(base.voters().contains(self))
+            .build(),
+        new RaftMembers(0, base.all(), base.voters()).toView(),
+        Entries.MODELS
+            .createRaftTermPersistentStateBuilder()
+            .setTerm(history.term())
+            .setVotedFor(new Endpoint(self))
+            .build(),
+        snapshot.index() == 0 ? null : snapshot.toEntry(),
+        history.entries());
+  }
+}

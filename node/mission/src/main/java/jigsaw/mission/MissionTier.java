@@ -1,0 +1,223 @@
+package jigsaw.mission;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.ledger.FormerLedger;
+import jigsaw.mission.query.Fencing;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.QueryService;
+import jigsaw.mission.query.ShardNeeds;
+import jigsaw.mission.shard.ShardConfig;
+import jigsaw.mission.shard.ShardMember;
+import jigsaw.wire.Placement;
+
+/**
+ * A node's part of the mission tier: its members of shards, if any, and the query service. It
+ * starts when it is made. Any thread may call it.
+ */
+public final class MissionTier {
+  private static final long RETIRE_CHECK_MICROS = 10_000_000;
+
+  private final Host host;
+  private final Peers peers;
+  private final ShardConfig first;
+  private final Placement founding;
+  private final GroupSettings settings;
+  private final Loop loop;
+  private final QueryService queries;
+  private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
+
+  /** Each shard's latest member. One that has left still answers other members' gates. */
+  private final Map<Integer, Group> answering = new TreeMap<>();
+
+  private volatile Placement placement;
+  private volatile ShardConfig known;
+
+  /**
+   * Starts from the mission's first version, as each shard's log does; {@link #follow} brings later
+   * ones.
+   *
+   * @param clusterId the same on every node of a cluster, and on no other
+   */
+  public MissionTier(Host host, Peers peers, Rulebook rules, Placement placement, long clusterId) {
+    this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT);
+  }
+
+  /** {@code founding} is the cluster's first placement. */
+  public MissionTier(
+      Host host,
+      Peers peers,
+      Rulebook rules,
+      Placement founding,
+      Placement placement,
+      long clusterId,
+      GroupSettings settings) {
+    this.founding = founding;
+    this.host = host;
+    this.peers = peers;
+    this.first = new ShardConfig(1, rules, placement);
+    this.known = first;
+    this.settings = settings;
+    this.placement = placement;
+    loop = host.newLoop("queries");
+    new ClusterClock(host.clock(), loop, peers, () -> this.placement).start();
+    Loop worker = host.newBackgroundWorker("roll-ups");
+    queries =
+        new QueryService(
+            loop,
+            host.newWorker("scans"),
+            worker,
+            peers,
+            () -> known,
+            () -> this.placement,
+            clusterId,
+            host.newRandom().nextLong());
+    IntStream.range(0, placement.shardCount())
+        .forEach(
+            shard -> {
+              Group.whenSummoned(peers, ShardMember.groupName(shard), loop, () -> open(shard));
+              FormerLedger.offer(host, peers, shard, worker);
+            });
+    join();
+  }
+
+  /** The latest version that this node has heard of, by which it answers queries. */
+  public Mission mission() {
+    return known.rules().mission();
+  }
+
+  public MissionQueries queries() {
+    return queries;
+  }
+
+  /** What this node's members wait for, for a person. It is empty when they all serve. */
+  public List<String> awaited() {
+    Stream<String> shards =
+        members.entrySet().stream()
+            .filter(member -> isPlaced(member.getKey()))
+            .map(member -> member.getValue().awaited());
+    String time =
+        host.clock().isAgreed() ? "" : "the time: no other node's clock has confirmed this one's";
+    return Stream.concat(shards, Stream.of(time)).filter(text -> !text.isEmpty()).toList();
+  }
+
+  /** This node's Raft members, for their status and for the operator's override of the gate. */
+  public List<Group> groups() {
+    return members.values().stream().map(ShardMember::group).toList();
+  }
+
+  /**
+   * Follows a newer placement: joins and leaves shards, and sends to the squads' new replicas.
+   *
+   * @throws IllegalArgumentException if it moves places between shards
+   */
+  public synchronized void apply(Placement next) {
+    if (next.version() <= placement.version()) {
+      return;
+    }
+    if (!next.keepsPlacesOf(placement)) {
+      throw new IllegalArgumentException(
+          "placement " + next.version() + " moves places between shards");
+    }
+    placement = next;
+    answering.forEach(
+        (shard, group) -> NodeChanges.place(group, next, next.shardMembers().get(shard)));
+    members
+        .keySet()
+        .forEach(
+            shard -> {
+              if (!isPlaced(shard)) {
+                loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+              }
+            });
+    join();
+  }
+
+  /**
+   * Follows a later configuration: its placement here, and its mission through the shards' logs.
+   */
+  public synchronized void follow(ShardConfig next) {
+    apply(next.placement());
+    known = next;
+    members.values().forEach(ShardMember::advance);
+  }
+
+  /** By shard, what it needs of the evidence. It fails if one cannot be reached. */
+  public CompletableFuture<List<ShardNeeds>> needs() {
+    List<CompletableFuture<ShardNeeds>> parts =
+        IntStream.range(0, placement.shardCount()).mapToObj(queries::needs).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  /** Asks a shard to decide nothing from that time on, until the revision is superseded. */
+  CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
+    return queries.fence(shard, revision, fromMs);
+  }
+
+  /** Whether one of this node's members has a fence that waits for the next revision. */
+  boolean isFencedAt(long revision) {
+    return members.values().stream().anyMatch(member -> member.isFencedAt(revision));
+  }
+
+  private void join() {
+    for (int shard = 0; shard < placement.shardCount(); shard++) {
+      if (isPlaced(shard)) {
+        open(shard);
+      }
+    }
+  }
+
+  private synchronized void open(int shard) {
+    if (!members.containsKey(shard)) {
+      members.put(
+          shard,
+          new ShardMember(
+              host,
+              peers,
+              first,
+              () -> known,
+              shard,
+              founding,
+              () -> placement,
+              settings,
+              queries.feedRouter()));
+      answering.put(shard, Objects.requireNonNull(members.get(shard)).group());
+      if (!isPlaced(shard)) {
+        loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+      }
+    }
+  }
+
+  /** A dropped member stays for as long as it is a voter: the change may need its vote. */
+  private synchronized void retire(int shard) {
+    ShardMember member = members.get(shard);
+    if (member == null || isPlaced(shard)) {
+      return;
+    }
+    if (member.group().status().voters().contains(peers.self())) {
+      loop.schedule(RETIRE_CHECK_MICROS, () -> retire(shard));
+    } else {
+      members.remove(shard);
+      member.close();
+    }
+  }
+
+  private boolean isPlaced(int shard) {
+    return placement.shardMembers().get(shard).contains(peers.self());
+  }
+}

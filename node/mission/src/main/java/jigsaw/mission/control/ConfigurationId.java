@@ -1,0 +1,30 @@
+package jigsaw.mission.control;
+
+import java.util.Objects;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * Names one configuration. The revision alone would not: after a restore from backups, or an
+ * overridden gate, the control group may give a number out a second time.
+ *
+ * @param digest of the audit entry that made the revision
+ */
+record ConfigurationId(long revision, int digest) {
+  static ConfigurationId of(Configuration configuration) {
+    if (configuration.audit().isEmpty()) {
+      return new ConfigurationId(configuration.revision(), 0);
+    }
+    AuditEntry last = configuration.audit().getLast();
+    return new ConfigurationId(
+        configuration.revision(), Objects.hash(last.atMs(), last.order().id()));
+  }
+
+  ByteWriter write(ByteWriter out) {
+    return out.varint(revision).int32(digest);
+  }
+
+  static ConfigurationId read(ByteReader in) {
+    return new ConfigurationId(in.varint(), in.int32());
+  }
+}

@@ -1,0 +1,365 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import jigsaw.consensus.Group;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's link to the control group. Every node has one, and any thread may call it.
+ *
+ * <p>Each node keeps the latest configuration that it has seen on disk, and hears of later ones by
+ * {@link Gossip}. Its disk may be old or new, so after a start that copy is not confirmed until the
+ * leader has named the latest revision, and the node has it.
+ */
+public final class Control implements Administration {
+  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
+  public static final String NAME = "control";
+  private static final int FORMAT = 3;
+  private static final int MAX_OPEN_QUESTIONS = 4096;
+
+  private enum Kind {
+    ALIVE,
+    PROPOSAL,
+    VERSION_QUESTION,
+    VERSION_ANSWER
+  }
+
+  /** Takes the leader's word on what was committed at a moment after the question. */
+  private interface Answer {
+    void take(int leader, long revision, long placementVersion);
+  }
+
+  private final Host host;
+  private final Peers peers;
+  private final Configuration first;
+  private final ControlSettings settings;
+  private final Loop loop;
+  private final ConfigurationFile file;
+  private final Gossip gossip;
+  private final Liveness liveness;
+  private final List<Runnable> notices = new ArrayList<>();
+  private final List<OrderProposal> commitments = new ArrayList<>();
+  private final SequencedMap<Long, Answer> questions = new LinkedHashMap<>();
+  private volatile Configuration current;
+  private volatile @Nullable Group member;
+
+  /** The latest member. One that has left still answers other members' gates. */
+  private volatile @Nullable Group answering;
+
+  private volatile @Nullable ControlMachine machine;
+  private final List<Confirmation> confirmations = new ArrayList<>();
+  private final Confirmation sinceStart;
+  private int lastTold;
+
+  /**
+   * Reads this node's last known configuration from disk. A damaged copy counts as none.
+   *
+   * @param first the configuration that the cluster was created with, the same on every node
+   */
+  public Control(Host host, Peers peers, Configuration first, ControlSettings settings) {
+    this.host = host;
+    this.peers = peers;
+    this.first = first;
+    this.settings = settings;
+    loop = host.newWorker(NAME);
+    sinceStart = newConfirmation();
+    liveness = new Liveness(settings.replaceAfterMs());
+    file = new ConfigurationFile(host.disk(NAME), first);
+    current = file.stored();
+    gossip = new Gossip(peers, loop, first, current, this::learn);
+    Group.whenSummoned(peers, NAME, loop, this::openMember);
+    updateMember();
+  }
+
+  /** Starts to follow the control group. */
+  public void start() {
+    peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
+    gossip.start();
+    loop.execute(this::tick);
+    loop.execute(() -> begin(sinceStart, Long.MAX_VALUE));
+  }
+
+  /** Whether {@link #current} holds all that was committed before this node started. */
+  public boolean confirmed() {
+    return sinceStart.result().isDone();
+  }
+
+  /** Runs the task once that is so, and after the loop's subscribers have been told of it. */
+  public void whenConfirmed(Loop taskLoop, Runnable task) {
+    loop.execute(
+        () -> {
+          var _ = sinceStart.result().thenRun(() -> taskLoop.execute(task));
+        });
+  }
+
+  /** What this node awaits of the control group, for a person; empty if nothing. */
+  public List<String> awaited() {
+    List<String> awaited = new ArrayList<>();
+    if (!confirmed()) {
+      awaited.add("it takes no evidence until the control group has confirmed its configuration");
+    }
+    if (current.placement().controlMembers().contains(peers.self())) {
+      member()
+          .map(Group::status)
+          .filter(status -> !status.waitingFor().isEmpty())
+          .ifPresent(status -> awaited.add("its member of " + NAME + " " + status.waitingFor()));
+    }
+    return awaited;
+  }
+
+  @Override
+  public Configuration current() {
+    return current;
+  }
+
+  @Override
+  public CompletableFuture<Long> confirm(long patienceMs) {
+    Confirmation confirmation = newConfirmation();
+    loop.execute(() -> begin(confirmation, patienceMs));
+    return confirmation.result();
+  }
+
+  @Override
+  public CompletableFuture<AuditEntry> commit(Order order, Change change) {
+    OrderProposal commitment = new OrderProposal(order, change, loop, this::current, this::forward);
+    loop.execute(
+        () -> {
+          commitments.removeIf(earlier -> earlier.result().isDone());
+          commitments.add(commitment);
+          commitment.start();
+        });
+    return commitment.result();
+  }
+
+  /** Gives the listener, on its loop, the current configuration and then later ones, in order. */
+  public void subscribe(Loop listenerLoop, Consumer<Configuration> listener) {
+    Runnable notice =
+        () -> {
+          Configuration latest = current;
+          listenerLoop.execute(() -> listener.accept(latest));
+        };
+    loop.execute(
+        () -> {
+          notices.add(notice);
+          notice.run();
+        });
+  }
+
+  /**
+   * Asks the leader for the placement's version, by a linearizable read. Without a leader there is
+   * no answer, so the caller must ask again.
+   */
+  public void askPlacementVersion(LongConsumer answer) {
+    loop.execute(() -> ask((_, _, placementVersion) -> answer.accept(placementVersion)));
+  }
+
+  /** This node's member of the control group, for its status and the gate's override. */
+  public Optional<Group> member() {
+    return Optional.ofNullable(member);
+  }
+
+  private void ask(Answer answer) {
+    // Random, so that an answer to an earlier run of this node matches nothing.
+    long id = host.newRandom().nextLong();
+    questions.put(id, answer);
+    if (questions.size() > MAX_OPEN_QUESTIONS) {
+      questions.pollFirstEntry();
+    }
+    byte[] question = message(Kind.VERSION_QUESTION).int64(id).toBytes();
+    current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
+  }
+
+  private void askToConfirm(Confirmation confirmation) {
+    ask(
+        (leader, revision, _) -> {
+          confirmation.answered(revision);
+          if (!confirmation.result().isDone()) {
+            gossip.ask(leader);
+          }
+        });
+  }
+
+  private void begin(Confirmation confirmation, long patienceMs) {
+    confirmations.removeIf(earlier -> earlier.result().isDone());
+    confirmations.add(confirmation);
+    confirmation.start(patienceMs);
+  }
+
+  private Confirmation newConfirmation() {
+    return new Confirmation(loop, this::askToConfirm, () -> current.revision());
+  }
+
+  private void tick() {
+    updateMember();
+    Placement placement = current.placement();
+    // One more node in turn, in case every member that this node knows of has been replaced.
+    lastTold = (lastTold + 1) % placement.nodes().size();
+    byte[] alive = message(Kind.ALIVE).toBytes();
+    IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
+        .distinct()
+        .forEach(
+            node -> {
+              peers.send(node, NAME, alive);
+              gossip.ask(node);
+            });
+
+    Group group = member;
+    liveness.tick(group != null && group.leading());
+    if (group != null && group.leading()) {
+      commitWhatTheLogLacks();
+      PlacementController.next(current, liveness).ifPresent(this::take);
+    }
+    loop.schedule(liveness.tickMs() * 1000, this::tick);
+  }
+
+  /** Should this not commit, the next tick proposes it again. */
+  private void take(PlacementController.Step step) {
+    LOG.warn("{}: {}", step.order().action(), step.order().reason());
+    Outcome outcome = step.outcome();
+    propose(
+        ConfigurationDelta.between(
+            current, outcome.next().audited(loop.wallMs(), step.order(), outcome.changes())));
+  }
+
+  /**
+   * After a restore from backups, nodes may follow a later revision than the group's log has. No
+   * order that they work out from it could count.
+   */
+  private void commitWhatTheLogLacks() {
+    Configuration committed = Objects.requireNonNull(machine).committed();
+    if (committed.revision() < current.revision()) {
+      propose(ConfigurationDelta.between(committed, current));
+    }
+  }
+
+  /** Gets the entry to the leader, whichever member that is. */
+  private void forward(byte[] entry) {
+    byte[] proposal = message(Kind.PROPOSAL).blob(entry).toBytes();
+    current.placement().controlMembers().forEach(node -> peers.send(node, NAME, proposal));
+  }
+
+  private void propose(byte[] entry) {
+    Group group = member;
+    if (group != null && group.leading()) {
+      group.loop().execute(() -> group.propose(entry, _ -> {}));
+    }
+  }
+
+  private void receive(int node, ByteReader in) {
+    in.version(FORMAT, "a control message");
+    liveness.heard(node);
+    switch (in.choice(Kind.values())) {
+      case ALIVE -> {}
+      case PROPOSAL -> propose(in.blob());
+      case VERSION_QUESTION -> answerIfLeading(node, in.int64());
+      case VERSION_ANSWER -> {
+        Answer answer = questions.remove(in.int64());
+        if (answer != null) {
+          answer.take(node, in.varint(), in.varint());
+        }
+      }
+    }
+  }
+
+  private void answerIfLeading(int node, long id) {
+    Group group = member;
+    if (group != null && group.leading()) {
+      Consumer<Boolean> onRead =
+          fresh -> {
+            if (fresh) {
+              // All that the group has applied is ahead of this task in the loop's queue.
+              loop.execute(() -> sendVersion(node, id));
+            }
+          };
+      group.loop().execute(() -> group.read(onRead));
+    }
+  }
+
+  private void sendVersion(int node, long id) {
+    ByteWriter answer = message(Kind.VERSION_ANSWER).int64(id).varint(current.revision());
+    peers.send(node, NAME, answer.varint(current.placement().version()).toBytes());
+  }
+
+  private void onCommitted(Configuration committed, byte[] delta) {
+    if (committed.revision() > current.revision()) {
+      // Made from the current one, it shares all that has not changed, and is quickly compared.
+      learn(
+          ConfigurationDelta.read(List.of(current), new ByteReader(delta))
+              .filter(made -> ConfigurationId.of(made).equals(ConfigurationId.of(committed)))
+              .orElse(committed));
+      IntStream.range(0, committed.placement().nodes().size()).forEach(gossip::push);
+    }
+  }
+
+  private void learn(Configuration next) {
+    if (next.revision() <= current.revision()) {
+      return;
+    }
+    file.store(next);
+    current = next;
+    gossip.follow(next);
+    LOG.info(
+        "Following mission version {} and placement {}",
+        next.mission().version(),
+        next.placement().version());
+    notices.forEach(Runnable::run);
+    confirmations.forEach(Confirmation::advance);
+    updateMember();
+    commitments.forEach(OrderProposal::advance);
+  }
+
+  private synchronized void openMember() {
+    if (member == null) {
+      Group group =
+          Group.open(
+              host, peers, NAME, first.placement().controlMembers(), settings.group().unhurried());
+      Placement placement = current.placement();
+      NodeChanges.place(group, placement, placement.controlMembers());
+      ControlMachine started =
+          new ControlMachine(first, (next, delta) -> loop.execute(() -> onCommitted(next, delta)));
+      machine = started;
+      group.start(started);
+      member = group;
+      answering = group;
+    }
+  }
+
+  /** A dropped member stays for as long as it is a voter: the change may need its vote. */
+  private void updateMember() {
+    Placement placement = current.placement();
+    boolean placed = placement.controlMembers().contains(peers.self());
+    if (placed) {
+      openMember();
+    }
+    Group group = answering;
+    if (group == null) {
+      return;
+    }
+    NodeChanges.place(group, placement, placement.controlMembers());
+    if (member != null && !placed && !group.status().voters().contains(peers.self())) {
+      group.close();
+      member = null;
+    }
+  }
+
+  private static ByteWriter message(Kind kind) {
+    return new ByteWriter().u8(FORMAT).choice(kind);
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.mission.control;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.core.change.KeyTheft;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.wire.keys.KeyRing;
+
+/** Orders that give agents new keys. Their logs carry on. */
+public final class KeyChanges {
+  private KeyChanges() {}
+
+  /**
+   * The new keys count at once, for every window. The old ones open links during the grace, and the
+   * markers that they have signed by its end stay good for ever.
+   *
+   * @param keys public keys, by agent name
+   */
+  public static Administration.Change rotate(Map<String, String> keys, long graceMs) {
+    return (current, nowMs) -> {
+      long untilMs = nowMs + graceMs;
+      return replace(
+          current,
+          keys,
+          untilMs,
+          untilMs,
+          "the old one works until " + Instant.ofEpochMilli(untilMs));
+    };
+  }
+
+  /**
+   * The agent's earlier keys open no more links, and sign nothing valid after the theft. It is a
+   * new version of the mission, so that each shard stops believing them at one entry of its log.
+   */
+  public static Administration.Change revoke(String agent, String newKey, long stolenMs) {
+    return (current, nowMs) -> {
+      if (stolenMs > nowMs) {
+        throw new RefusedChangeException("the time of the theft lies in the future");
+      }
+      String note = "the earlier ones are revoked from " + Instant.ofEpochMilli(stolenMs);
+      Outcome replaced = replace(current, Map.of(agent, newKey), 0, stolenMs, note);
+      Mission mission = current.mission();
+      KeyTheft theft = new KeyTheft(new Roster(mission).agentNamed(agent), stolenMs);
+      Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(replaced.next().keys().changed());
+      for (int log : theft.logsIn(mission)) {
+        if (log != theft.agent()) {
+          changed.put(log, limited(current.keys().of(mission, log), 0, stolenMs));
+        }
+      }
+      Outcome amended =
+          MissionChanges.amending((known, _) -> theft.amend(known))
+              .applyTo(current.withKeys(new KeyRing(changed)), nowMs);
+      return new Outcome(amended.next(), replaced.changes());
+    };
+  }
+
+  private static List<KeyRing.Key> limited(List<KeyRing.Key> keys, long linksMs, long markersMs) {
+    return keys.stream().map(key -> key.limitedTo(linksMs, markersMs)).toList();
+  }
+
+  private static Outcome replace(
+      Configuration current, Map<String, String> keys, long linksMs, long markersMs, String note) {
+    Mission mission = current.mission();
+    Roster roster = new Roster(mission);
+    KeyRing ring = current.keys();
+    Set<String> unused = new HashSet<>(keys.values());
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      ring.of(mission, agent).forEach(key -> unused.remove(key.base64()));
+    }
+    Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(ring.changed());
+    List<String> changes = new ArrayList<>();
+    keys.forEach(
+        (name, key) -> {
+          int agent = roster.agentNamed(name);
+          if (agent < 0) {
+            throw new RefusedChangeException("the roster has no agent named " + name);
+          } else if (!unused.remove(key)) {
+            throw new RefusedChangeException("the key for " + name + " has been used");
+          }
+          List<KeyRing.Key> all = new ArrayList<>(List.of(KeyRing.Key.unlimited(key)));
+          all.addAll(limited(ring.of(mission, agent), linksMs, markersMs));
+          changed.put(agent, List.copyOf(all));
+          changes.add("~ agent " + name + ": key " + key + "; " + note);
+        });
+    return new Outcome(current.withKeys(new KeyRing(changed)), changes);
+  }
+}

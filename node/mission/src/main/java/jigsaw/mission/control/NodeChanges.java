@@ -1,0 +1,168 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
+import jigsaw.core.spec.Roster;
+import jigsaw.wire.Placement;
+
+/** Orders about nodes. The {@link PlacementController} then moves the work. */
+public final class NodeChanges {
+  /** The action of the audit entry that ends a rebalancing. */
+  public static final String REBALANCED = "rebalanced";
+
+  private static final String DRAINED = "drained.";
+  private static final String REBALANCING = "rebalancing";
+
+  private NodeChanges() {}
+
+  /** Adds a spare, which gets work when a node is drained or dies, or by rebalancing. */
+  public static Administration.Change add(Placement.Node node) {
+    return (current, _) -> {
+      Placement placement = current.placement();
+      for (Placement.Node other : placement.nodes()) {
+        if (other.name().equals(node.name())) {
+          throw new RefusedChangeException("the name " + node.name() + " has been used");
+        }
+        if (other.host().equals(node.host())
+            && !isDrained(current, other)
+            && !Collections.disjoint(portsOf(other), portsOf(node))) {
+          throw new RefusedChangeException(other.name() + " has one of those ports on that host");
+        }
+      }
+      Placement next =
+          placement.withNodes(Stream.concat(placement.nodes().stream(), Stream.of(node)).toList());
+      String change = "+ node %s at %s:%d".formatted(node.name(), node.host(), node.agentPort());
+      return new Outcome(current.withPlacement(next), List.of(change));
+    };
+  }
+
+  /** Takes a node out of use for good. */
+  public static Administration.Change drain(String name) {
+    return (current, _) -> {
+      int _ = indexOf(name, current.placement());
+      Configuration next = current.withSetting(DRAINED + name, "");
+      if (next.placement().nodes().size() - drained(next).size() < PlacementPlanner.COPIES) {
+        throw new RefusedChangeException("fewer than three nodes would be left; add one first");
+      }
+      return new Outcome(next, List.of("- node " + name));
+    };
+  }
+
+  /** Drains a node and shuts it out at once: nobody takes a certificate in its name any more. */
+  public static Administration.Change revoke(String name) {
+    return (current, _) -> {
+      Placement placement = current.placement();
+      int index = indexOf(name, placement);
+      List<Placement.Node> nodes = new ArrayList<>(placement.nodes());
+      if (nodes.get(index).isRevoked()) {
+        throw new RefusedChangeException(name + " is already revoked");
+      }
+      nodes.set(index, nodes.get(index).revoked());
+      if (placement
+          .sets()
+          .anyMatch(set -> set.stream().filter(node -> nodes.get(node).isRevoked()).count() > 1)) {
+        throw new RefusedChangeException(
+            "it shares work with a revoked node, so one copy would be left; replace that node first");
+      }
+      return new Outcome(
+          current.withSetting(DRAINED + name, "").withPlacement(placement.withNodes(nodes)),
+          List.of("- the certificates of " + name));
+    };
+  }
+
+  /** Has squads moved until the nodes that are alive have like shares of the agents. */
+  public static Administration.Change rebalance() {
+    return (current, _) -> {
+      Set<Integer> all =
+          IntStream.range(0, current.placement().nodes().size())
+              .boxed()
+              .collect(Collectors.toSet());
+      return new Outcome(withRebalancing(current, true), shares(balanced(current, all)));
+    };
+  }
+
+  private static Configuration balanced(Configuration current, Set<Integer> live) {
+    return PlacementPlanner.rebalance(current, live, Integer.MAX_VALUE)
+        .map(next -> balanced(current.withPlacement(next), live))
+        .orElse(current);
+  }
+
+  static Configuration withRebalancing(Configuration configuration, boolean on) {
+    return configuration.withSetting(REBALANCING, Boolean.toString(on));
+  }
+
+  static boolean isRebalancing(Configuration configuration) {
+    return Boolean.parseBoolean(configuration.settings().get(REBALANCING));
+  }
+
+  /** How many agents' evidence each node holds, for a person. */
+  static List<String> shares(Configuration configuration) {
+    Placement placement = configuration.placement();
+    Roster roster = new Roster(configuration.mission());
+    int[] agents = new int[placement.nodes().size()];
+    for (int squad = 0; squad < roster.squadCount(); squad++) {
+      for (int node : placement.squadReplicas().get(squad)) {
+        agents[node] += roster.members(squad).size();
+      }
+    }
+    return IntStream.range(0, agents.length)
+        .filter(node -> agents[node] > 0)
+        .mapToObj(node -> placement.nodes().get(node).name() + ": " + agents[node] + " agents")
+        .toList();
+  }
+
+  private static int indexOf(String name, Placement placement) {
+    int index = placement.indexOf(name);
+    if (index < 0) {
+      throw new RefusedChangeException("the cluster has no node named " + name);
+    }
+    return index;
+  }
+
+  /** Whether replicas or members are yet to be moved off nodes that may be alive. */
+  public static boolean hasPlannedMoves(Configuration configuration) {
+    Placement placement = configuration.placement();
+    List<Integer> drained = drained(configuration);
+    return isRebalancing(configuration)
+        || Stream.of(
+                placement.squadReplicas(),
+                placement.shardMembers(),
+                List.of(placement.controlMembers()))
+            .flatMap(List::stream)
+            .anyMatch(set -> !Collections.disjoint(set, drained));
+  }
+
+  public static List<Integer> drained(Configuration configuration) {
+    List<Placement.Node> nodes = configuration.placement().nodes();
+    return IntStream.range(0, nodes.size())
+        .filter(node -> isDrained(configuration, nodes.get(node)))
+        .boxed()
+        .toList();
+  }
+
+  /** Tells a Raft member what the placement says of its group. */
+  public static void place(Group group, Placement placement, List<Integer> members) {
+    group.moveTo(placement.version(), members, placement.nodes().size(), revoked(placement));
+  }
+
+  public static Set<Integer> revoked(Placement placement) {
+    return IntStream.range(0, placement.nodes().size())
+        .filter(node -> placement.nodes().get(node).isRevoked())
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static boolean isDrained(Configuration configuration, Placement.Node node) {
+    return configuration.settings().containsKey(DRAINED + node.name());
+  }
+
+  private static List<Integer> portsOf(Placement.Node node) {
+    return List.of(node.agentPort(), node.peerPort(), node.httpPort());
+  }
+}

@@ -1,0 +1,103 @@
+package jigsaw.mission.control;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import jigsaw.wire.Membership;
+import jigsaw.wire.Placement;
+
+/** The steps that the control leader takes by itself, one revision at a time. */
+final class PlacementController {
+  /** Each moved replica costs its agents a new link and its newcomer a whole copy. */
+  private static final int SQUADS_FOR_EACH_MOVE_IN_A_STEP = 8;
+
+  /** A revision, without its audit entry, and the order that explains it. */
+  record Step(Order order, Outcome outcome) {}
+
+  private PlacementController() {}
+
+  static Optional<Step> next(Configuration current, Liveness liveness) {
+    return cancellation(current, liveness)
+        .or(() -> replacement(current, liveness))
+        .or(() -> rebalancing(current, liveness.live()));
+  }
+
+  /** Ends the moves that cannot finish, so that another may begin. */
+  private static Optional<Step> cancellation(Configuration current, Liveness liveness) {
+    Placement placement = current.placement();
+    Set<Integer> live = liveness.live();
+    List<Integer> drained = NodeChanges.drained(current);
+    Set<Integer> gone = new TreeSet<>(liveness.dead(placement.nodes().size()));
+    drained.stream().filter(node -> placement.nodes().get(node).isRevoked()).forEach(gone::add);
+    Map<Integer, Membership> cancelled = new TreeMap<>();
+    placement
+        .memberships()
+        .forEach(
+            (squad, move) -> {
+              boolean lostLearner =
+                  gone.contains(move.learner()) || drained.contains(move.learner());
+              boolean lostSurvivor =
+                  live.contains(move.leaver()) && !Collections.disjoint(gone, move.survivors());
+              if (lostLearner || lostSurvivor) {
+                cancelled.put(squad, move.cancel());
+              }
+            });
+    return cancelled.isEmpty()
+        ? Optional.empty()
+        : step(
+            current.withPlacement(placement.withMemberships(cancelled)),
+            "move-cancel",
+            "a node that the move needs is gone",
+            List.of());
+  }
+
+  private static Optional<Step> replacement(Configuration current, Liveness liveness) {
+    List<Placement.Node> nodes = current.placement().nodes();
+    List<Integer> drained = NodeChanges.drained(current);
+    List<Integer> leaving = new ArrayList<>(liveness.dead(nodes.size()));
+    leaving.addAll(drained);
+    for (int dead : leaving) {
+      Optional<Placement> next = PlacementPlanner.replace(current, dead, liveness.live());
+      if (next.isPresent()) {
+        String why =
+            nodes.get(dead).name() + (drained.contains(dead) ? " is drained" : " stays silent");
+        return step(movingTo(next.get(), current), "node-replace", why, List.of());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** It waits while any squad moves, or is short of a live copy. */
+  private static Optional<Step> rebalancing(Configuration current, Set<Integer> live) {
+    Placement placement = current.placement();
+    if (!NodeChanges.isRebalancing(current)
+        || placement.hasMoves()
+        || !placement.squadReplicas().stream().allMatch(live::containsAll)) {
+      return Optional.empty();
+    }
+    int moves = Math.ceilDiv(placement.squadReplicas().size(), SQUADS_FOR_EACH_MOVE_IN_A_STEP);
+    Optional<Placement> next = PlacementPlanner.rebalance(current, live, moves);
+    return next.isPresent()
+        ? step(movingTo(next.get(), current), "squads-move", "to even the load", List.of())
+        : step(
+            NodeChanges.withRebalancing(current, false),
+            NodeChanges.REBALANCED,
+            "no further move would even the load",
+            NodeChanges.shares(current));
+  }
+
+  private static Configuration movingTo(Placement goal, Configuration current) {
+    return current.withPlacement(current.placement().movingTo(goal));
+  }
+
+  private static Optional<Step> step(
+      Configuration next, String action, String why, List<String> changes) {
+    Order order = new Order("step " + next.revision(), "the cluster", action, why);
+    return Optional.of(new Step(order, new Outcome(next, changes)));
+  }
+}

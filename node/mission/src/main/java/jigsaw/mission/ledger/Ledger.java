@@ -1,0 +1,223 @@
+package jigsaw.mission.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.decide.Archive;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Disk;
+
+/**
+ * A shard's records, in the order decided, and between them its archive of old state. The file's
+ * bytes depend only on the records appended, so every member has the same file and a replay after a
+ * restart rewrites it unchanged.
+ *
+ * <p>Call it on the shard's loop. A read that needs the disk is returned as a task for a worker; it
+ * sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
+ */
+public final class Ledger implements Archive {
+  /** The first byte of the payload of a block that holds a page of the archive. */
+  private static final int ARCHIVED = 0x31;
+
+  private static final int USUAL_ARCHIVED_BYTES = 1024;
+  private static final int BLOCK_BYTES = 32 << 10;
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int PAGE_RECORDS = 8192;
+  private static final int RECENT_BYTES = 4 << 20;
+  private static final int RECENT_BLOCKS = 1024;
+
+  private final LedgerFile file;
+  private final PositionIndex positions = new PositionIndex();
+  private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
+  private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
+  private final List<LedgerBlock> unwritten = new ArrayList<>();
+  private long recentBytes;
+  private Extent extent = Extent.EMPTY;
+  private long records;
+
+  /** The histories that the last snapshot has yet to encode, numbered as their keys are. */
+  private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
+
+  private List<Long> savedKeys = List.of();
+
+  public Ledger(Disk disk) {
+    file = new LedgerFile(disk);
+  }
+
+  public static String folderOf(int shard) {
+    return "ledger-" + shard;
+  }
+
+  /** How many records the feed has. */
+  public long records() {
+    return records;
+  }
+
+  public long sizeBytes() {
+    return extent.bytes();
+  }
+
+  /** Writes without a sync: the Raft log can decide the records again until the next snapshot. */
+  public void append(List<Verdict> decided, long decidedMs) {
+    append(decided, decidedMs, () -> {});
+  }
+
+  /** The same, and runs {@code show} as soon as {@link #recentFrom} has the records. */
+  public void append(List<Verdict> decided, long decidedMs, Runnable show) {
+    Iterator<Verdict> next = decided.iterator();
+    while (next.hasNext()) {
+      RecordCodec packed = new RecordCodec();
+      while (next.hasNext() && packed.sizeBytes() < BLOCK_BYTES && packed.count() < PAGE_RECORDS) {
+        packed.add(next.next());
+      }
+      FeedBlock block = FeedBlock.of(records, decidedMs, packed);
+      positions.note(records, extent.bytes());
+      records = block.endPosition();
+      keepRecent(block);
+      extend(LedgerBlock.at(extent.bytes(), block.payload()));
+    }
+    show.run();
+    for (Verdict verdict : decided) {
+      if (verdict.settled()) {
+        long key = key(verdict.rule(), verdict.place());
+        unsaved.keep(Collections.binarySearch(savedKeys, key));
+        PlaceHistory history = histories.computeIfAbsent(key, _ -> new PlaceHistory());
+        history.add(verdict);
+        if (history.isFull()) {
+          extend(history.spill(extent.bytes()));
+        }
+      }
+    }
+    if (!unwritten.isEmpty()) {
+      file.write(unwritten);
+      unwritten.clear();
+    }
+  }
+
+  @Override
+  public long append(byte[] page) {
+    long offset = extent.bytes();
+    extend(
+        LedgerBlock.at(offset, new ByteWriter(page.length + 1).u8(ARCHIVED).raw(page).toBytes()));
+    return offset;
+  }
+
+  /** Reads a page that was appended before the last {@link #append(List, long)}, on any thread. */
+  public byte[] archived(long address) {
+    byte[] payload = file.require(address, USUAL_ARCHIVED_BYTES).getFirst().payload();
+    new ByteReader(payload).version(ARCHIVED, "a page of a shard's archive");
+    return Arrays.copyOfRange(payload, 1, payload.length);
+  }
+
+  /**
+   * A page of the feed from the block that holds the position, or nothing if it is not in memory.
+   */
+  public List<FeedBlock> recentFrom(long position) {
+    Long first = recent.floorKey(position);
+    List<FeedBlock> page = new ArrayList<>();
+    if (first != null && position < records) {
+      long bytes = 0;
+      for (FeedBlock block : recent.tailMap(first, true).values()) {
+        page.add(block);
+        bytes += block.payload().length;
+        if (bytes >= PAGE_BYTES || block.endPosition() - position >= PAGE_RECORDS) {
+          break;
+        }
+      }
+    }
+    return page;
+  }
+
+  /** Reads a page of the feed from the block that holds the position, which must exist. */
+  public Supplier<List<FeedBlock>> feedFrom(long position) {
+    long startOffset = positions.offsetBefore(position);
+    long endOffset = extent.bytes();
+    return () -> {
+      List<FeedBlock> page = new ArrayList<>();
+      for (long offset = startOffset; page.isEmpty(); ) {
+        for (LedgerBlock block : file.require(offset, PAGE_BYTES)) {
+          offset = block.end();
+          if (offset <= endOffset && FeedBlock.isOne(block.payload())) {
+            FeedBlock found = FeedBlock.parse(block.payload());
+            if (found.endPosition() > position && found.firstPosition() - position < PAGE_RECORDS) {
+              page.add(found);
+            }
+          }
+        }
+      }
+      return page;
+    };
+  }
+
+  /** Reads a place's settled records that reach past the time, each after those it replaces. */
+  public Supplier<List<Verdict>> settled(int rule, int place, long fromMs) {
+    PlaceHistory history = histories.get(key(rule, place));
+    if (history == null) {
+      return List::of;
+    }
+    PlaceHistory fixed = history.copy();
+    return () -> fixed.load(file, rule, place, fromMs);
+  }
+
+  /** Writes the part that belongs in a snapshot. Its size does not grow with the mission's age. */
+  public void write(DeferredWriter out) {
+    unsaved.keepAll();
+    positions.write(out.now().varint(records).varint(extent.bytes()).int64(extent.chain()));
+    List<Long> keys = List.copyOf(histories.keySet());
+    List<PlaceHistory> saved = List.copyOf(histories.values());
+    savedKeys = keys;
+    out.now().varint(keys.size());
+    unsaved = out.later(keys.size(), (to, i) -> saved.get(i).write(to.signed(keys.get(i))));
+  }
+
+  /** Takes a snapshot's part. The file may lack what it describes: see {@link LedgerRepair}. */
+  public void restore(ByteReader in) {
+    records = in.varint();
+    extent = new Extent(in.varint(), in.int64());
+    positions.restore(in);
+    histories.clear();
+    for (int left = in.count(); left > 0; left--) {
+      histories.put(in.signed(), PlaceHistory.read(in));
+    }
+    recent.clear();
+    recentBytes = 0;
+  }
+
+  /** Makes what is appended durable. Any thread may call this. */
+  public void sync() {
+    file.sync();
+  }
+
+  LedgerFile file() {
+    return file;
+  }
+
+  Extent extent() {
+    return extent;
+  }
+
+  private void extend(LedgerBlock block) {
+    unwritten.add(block);
+    extent = extent.plus(block);
+  }
+
+  private void keepRecent(FeedBlock block) {
+    while (recentBytes > RECENT_BYTES || recent.size() >= RECENT_BLOCKS) {
+      recentBytes -= recent.pollFirstEntry().getValue().payload().length;
+    }
+    recent.put(block.firstPosition(), block);
+    recentBytes += block.payload().length;
+  }
+
+  private static long key(int rule, int place) {
+    return (long) rule << 32 | place;
+  }
+}

@@ -1,0 +1,157 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.mission.ledger.FeedBlock;
+
+/** One reader's subscription to one shard. Its {@link MergedFeed} guards it. */
+final class FeedLane {
+  /** Each renewal is answered, which also shows that the member is alive and current. */
+  static final long RENEW_MICROS = 150_000;
+
+  private static final long SILENCE_NANOS = 2 * RENEW_MICROS * 1000;
+  private static final long UNAVAILABLE_AFTER_NANOS = 900_000_000;
+  private static final int RENEWALS_BETWEEN_RETURNS = 6;
+
+  /** No more is fetched while this much waits for the reader. */
+  private static final int ENOUGH_RECORDS = 4096;
+
+  private static final int ENOUGH_BYTES = 256 << 10;
+  private static final long NOT_ASKED = -1;
+
+  /** Consecutive blocks, and how many records the member's ledger has. */
+  record Reply(int changeNumber, long records, List<FeedBlock> blocks) {
+    void write(ByteWriter out) {
+      out.varint(changeNumber)
+          .varint(records)
+          .list(blocks, (block, to) -> to.blob(block.payload()));
+    }
+
+    static Reply read(ByteReader in) {
+      return new Reply(in.index(), in.varint(), in.list(from -> FeedBlock.parse(from.blob())));
+    }
+  }
+
+  private final FeedRouter router;
+  private final int shard;
+  private final long number;
+  private final List<FeedBlock> fetched = new ArrayList<>();
+  private long fetchedBytes;
+  private long position;
+  private long memberRecords;
+  private long askedFrom = NOT_ASKED;
+  private int member;
+  private long heardNanos;
+  private long triedNanos;
+  private int renewals;
+
+  FeedLane(FeedRouter router, int shard, long number, long position) {
+    this.router = router;
+    this.shard = shard;
+    this.number = number;
+    this.position = position;
+    List<Integer> members = router.membersOf(shard);
+    member =
+        members.contains(router.self())
+            ? router.self()
+            : members.get(router.self() % members.size());
+  }
+
+  long number() {
+    return number;
+  }
+
+  void open(long nowNanos) {
+    heardNanos = nowNanos;
+    triedNanos = nowNanos;
+    ask();
+  }
+
+  void renew(long nowNanos) {
+    if (isFull()) {
+      heardNanos = nowNanos;
+      triedNanos = nowNanos;
+      return;
+    }
+    if (nowNanos - triedNanos >= SILENCE_NANOS) {
+      tryNextMember(nowNanos);
+    }
+    ask();
+    // This node's own member is nearest, so it gets another chance now and then.
+    if (++renewals % RENEWALS_BETWEEN_RETURNS == 0
+        && member != router.self()
+        && router.membersOf(shard).contains(router.self())) {
+      router.subscribe(router.self(), shard, number, position);
+    }
+  }
+
+  /** The next renewal goes to another member. */
+  void refusedBy(int node) {
+    if (node == member) {
+      triedNanos -= SILENCE_NANOS;
+    }
+  }
+
+  void receive(int node, Reply reply, long nowNanos) {
+    if (node == router.self() || node == member) {
+      member = node;
+      triedNanos = nowNanos;
+    }
+    heardNanos = nowNanos;
+    memberRecords = reply.records;
+    if (isFull()) {
+      askedFrom = NOT_ASKED;
+      return;
+    }
+    for (FeedBlock block : reply.blocks) {
+      if (block.firstPosition() <= position && position < block.endPosition()) {
+        fetched.add(block);
+        fetchedBytes += block.payload().length;
+        position = block.endPosition();
+      }
+    }
+    askIfBehind();
+  }
+
+  boolean hasBlocks() {
+    return !fetched.isEmpty();
+  }
+
+  List<FeedBlock> take() {
+    List<FeedBlock> taken = List.copyOf(fetched);
+    fetched.clear();
+    fetchedBytes = 0;
+    askIfBehind();
+    return taken;
+  }
+
+  boolean isUnavailable(long nowNanos) {
+    return nowNanos - heardNanos > UNAVAILABLE_AFTER_NANOS;
+  }
+
+  private boolean isFull() {
+    return fetchedBytes >= ENOUGH_BYTES
+        || (hasBlocks() && position - fetched.getFirst().firstPosition() >= ENOUGH_RECORDS);
+  }
+
+  private void askIfBehind() {
+    if (position < memberRecords && position != askedFrom && !isFull()) {
+      ask();
+    }
+  }
+
+  private void ask() {
+    askedFrom = position;
+    if (!router.subscribe(member, shard, number, position)) {
+      refusedBy(member);
+    }
+  }
+
+  private void tryNextMember(long nowNanos) {
+    List<Integer> members = router.membersOf(shard);
+    member = members.get((members.indexOf(member) + 1) % members.size());
+    triedNanos = nowNanos;
+  }
+}

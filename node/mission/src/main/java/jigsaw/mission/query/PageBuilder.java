@@ -1,0 +1,180 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.ledger.RecordCodec;
+
+/**
+ * Builds one page of a scan in two stages. On the shard's loop it copies what is in memory, a place
+ * at a time; on the worker it adds what is on disk.
+ */
+final class PageBuilder {
+  private static final int PAGE_PLACES = 8192;
+
+  private record Copy(
+      Verdict.Subject span,
+      Verdict.Subject bare,
+      List<Verdict> open,
+      Supplier<List<Verdict>> settled) {}
+
+  private final ShardQuery.Scan scan;
+  private final PageLimits limits;
+  private final Selector selector;
+  private final int shard;
+  private final List<Selector.Place> chosen;
+  private final List<Copy> copies = new ArrayList<>();
+  private int copiedMissing;
+  private boolean fenced;
+
+  PageBuilder(ShardQuery.Scan scan, Selector selector, int shard) {
+    this.scan = scan;
+    this.limits = PageLimits.of(scan.detail());
+    this.selector = selector;
+    this.shard = shard;
+    this.chosen = selector.chosen(scan.selection(), shard);
+  }
+
+  /** Copies the page's next place, and says whether more remain. */
+  boolean copyNext(ShardView state) {
+    fenced = state.decider().isFenced();
+    if (hasRoom()) {
+      Selector.Place place = chosen.get(nextIndex());
+      long fromMs =
+          Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
+      Verdict.Subject span =
+          selector.inForce(place, fromMs, selector.toMs(scan.selection(), state.timeMs()));
+      Verdict.Subject bare = withoutBlockers(span);
+      List<Verdict> open =
+          selector.isOwner(shard, place)
+              ? open(state.decider(), span, bare, state.timeMs())
+              : List.of();
+      open.forEach(record -> copiedMissing += record.missing().size());
+      copies.add(
+          new Copy(span, bare, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
+    }
+    return hasRoom();
+  }
+
+  /** Reads the ledger and writes the {@link ScanPage}. */
+  void write(ByteWriter out) {
+    RecordCodec page = new RecordCodec();
+    for (int i = 0; i < copies.size(); i++) {
+      long reachedMs = 0;
+      for (Verdict run : runsOf(copies.get(i))) {
+        if (page.sizeBytes() >= limits.bytes() && run.fromMs() >= reachedMs) {
+          ScanPage.write(
+              fenced, page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
+          return;
+        }
+        reachedMs = Math.max(reachedMs, run.toMs());
+        page.add(limits.allEvents() ? run : withFewEvents(run, copies.get(i).span));
+      }
+    }
+    ScanPage.write(
+        fenced,
+        page,
+        nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null,
+        out);
+  }
+
+  /** Keeps one range for each agent of a Violation that goes on, and no other events. */
+  private Verdict withFewEvents(Verdict run, Verdict.Subject span) {
+    Set<Integer> agents = new HashSet<>();
+    boolean latest = run.toMs() >= Math.min(span.toMs(), scan.selection().blockersToMs());
+    return run.over(
+        run.fromMs(),
+        run.toMs(),
+        latest
+            ? run.events().stream().filter(range -> agents.add(range.agent())).toList()
+            : List.of());
+  }
+
+  private int nextIndex() {
+    return scan.from().index() + copies.size();
+  }
+
+  private boolean hasRoom() {
+    return copies.size() < PAGE_PLACES
+        && copiedMissing < limits.blockersThatEndIt()
+        && nextIndex() < chosen.size();
+  }
+
+  private List<Verdict> open(
+      Decider decider, Verdict.Subject span, Verdict.Subject bare, long nowMs) {
+    if (span.rule() != Verdict.LIMITS) {
+      boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
+      if (allSettled) {
+        return List.of();
+      }
+      List<Verdict> open = new ArrayList<>(decider.openViolations(bare));
+      if (bare.fromMs() > span.fromMs()) {
+        open.addAll(decider.open(span.rule(), span.place(), bare.fromMs()));
+      }
+      return open;
+    }
+    if (scan.detail() == ShardQuery.Detail.FULL) {
+      return List.of();
+    }
+    Mission mission = selector.mission();
+    Coverage coverage = decider.coverageOf(span.place());
+
+    ServicePeriod service = mission.service(span.place());
+    long toMs = Math.min(span.toMs(), service.leavesMs());
+    long clearToMs = mission.startOf(mission.windowOf(Math.min(coverage.sealedThroughMs(), nowMs)));
+    Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
+    Verdict.Subject unsealed = agent.over(clearToMs, toMs);
+    return List.of(
+        Verdict.clear(agent.over(span.fromMs(), Math.min(clearToMs, toMs)), false),
+        service.lost()
+            ? Verdict.unknown(
+                unsealed,
+                Evidence.LOST,
+                List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
+                true)
+            : Verdict.unknown(unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true));
+  }
+
+  /** The span's last part, which may be empty or all of it. */
+  private Verdict.Subject withoutBlockers(Verdict.Subject span) {
+    if (copiedMissing >= limits.blockersListed()) {
+      return span;
+    }
+    long fromMs = Math.min(span.toMs(), Math.max(span.fromMs(), scan.selection().blockersToMs()));
+    return new Verdict.Subject(span.rule(), span.place(), fromMs, span.toMs());
+  }
+
+  private List<Verdict> runsOf(Copy copy) {
+    if (copy.span.fromMs() >= copy.span.toMs()) {
+      return List.of();
+    }
+    if (copy.span.rule() != Verdict.LIMITS) {
+      List<Verdict> records = new ArrayList<>(copy.open);
+      records.addAll(copy.settled.get());
+      // A run names its last window's blockers, so none may reach into the part without them.
+      Verdict.Subject bare = copy.bare;
+      return Stream.of(
+              new Verdict.Subject(bare.rule(), bare.place(), copy.span.fromMs(), bare.fromMs()),
+              bare)
+          .filter(part -> part.fromMs() < part.toMs())
+          .flatMap(part -> Runs.covering(part, records).stream())
+          .toList();
+    }
+    List<Verdict> runs = Runs.ofLimits(copy.span, copy.settled.get());
+    runs.addAll(Runs.within(copy.span, copy.open));
+    runs.sort(Comparator.comparingLong(Verdict::fromMs));
+    return runs;
+  }
+}

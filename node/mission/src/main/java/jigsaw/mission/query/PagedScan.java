@@ -1,0 +1,175 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+
+/**
+ * Reads the shards one after another. Whatever a shard does not answer is named as unavailable. If
+ * the mission changes meanwhile, it goes over the shards again for what it has not given yet.
+ */
+final class PagedScan implements VerdictScan {
+  /** Long enough for an election. */
+  static final long PATIENCE_MS = 3000;
+
+  private record PlaceAtShard(int shard, int rule, int place) {}
+
+  private final Loop loop;
+  private final ShardCalls calls;
+  private final Supplier<Selector> latest;
+  private final Selection selection;
+  private final ShardQuery.Detail detail;
+  private Selector selector;
+
+  private final List<Integer> read = new ArrayList<>();
+  private final Deque<Integer> unread = new ArrayDeque<>();
+  private ScanPage.Resume from = ScanPage.Resume.START;
+
+  /** How far each place was given before the mission changed. */
+  private final Map<PlaceAtShard, Long> givenToMs = new HashMap<>();
+
+  /** A change needs a fence at every shard, so one without any shows that there is none. */
+  private boolean confirmed;
+
+  private boolean unanswered;
+
+  PagedScan(
+      Loop loop,
+      ShardCalls calls,
+      Supplier<Selector> latest,
+      Selection selection,
+      ShardQuery.Detail detail) {
+    this.loop = loop;
+    this.calls = calls;
+    this.latest = latest;
+    this.selection = selection;
+    this.detail = detail;
+    this.selector = latest.get();
+  }
+
+  @Override
+  public CompletableFuture<Page> next() {
+    CompletableFuture<Page> page = new CompletableFuture<>();
+    loop.execute(() -> fetch(page::complete));
+    return page;
+  }
+
+  /** As {@link #next}, on the loop. */
+  void fetch(Consumer<Page> reader) {
+    if (unread.isEmpty() || isOutdated()) {
+      beginPass();
+    }
+    calls.ask(
+        unread.getFirst(),
+        new ShardQuery.Scan(selector.mission().changeNumber(), selection, detail, from),
+        PATIENCE_MS,
+        this::isOutdated,
+        ScanPage::read,
+        answer -> {
+          if (answer.isEmpty() && isOutdated()) {
+            fetch(reader);
+          } else {
+            reader.accept(take(answer));
+          }
+        });
+  }
+
+  private boolean isOutdated() {
+    return latest.get().mission().changeNumber() != selector.mission().changeNumber();
+  }
+
+  private void beginPass() {
+    for (int shard : read) {
+      selector.chosen(selection, shard).forEach(place -> given(shard, place, Mission.NO_END));
+    }
+    if (!unread.isEmpty() && !from.equals(ScanPage.Resume.START)) {
+      int shard = unread.getFirst();
+      List<Selector.Place> chosen = selector.chosen(selection, shard);
+      chosen.subList(0, from.index()).forEach(place -> given(shard, place, Mission.NO_END));
+      given(shard, chosen.get(from.index()), from.fromMs());
+    }
+    selector = latest.get();
+    from = ScanPage.Resume.START;
+    confirmed = false;
+    read.clear();
+    unread.clear();
+    List<Integer> withoutPlaces = new ArrayList<>();
+    for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
+      (hasPlaces(shard) ? unread : withoutPlaces).add(shard);
+    }
+    unread.addAll(withoutPlaces);
+  }
+
+  private void given(int shard, Selector.Place place, long toMs) {
+    givenToMs.merge(new PlaceAtShard(shard, place.rule(), place.place()), toMs, Math::max);
+  }
+
+  private boolean hasPlaces(int shard) {
+    return !selector.chosen(selection, shard).isEmpty();
+  }
+
+  private Page take(Optional<ScanPage> answer) {
+    int shard = unread.getFirst();
+    List<Verdict.Subject> unavailable = answer.isEmpty() ? restOf(shard) : List.of();
+    confirmed |= answer.filter(page -> !page.fenced()).isPresent();
+    unanswered |= answer.isEmpty();
+    Optional<ScanPage.Resume> next = answer.map(ScanPage::next);
+    from = next.orElse(ScanPage.Resume.START);
+    if (next.isEmpty()) {
+      read.add(unread.removeFirst());
+      // The others are asked only in case a change has given them a place.
+      if ((confirmed || unanswered) && !unread.isEmpty() && !hasPlaces(unread.getFirst())) {
+        unread.clear();
+      }
+    }
+    return new Page(
+        notGiven(shard, answer.map(ScanPage::verdicts).orElse(List.of())),
+        unavailable,
+        unread.isEmpty(),
+        unread.isEmpty() && unanswered && !confirmed);
+  }
+
+  private List<Verdict> notGiven(int shard, List<Verdict> verdicts) {
+    if (givenToMs.isEmpty()) {
+      return verdicts;
+    }
+    List<Verdict> rest = new ArrayList<>();
+    for (Verdict verdict : verdicts) {
+      Selector.Place place = new Selector.Place(verdict.rule(), verdict.place());
+      rest.addAll(
+          Runs.within(place.over(givenToMs(shard, place), Mission.NO_END), List.of(verdict)));
+    }
+    return rest;
+  }
+
+  private long givenToMs(int shard, Selector.Place place) {
+    return givenToMs.getOrDefault(new PlaceAtShard(shard, place.rule(), place.place()), 0L);
+  }
+
+  private List<Verdict.Subject> restOf(int shard) {
+    List<Selector.Place> chosen = selector.chosen(selection, shard);
+    List<Verdict.Subject> rest = new ArrayList<>();
+    for (int i = from.index(); i < chosen.size(); i++) {
+      long fromMs = Math.max(selector.fromMs(selection), i == from.index() ? from.fromMs() : 0);
+      // This node's clock may be wrong, which must not leave out a place, however late it began.
+      long beginsMs = selector.inForce(chosen.get(i), fromMs, fromMs).fromMs();
+      long toMs = selector.toMs(selection, Math.max(loop.wallMs(), beginsMs));
+      Verdict.Subject span =
+          selector.inForce(chosen.get(i), Math.max(fromMs, givenToMs(shard, chosen.get(i))), toMs);
+      if (span.fromMs() < span.toMs() && selector.isOwner(shard, chosen.get(i))) {
+        rest.add(span);
+      }
+    }
+    return rest;
+  }
+}

@@ -1,0 +1,231 @@
+package jigsaw.mission.query;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import jigsaw.consensus.Group;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.ledger.DamagedLedgerException;
+import jigsaw.mission.ledger.LedgerRepair;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers questions about one shard, on the shard's loop. Any serving member answers; one that
+ * cannot, or has too many questions in hand, refuses, and the asker tries another.
+ */
+public final class QueryServer {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
+  private static final int MAX_IN_HAND = 64;
+
+  record Call(int node, long number, String replyTopic) {}
+
+  private final int shard;
+  private final Fencing.Keeper fences;
+  private final Peers peers;
+  private final Group group;
+  private final Loop loop;
+  private final Loop worker;
+  private final ShardView state;
+  private final LedgerRepair repair;
+  private final Set<Call> inHand = new HashSet<>();
+  private final FeedPublisher feed;
+  private final FeedRouter ownReaders;
+
+  public QueryServer(
+      int shard,
+      Peers peers,
+      Group group,
+      Loop worker,
+      ShardView state,
+      LedgerRepair repair,
+      Fencing.Keeper fences,
+      FeedRouter ownReaders) {
+    this.ownReaders = ownReaders;
+    this.shard = shard;
+    this.fences = fences;
+    this.peers = peers;
+    this.group = group;
+    this.loop = group.loop();
+    this.worker = worker;
+    this.state = state;
+    this.repair = repair;
+    feed = new FeedPublisher(group, state, this::answer);
+    peers.listen(
+        ShardQuery.topic(shard),
+        loop,
+        (node, incarnation, message) -> receive(node, new ByteReader(message)));
+  }
+
+  /** Pushes new records to the readers that wait for them. */
+  public void onApplied() {
+    feed.publish();
+  }
+
+  private void receive(int node, ByteReader in) {
+    in.version(ShardQuery.FORMAT, "a question to a shard");
+    long number = in.int64();
+    ShardQuery question = ShardQuery.read(in);
+    Call call =
+        new Call(
+            node,
+            number,
+            question instanceof ShardQuery.Follow
+                ? ShardQuery.FEED_REPLY_TOPIC
+                : ShardQuery.REPLY_TOPIC);
+    if (inHand.contains(call)) {
+      return;
+    }
+    if (!group.serving()) {
+      refuse(call);
+      return;
+    }
+    switch (question) {
+      case ShardQuery.Follow follow -> follow(call, follow.position());
+      case ShardQuery.Head _ ->
+          whenCurrent(
+              call,
+              () -> {
+                inHand.remove(call);
+                answer(
+                    call,
+                    out ->
+                        out.signed(group.leader())
+                            .varint(state.timeMs())
+                            .varint(state.ledger().records()));
+              });
+      case ShardQuery.Needed _ ->
+          whenCurrent(call, () -> answerOnWorker(call, ShardNeeds.of(state)::write));
+      case ShardQuery.Look look -> whenCurrent(call, () -> look(call, look));
+      case ShardQuery.Scan scan -> whenCurrent(call, () -> scan(call, scan));
+      case ShardQuery.Fence(long revision, long fromMs) -> {
+        Fencing outcome = fences.fence(revision, fromMs);
+        if (outcome == null) {
+          refuse(call);
+        } else {
+          answer(call, outcome::write);
+        }
+      }
+    }
+  }
+
+  private void follow(Call call, long position) {
+    if (!feed.subscribe(call, position) && takeInHand(call)) {
+      answerOnWorker(call, feed.read(position));
+    }
+  }
+
+  private int changeNumber() {
+    return state.selector().mission().changeNumber();
+  }
+
+  private boolean takeInHand(Call call) {
+    if (inHand.size() >= MAX_IN_HAND) {
+      refuse(call);
+      return false;
+    }
+    return inHand.add(call);
+  }
+
+  private void whenCurrent(Call call, Runnable then) {
+    if (takeInHand(call)) {
+      group.read(
+          current -> {
+            if (current) {
+              then.run();
+            } else {
+              refuse(call);
+            }
+          });
+    }
+  }
+
+  private void look(Call call, ShardQuery.Look look) {
+    Selector selector = state.selector();
+    IntStream agents =
+        IntStream.range(0, selector.mission().agents().size())
+            .filter(agent -> selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
+    Situation.Builder situation = new Situation.Builder(state.decider(), agents);
+    build(call, look.changeNumber(), situation::copyNext, situation::write);
+  }
+
+  private void scan(Call call, ShardQuery.Scan scan) {
+    PageBuilder page = new PageBuilder(scan, state.selector(), shard);
+    build(call, scan.changeNumber(), () -> page.copyNext(state), page::write);
+  }
+
+  /**
+   * Copies in slices, and then answers. An answer by one version would leave out places of another,
+   * and could roll up to a false Clear. A state that is restored meanwhile may be an older one.
+   */
+  private void build(
+      Call call, int changeNumber, BooleanSupplier copyNext, Consumer<ByteWriter> body) {
+    Decider begunOn = state.decider();
+    group
+        .slices()
+        .repeat(
+            () -> {
+              if (!group.serving()
+                  || changeNumber != changeNumber()
+                  || !begunOn.equals(state.decider())) {
+                refuse(call);
+                return false;
+              }
+              boolean more = copyNext.getAsBoolean();
+              if (!more) {
+                answerOnWorker(call, body);
+              }
+              return more;
+            });
+  }
+
+  private void answerOnWorker(Call call, Consumer<ByteWriter> body) {
+    worker.execute(
+        () -> {
+          try {
+            ByteWriter out = reply(call, true);
+            body.accept(out);
+            // First, because the answer may bring the same call's next question.
+            loop.execute(() -> inHand.remove(call));
+            send(call, out);
+          } catch (DamagedLedgerException e) {
+            LOG.warn("shard {}: {}; repairing it from the other members", shard, e.getMessage());
+            loop.execute(
+                () -> {
+                  refuse(call);
+                  repair.scrub();
+                });
+          }
+        });
+  }
+
+  private void answer(Call call, Consumer<ByteWriter> body) {
+    ByteWriter out = reply(call, true);
+    body.accept(out);
+    send(call, out);
+  }
+
+  private void send(Call call, ByteWriter reply) {
+    if (call.node == peers.self() && call.replyTopic.equals(ShardQuery.FEED_REPLY_TOPIC)) {
+      ownReaders.deliver(call.node, reply.toBytes());
+    } else {
+      peers.send(call.node, call.replyTopic, reply.toBytes());
+    }
+  }
+
+  private void refuse(Call call) {
+    inHand.remove(call);
+    send(call, reply(call, false));
+  }
+
+  private static ByteWriter reply(Call call, boolean answered) {
+    return new ByteWriter().u8(ShardQuery.FORMAT).int64(call.number).bool(answered);
+  }
+}

@@ -1,0 +1,232 @@
+package jigsaw.mission.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.shard.ShardConfig;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
+
+/** Serves queries by asking each shard's members, of which this node may be one. */
+public final class QueryService implements MissionQueries {
+  private final Loop loop;
+  private final Loop worker;
+  private final Supplier<ShardConfig> known;
+  private final FeedRouter feeds;
+  private final ShardCalls calls;
+  private final Cursor start;
+
+  /**
+   * Starts the service.
+   *
+   * @param feedLoop carries the feed, and nothing else
+   * @param loop carries all other questions
+   * @param worker computes roll-ups and the status
+   * @param random tells this run of the node from others
+   */
+  public QueryService(
+      Loop feedLoop,
+      Loop loop,
+      Loop worker,
+      Peers peers,
+      Supplier<ShardConfig> known,
+      Supplier<Placement> placement,
+      long clusterId,
+      long random) {
+    this.loop = loop;
+    this.worker = worker;
+    this.known = known;
+    // A member tells calls apart by node and number, so the two series lie far apart.
+    IntSupplier changeNumber = () -> known.get().rules().mission().changeNumber();
+    this.feeds = new FeedRouter(feedLoop, peers, placement, changeNumber, random + Long.MIN_VALUE);
+    this.calls = new ShardCalls(loop, peers, placement, random);
+    this.start = Cursor.start(clusterId, placement.get().shardCount());
+  }
+
+  @Override
+  public Cursor start() {
+    return start;
+  }
+
+  @Override
+  public CompletableFuture<Cursor> now() {
+    CompletableFuture<Cursor> cursor = new CompletableFuture<>();
+    heads(
+        shards ->
+            shards.stream()
+                .filter(shard -> !shard.available())
+                .findFirst()
+                .ifPresentOrElse(
+                    away -> cursor.completeExceptionally(new UnavailableException(away.shard())),
+                    () ->
+                        cursor.complete(
+                            new Cursor(
+                                start.clusterId(),
+                                shards.stream().map(MissionStatus.Shard::records).toList()))));
+    return cursor;
+  }
+
+  @Override
+  public Feed feed(Cursor after) {
+    if (after.clusterId() != start.clusterId()
+        || after.positions().size() != start.positions().size()) {
+      throw new IllegalArgumentException("the cursor " + after.text() + " is from another cluster");
+    }
+    return feeds.open(after);
+  }
+
+  /** What this node's own members give their records to. */
+  public FeedRouter feedRouter() {
+    return feeds;
+  }
+
+  @Override
+  public VerdictScan verdicts(Selection selection) {
+    return new PagedScan(loop, calls, this::selector, selection, ShardQuery.Detail.FULL);
+  }
+
+  @Override
+  public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
+    boolean ofAgents = Rollups.isOfAgents(level);
+    Selection chosen =
+        ofAgents
+            ? new Selection(Verdict.LIMITS, "", selection.fromMs(), selection.toMs())
+            : selection;
+    ShardQuery.Detail detail = ofAgents ? ShardQuery.Detail.WITH_SEALS : ShardQuery.Detail.FULL;
+    CompletableFuture<List<Rollup>> rollups = new CompletableFuture<>();
+    summarise(selector -> new Rollups(selector, level, chosen), detail, rollups);
+    return rollups;
+  }
+
+  @Override
+  public CompletableFuture<MissionStatus> status() {
+    CompletableFuture<MissionStatus> status = new CompletableFuture<>();
+    heads(
+        shards ->
+            summarise(
+                selector -> new StatusTally(selector.mission(), shards, loop.wallMs()),
+                ShardQuery.Detail.FOR_STATUS,
+                status));
+    return status;
+  }
+
+  @Override
+  public CompletableFuture<Situation> situation() {
+    return IntStream.range(0, start.positions().size())
+        .mapToObj(this::look)
+        .reduce((some, more) -> some.thenCombine(more, Situation::plus))
+        .orElseThrow();
+  }
+
+  private CompletableFuture<Situation> look(int shard) {
+    return ask(shard, new ShardQuery.Look(selector().mission().changeNumber()), Situation::read);
+  }
+
+  private <T> CompletableFuture<T> ask(
+      int shard, ShardQuery question, Function<ByteReader, T> read) {
+    CompletableFuture<T> part = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            calls.ask(
+                shard,
+                question,
+                PagedScan.PATIENCE_MS,
+                () -> false,
+                read,
+                answer ->
+                    answer.ifPresentOrElse(
+                        part::complete,
+                        () -> part.completeExceptionally(new UnavailableException(shard)))));
+    return part;
+  }
+
+  /** Fails with {@link UnavailableException}. */
+  public CompletableFuture<ShardNeeds> needs(int shard) {
+    return ask(shard, new ShardQuery.Needed(), ShardNeeds::read);
+  }
+
+  /** Asks a shard for a fence. It fails with {@link UnavailableException}. */
+  public CompletableFuture<Fencing> fence(int shard, long revision, long fromMs) {
+    return ask(shard, new ShardQuery.Fence(revision, fromMs), Fencing::read);
+  }
+
+  private Selector selector() {
+    ShardConfig config = known.get();
+    return new Selector(config.rules().mission(), config.placement());
+  }
+
+  /** A summary is of one version of the mission, so it begins again when that changes. */
+  private <T> void summarise(
+      Function<Selector, ScanReducer<T>> begin,
+      ShardQuery.Detail detail,
+      CompletableFuture<T> result) {
+    Selector selector = selector();
+    ScanReducer<T> summary = begin.apply(selector);
+    PagedScan scan = new PagedScan(loop, calls, this::selector, summary.selection(), detail);
+    forEachPage(
+        scan,
+        page -> {
+          if (selector().mission().changeNumber() != selector.mission().changeNumber()) {
+            summarise(begin, detail, result);
+            return false;
+          }
+          summary.add(page);
+          if (page.last()) {
+            T whole = summary.finish();
+            loop.execute(() -> result.complete(whole));
+          }
+          return !page.last();
+        });
+  }
+
+  /** The reader runs on the worker, and says whether it wants another page. */
+  private void forEachPage(PagedScan scan, Predicate<VerdictScan.Page> reader) {
+    loop.execute(
+        () ->
+            scan.fetch(
+                page ->
+                    worker.execute(
+                        () -> {
+                          if (reader.test(page)) {
+                            forEachPage(scan, reader);
+                          }
+                        })));
+  }
+
+  private void heads(Consumer<List<MissionStatus.Shard>> all) {
+    Map<Integer, MissionStatus.Shard> heard = new TreeMap<>();
+    int shardCount = start.positions().size();
+    loop.execute(
+        () ->
+            IntStream.range(0, shardCount)
+                .forEach(
+                    shard ->
+                        calls.ask(
+                            shard,
+                            new ShardQuery.Head(),
+                            PagedScan.PATIENCE_MS,
+                            () -> false,
+                            in ->
+                                new MissionStatus.Shard(
+                                    shard, true, (int) in.signed(), in.varint(), in.varint()),
+                            answer -> {
+                              heard.put(
+                                  shard,
+                                  answer.orElse(new MissionStatus.Shard(shard, false, -1, 0, 0)));
+                              if (heard.size() == shardCount) {
+                                all.accept(List.copyOf(heard.values()));
+                              }
+                            })));
+  }
+}

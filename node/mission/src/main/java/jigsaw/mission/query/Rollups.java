@@ -1,0 +1,90 @@
+package jigsaw.mission.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * Sorts a scan's verdicts into the rules, mission, squads, regions or agents that they roll up to.
+ */
+final class Rollups implements ScanReducer<List<Rollup>> {
+  private final Mission mission;
+  private final Rollup.Level level;
+  private final Selection selection;
+  private final Map<String, RollupSweep> sweeps = new TreeMap<>();
+
+  Rollups(Selector selector, Rollup.Level level, Selection selection) {
+    this.mission = selector.mission();
+    this.level = level;
+    this.selection = selection;
+    for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
+      for (Selector.Place place : selector.chosen(selection, shard)) {
+        if (selector.isOwner(shard, place)
+            && (place.rule() != Verdict.LIMITS || isOfAgents(level))) {
+          long toMs =
+              place.rule() == Verdict.LIMITS
+                  ? mission.service(place.place()).leavesMs()
+                  : Mission.NO_END;
+          split(selector.inForce(place, 0, toMs), RollupSweep::expectPlace);
+        }
+      }
+    }
+  }
+
+  static boolean isOfAgents(Rollup.Level level) {
+    return level != Rollup.Level.RULE && level != Rollup.Level.MISSION;
+  }
+
+  @Override
+  public Selection selection() {
+    return selection;
+  }
+
+  @Override
+  public void add(VerdictScan.Page page) {
+    for (Verdict verdict : page.verdicts()) {
+      split(
+          verdict.subject(),
+          (sweep, part) -> sweep.add(verdict.over(part.fromMs(), part.toMs(), verdict.events())));
+    }
+    page.unavailable().forEach(about -> split(about, RollupSweep::addUnavailable));
+  }
+
+  @Override
+  public List<Rollup> finish() {
+    List<Rollup> rollups = new ArrayList<>();
+    sweeps.forEach((name, sweep) -> rollups.addAll(sweep.finish(level, name)));
+    return rollups;
+  }
+
+  /**
+   * Gives each part of the span to its sweep. An agent counts for the squad it was in at the time.
+   */
+  private void split(Verdict.Subject about, BiConsumer<RollupSweep, Verdict.Subject> parts) {
+    for (long fromMs = about.fromMs(), toMs; fromMs < about.toMs(); fromMs = toMs) {
+      toMs =
+          isOfAgents(level)
+              ? Math.min(about.toMs(), mission.rosterHistory(about.place()).rowAt(fromMs).untilMs())
+              : about.toMs();
+      parts.accept(
+          sweepOf(about.rule(), about.place(), fromMs),
+          new Verdict.Subject(about.rule(), about.place(), fromMs, toMs));
+    }
+  }
+
+  private RollupSweep sweepOf(int rule, int place, long timeMs) {
+    String name =
+        switch (level) {
+          case RULE -> rule == Verdict.LIMITS ? "limits" : mission.rules().get(rule).name();
+          case MISSION -> mission.name();
+          case SQUAD -> mission.rosterHistory(place).at(timeMs).squad();
+          case AGENT -> mission.agents().get(place).name();
+          case REGION -> mission.rosterHistory(place).at(timeMs).region();
+        };
+    return sweeps.computeIfAbsent(name, key -> new RollupSweep());
+  }
+}

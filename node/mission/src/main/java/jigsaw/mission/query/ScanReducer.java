@@ -1,0 +1,11 @@
+package jigsaw.mission.query;
+
+/** Folds a scan's pages into one result, away from the loop that carries the feed. */
+interface ScanReducer<T> {
+  /** What to scan. */
+  Selection selection();
+
+  void add(VerdictScan.Page page);
+
+  T finish();
+}

@@ -1,0 +1,82 @@
+package jigsaw.mission.query;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * What a node's query service asks a shard's member. The message is the version, a call number and
+ * the question; the reply is the version, the call number, whether it is answered, and the answer.
+ */
+sealed interface ShardQuery {
+  int FORMAT = 2;
+  String REPLY_TOPIC = "shard-reply";
+
+  /** The feed's answers go apart, so that they never queue behind a scan's. */
+  String FEED_REPLY_TOPIC = "shard-feed";
+
+  static String topic(int shard) {
+    return "shard-query/" + shard;
+  }
+
+  /** Asks for the leader, the shard's time and the feed's length. */
+  record Head() implements ShardQuery {}
+
+  /** Subscribes to the feed from a position, or renews that. It may get any number of replies. */
+  record Follow(long position) implements ShardQuery {}
+
+  /** Asks for a {@link ScanPage}. Only a member at the same version of the mission answers. */
+  record Scan(int changeNumber, Selection selection, Detail detail, ScanPage.Resume from)
+      implements ShardQuery {}
+
+  /** Asks for a {@link Fencing}. */
+  record Fence(long revision, long fromMs) implements ShardQuery {}
+
+  /** Asks for the shard's part of a {@link Situation}; one shard is enough for the agents. */
+  record Look(int changeNumber) implements ShardQuery {}
+
+  /** Asks for the {@link ShardNeeds}. */
+  record Needed() implements ShardQuery {}
+
+  /** What a scan's records carry. */
+  enum Detail {
+    FULL,
+    /** Each agent's limits also get a Clear as far as it is sealed, and an Unknown after that. */
+    WITH_SEALS,
+    /** With seals, and with few events. */
+    FOR_STATUS
+  }
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Head _ -> out.u8(0);
+      case Needed _ -> out.u8(5);
+      case Look look -> out.u8(3).varint(look.changeNumber);
+      case Follow follow -> out.u8(1).signed(follow.position);
+      case Fence(long revision, long fromMs) -> out.u8(4).varint(revision).varint(fromMs);
+      case Scan(int changeNumber, Selection chosen, Detail detail, ScanPage.Resume from) -> {
+        out.u8(2).varint(changeNumber).signed(chosen.rule()).text(chosen.place());
+        from.write(
+            out.signed(chosen.fromMs())
+                .signed(chosen.toMs())
+                .signed(chosen.blockersToMs())
+                .choice(detail));
+      }
+    }
+  }
+
+  static ShardQuery read(ByteReader in) {
+    return switch (in.index(6)) {
+      case 3 -> new Look(in.index());
+      case 0 -> new Head();
+      case 5 -> new Needed();
+      case 1 -> new Follow(Math.max(0, in.signed()));
+      case 4 -> new Fence(in.varint(), in.varint());
+      default ->
+          new Scan(
+              in.index(),
+              new Selection((int) in.signed(), in.text(), in.signed(), in.signed(), in.signed()),
+              in.choice(Detail.values()),
+              ScanPage.Resume.read(in));
+    };
+  }
+}

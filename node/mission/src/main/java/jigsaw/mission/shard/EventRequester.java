@@ -1,0 +1,186 @@
+package jigsaw.mission.shard;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.PendingRequest;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.host.Loop;
+import jigsaw.wire.report.FromShard;
+
+/**
+ * Asks the squads which events make up a total, and keeps their answers until they prove it. Only
+ * then do they enter the log, so a total and its proof can share one commit.
+ */
+final class EventRequester {
+  private static final long FIRST_RETRY_NANOS = 100_000_000;
+  private static final long LAST_RETRY_NANOS = 1_000_000_000;
+
+  /** A window that begins later than this can wait longer for a retry. */
+  private static final long LEISURE_MS = 1000;
+
+  private static final long LEISURELY_RETRY_NANOS = 400_000_000;
+
+  private record Key(int rule, int place, long window) {}
+
+  private static final class Open {
+    final PendingRequest gathering;
+    long againAtNanos;
+    long waitNanos;
+
+    /** Its event responses that wait for an entry, or for its commit. */
+    int uncommitted;
+
+    /** Whether committed state has yet to catch up with the facts that raised it. */
+    boolean early;
+
+    Open(EventRequest eventRequest, boolean early) {
+      this.gathering = new PendingRequest(eventRequest);
+      this.early = early;
+    }
+  }
+
+  private final int shard;
+  private final ShardState state;
+  private final Stripes stripes;
+  private final Loop loop;
+  private final Map<Key, Open> open = new LinkedHashMap<>();
+  private final Deque<EventResponse> ready = new ArrayDeque<>();
+
+  EventRequester(int shard, ShardState state, Stripes stripes, Loop loop) {
+    this.shard = shard;
+    this.state = state;
+    this.stripes = stripes;
+    this.loop = loop;
+  }
+
+  /** Asks about a total that is not committed yet. */
+  void askEarly(EventRequest eventRequest) {
+    ask(eventRequest, true);
+  }
+
+  /** Follows the committed state, and asks again where that is due. */
+  void update() {
+    Set<Key> committed = new HashSet<>();
+    for (EventRequest eventRequest : state.decider().eventRequests()) {
+      committed.add(ask(eventRequest, false));
+    }
+    long nowNanos = loop.monotonicNanos();
+    open.entrySet()
+        .removeIf(entry -> !committed.contains(entry.getKey()) && isOver(entry.getValue()));
+    for (Open one : open.values()) {
+      offerProof(one);
+      if (nowNanos - one.againAtNanos >= 0) {
+        askAgain(one);
+      }
+    }
+  }
+
+  void accept(EventResponse eventResponse) {
+    Open one = open.get(keyOf(eventResponse));
+    if (one != null && eventResponse.toMs() == one.gathering.eventRequest().toMs()) {
+      one.gathering.accept(eventResponse);
+      offerProof(one);
+    }
+  }
+
+  boolean hasProofs() {
+    return !ready.isEmpty();
+  }
+
+  /** The next event responses to commit, until they name that many ranges of events. */
+  List<EventResponse> take(int enoughRanges) {
+    List<EventResponse> taken = new ArrayList<>();
+    for (int ranges = 0; !ready.isEmpty() && ranges < enoughRanges; ) {
+      taken.add(ready.remove());
+      ranges += 4 + taken.getLast().events().size();
+    }
+    return taken;
+  }
+
+  void committed(EventResponse eventResponse) {
+    Objects.requireNonNull(open.get(keyOf(eventResponse))).uncommitted--;
+  }
+
+  private boolean isOver(Open one) {
+    return one.uncommitted == 0 && (!one.early || one.waitNanos == LAST_RETRY_NANOS);
+  }
+
+  private void offerProof(Open one) {
+    long limit = limitOf(one.gathering.eventRequest());
+    if (one.uncommitted > 0 || !one.gathering.suffices(limit, true)) {
+      return;
+    }
+    for (EventResponse eventResponse : one.gathering.eventResponses()) {
+      if (one.early || state.decider().needs(eventResponse)) {
+        ready.add(eventResponse);
+        one.uncommitted++;
+      }
+    }
+    one.early = false;
+  }
+
+  private long limitOf(EventRequest eventRequest) {
+    return state.config().rules().rules().get(eventRequest.rule()).limit(eventRequest.place());
+  }
+
+  /** Any second of a window whose total is reached proves it, so the first event request stands. */
+  private Key ask(EventRequest eventRequest, boolean early) {
+    Key key = new Key(eventRequest.rule(), eventRequest.place(), eventRequest.window());
+    Open one = open.get(key);
+    if (one == null || (!early && hasFailedEarly(one, eventRequest))) {
+      one = new Open(eventRequest, early);
+      open.put(key, one);
+      boolean leisurely =
+          state.config().rules().mission().startOf(eventRequest.window())
+              > state.timeMs() + LEISURE_MS;
+      send(eventRequest);
+      retryAfter(one, leisurely ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
+    }
+    return key;
+  }
+
+  /** Committed state may know of more squads, which can make up for one that is silent. */
+  private static boolean hasFailedEarly(Open one, EventRequest committed) {
+    return one.uncommitted == 0
+        && one.waitNanos > FIRST_RETRY_NANOS
+        && !one.gathering.eventRequest().equals(committed);
+  }
+
+  /** A squad that stays silent must not keep the others from giving better answers in the end. */
+  private void askAgain(Open one) {
+    EventRequest eventRequest = one.gathering.eventRequest();
+    List<Integer> unheard = one.gathering.unheard();
+    retryAfter(one, Math.min(2 * one.waitNanos, LAST_RETRY_NANOS));
+    if (one.uncommitted == 0) {
+      boolean all = unheard.isEmpty() || one.waitNanos == LAST_RETRY_NANOS;
+      send(all ? eventRequest : eventRequest.to(unheard));
+    }
+  }
+
+  private void retryAfter(Open one, long waitNanos) {
+    one.waitNanos = waitNanos;
+    one.againAtNanos = loop.monotonicNanos() + waitNanos;
+  }
+
+  private void send(EventRequest eventRequest) {
+    ByteWriter out = new ByteWriter();
+    eventRequest.write(out);
+    int missionVersion = state.config().rules().mission().version();
+    stripes.send(
+        stripes.holding(eventRequest.squads().stream().mapToInt(squad -> squad)),
+        new FromShard.Ask(shard, missionVersion, out.toBytes()));
+  }
+
+  private static Key keyOf(EventResponse eventResponse) {
+    return new Key(eventResponse.rule(), eventResponse.place(), eventResponse.window());
+  }
+}

@@ -1,0 +1,256 @@
+package jigsaw.mission.shard;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.consensus.StateMachine;
+import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.host.WallClock;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.ledger.Ledger;
+import jigsaw.mission.ledger.LedgerRepair;
+import jigsaw.mission.query.FeedRouter;
+import jigsaw.mission.query.Fencing;
+import jigsaw.mission.query.QueryServer;
+import jigsaw.wire.Placement;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
+
+/** This node's member of one shard: the Raft state machine, and the parts around it. */
+public final class ShardMember implements StateMachine {
+  private static final long BEAT_MICROS = 500_000;
+  private static final long BEATS_PER_SCRUB = 7200;
+  private static final int PLACES_PER_STEP = 4;
+
+  private final int shard;
+  private final ConfigProposer configProposer;
+  private final Supplier<Placement> placement;
+  private final Group group;
+  private final Loop worker;
+  private final Stripes stripes;
+  private final ShardState state;
+  private final LedgerRepair repair;
+  private final Recalls.Reader archive;
+  private final WallClock clock;
+  private final QueryServer queries;
+  private @Nullable Leadership leadership;
+  private long beats;
+  private boolean preparing;
+  private volatile boolean closed;
+
+  /** Starts the member. {@code placement} gives the latest one, on any thread. */
+  public ShardMember(
+      Host host,
+      Peers peers,
+      ShardConfig origin,
+      Supplier<ShardConfig> known,
+      int shard,
+      Placement founding,
+      Supplier<Placement> placement,
+      GroupSettings settings,
+      FeedRouter ownReaders) {
+    this.shard = shard;
+
+    this.placement = placement;
+    Placement first = placement.get();
+    Supplier<List<Integer>> others =
+        () ->
+            placement.get().shardMembers().get(shard).stream()
+                .filter(node -> node != peers.self())
+                .toList();
+    group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
+    worker = host.newWorker("ledger-" + shard);
+    stripes = new Stripes(peers, placement);
+    Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
+    state = new ShardState(shard, origin, known, ledger);
+    configProposer = new ConfigProposer(group, state, known);
+    // While the members change, the only whole ledgers may be those of voters that are to leave.
+    Supplier<List<Integer>> holders =
+        () ->
+            Stream.concat(others.get().stream(), group.status().voters().stream())
+                .filter(node -> node != peers.self())
+                .distinct()
+                .toList();
+    repair =
+        new LedgerRepair(
+            ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
+    archive = new Recalls.Reader(ledger, repair, host.newWorker("archive-" + shard));
+    clock = host.clock();
+    queries =
+        new QueryServer(
+            shard,
+            peers,
+            group,
+            host.newBackgroundWorker("pages-" + shard),
+            state,
+            repair,
+            this::fence,
+            ownReaders);
+    peers.listen(
+        ToShard.topic(shard),
+        group.loop(),
+        (node, incarnation, message) -> receive(node, ToShard.read(message)));
+    group.loop().execute(this::beat);
+    NodeChanges.place(group, first, first.shardMembers().get(shard));
+    group.start(this);
+  }
+
+  public static String groupName(int shard) {
+    return "shard-" + shard;
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  /** What keeps this member from serving, for a person, or empty. Any thread may call this. */
+  public String awaited() {
+    if (group.serving() && group.leader() != Group.NO_LEADER) {
+      return "";
+    }
+    String ledger = repair.progress();
+    String waitingFor = group.status().waitingFor();
+    return "shard "
+        + shard
+        + ": "
+        + (!ledger.isEmpty()
+            ? "it waits for " + ledger
+            : waitingFor.isEmpty() ? "it is starting" : waitingFor);
+  }
+
+  /** Takes up the node's latest configuration, if this member leads. Any thread may call this. */
+  public void advance() {
+    group.loop().execute(configProposer::advance);
+  }
+
+  /** Any thread may call this. */
+  public boolean isFencedAt(long revision) {
+    return state.fencedRevision() == revision;
+  }
+
+  private @Nullable Fencing fence(long revision, long fromMs) {
+    Fencing answer = state.answerTo(revision, fromMs);
+    if (answer == null && revision == state.config().revision()) {
+      configProposer.fence(revision, fromMs);
+    }
+    return answer;
+  }
+
+  /** Stops for good. Any thread may call this. */
+  public void close() {
+    closed = true;
+    group.loop().execute(this::onRoleChange);
+    group.close();
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) {
+    state.apply(entry, group.loop()::monotonicNanos, queries::onApplied);
+  }
+
+  @Override
+  public Image snapshot() {
+    DeferredWriter out = state.snapshot();
+    return new Image() {
+      @Override
+      public boolean advance() {
+        return out.advance();
+      }
+
+      @Override
+      public byte[] toBytes() {
+        return out.toBytes();
+      }
+    };
+  }
+
+  @Override
+  public void sync(Runnable synced) {
+    worker.execute(
+        () -> {
+          state.ledger().sync();
+          synced.run();
+        });
+  }
+
+  @Override
+  public void restore(byte[] snapshot, Runnable complete) {
+    endLeadership();
+    state.restore(snapshot);
+    repair.complete(() -> group.loop().execute(complete));
+  }
+
+  @Override
+  public void onRoleChange() {
+    boolean leading = group.leading() && !closed;
+    long term = group.status().term();
+    if (leadership != null && (!leading || leadership.term() != term)) {
+      endLeadership();
+    }
+    if (leading && leadership == null) {
+      FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
+      leadership = new Leadership(self, group, state, clock, stripes, archive, this::endLeadership);
+    }
+  }
+
+  /** If this member still leads, the next report or beat begins a new spell. */
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+  }
+
+  private void receive(int node, ToShard message) {
+    if (message.stripe() >= placement.get().stripes()) {
+      throw new MalformedException("there is no stripe " + message.stripe());
+    }
+    if (leadership == null) {
+      onRoleChange();
+    }
+    if (leadership != null) {
+      leadership.receive(node, message);
+      return;
+    }
+    GroupStatus status = group.status();
+    boolean known = status.leader() != Group.NO_LEADER && status.leader() != stripes.peers().self();
+    stripes.send(
+        new Source(node, message.stripe()),
+        new FromShard.Leader(
+            shard, status.term(), known ? status.leader() : FromShard.Leader.NOBODY));
+  }
+
+  /** Gets ready for the next window in slices, between which the loop commits and applies. */
+  private boolean prepare() {
+    preparing = !closed && state.decider().prepare(PLACES_PER_STEP);
+    return preparing;
+  }
+
+  private void beat() {
+    if (closed) {
+      return;
+    }
+    configProposer.advance();
+    if (!preparing) {
+      preparing = true;
+      group.slices().repeat(this::prepare);
+    }
+    onRoleChange();
+    if (!placement.get().shardMembers().get(shard).contains(stripes.peers().self())) {
+      // It may leave before another snapshot, and those that stay may yet ask for its ledger.
+      sync(() -> {});
+    }
+    if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
+      repair.scrub();
+    }
+    group.loop().schedule(BEAT_MICROS, this::beat);
+  }
+}

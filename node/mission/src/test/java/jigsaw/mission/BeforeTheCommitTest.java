@@ -1,0 +1,94 @@
+package jigsaw.mission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.consensus.Group;
+import jigsaw.core.decide.PendingRequest;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.verdict.Answer;
+import jigsaw.host.sim.World;
+import jigsaw.mission.query.Feed;
+import jigsaw.wire.report.FromShard;
+import org.junit.jupiter.api.Test;
+
+/** What leaves the leader ahead of a commit, and what must not. Times are virtual. */
+class BeforeTheCommitTest {
+  private final ShardCluster cluster = new ShardCluster(1, 1, 60);
+  private final World world = cluster.world;
+
+  @Test
+  void aBudgetIsAskedAboutAndHintedWhileNothingCanCommit() {
+    List<Feed.Item> feed = watchFrom(5300);
+    List<Class<?>> heard = new ArrayList<>();
+    world
+        .network()
+        .dropIf(
+            (_, _, topic, message) -> {
+              if (topic.equals(FromShard.topic(0))) {
+                heard.add(FromShard.read(message).getClass());
+              }
+              return topic.startsWith("raft-shard");
+            });
+    overspend();
+    world.runFor(30);
+    assertThat(heard).contains(FromShard.Ask.class).doesNotContain(FromShard.Ack.class);
+    assertThat(cluster.reporters.getFirst().everHot.contains(PostedFleet.ZONES, 1)).isTrue();
+    assertThat(feed).isEmpty();
+
+    world.network().dropIf((_, _, _, _) -> false);
+    world.runFor(100);
+    assertThat(feed).extracting(item -> item.verdict().answer()).contains(Answer.VIOLATION);
+  }
+
+  @Test
+  void aTotalAndItsProofShareOneEntry() {
+    List<Feed.Item> feed = watchFrom(5300);
+    // The other replica would repeat the facts in a later entry.
+    world.machine(cluster.outsider + 1).crash();
+    Group leader = cluster.tier(cluster.leader()).groups().getFirst();
+    world.runFor(100);
+    long before = leader.status().appliedIndex();
+    overspend();
+    world.runFor(80);
+    assertThat(feed).extracting(item -> item.verdict().rule()).containsExactly(PostedFleet.ZONES);
+    assertThat(leader.status().appliedIndex()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void eventResponsesAboutDifferentLookbacksAreNeverAddedUp() {
+    EventRequest asked = new EventRequest(1, 1, 5, 4000, 6000, List.of(0, 1));
+    EventRequest other = new EventRequest(1, 1, 5, 3000, 5000, List.of(0, 1));
+    PendingRequest gathering = new PendingRequest(asked);
+    gathering.accept(new EventResponse(1, 1, 5, 0, 60, List.of()).answering(asked));
+    gathering.accept(new EventResponse(1, 1, 5, 1, 60, List.of()).answering(other));
+    assertThat(gathering.suffices(100, false)).isFalse();
+    gathering.accept(new EventResponse(1, 1, 5, 0, 40, List.of()).answering(other));
+    assertThat(gathering.suffices(100, false)).isTrue();
+  }
+
+  @Test
+  void aDistantReaderGetsEachRecordWithoutAskingAgain() {
+    List<Feed.Item> feed = watchFrom(5300);
+    world.network().dropIf((_, _, topic, _) -> topic.startsWith("shard-query"));
+    for (int post = 1; post <= 3; post++) {
+      cluster.fleet.collect(2 * post, post, world.wallMs());
+      cluster.fleet.collect(2 * post + 1, post, world.wallMs());
+      world.runFor(30);
+      assertThat(feed).hasSize(post);
+    }
+  }
+
+  private void overspend() {
+    List.of(2, 3).forEach(agent -> cluster.fleet.emit(agent, 50, world.wallMs()));
+  }
+
+  private List<Feed.Item> watchFrom(long offsetMs) {
+    world.runFor(World.START_MS + offsetMs - 100 - world.wallMs());
+    List<Feed.Item> feed = cluster.watch(cluster.outsider, cluster.await(cluster.queries().now()));
+    world.runFor(50);
+    return feed;
+  }
+}

@@ -1,0 +1,92 @@
+package jigsaw.mission.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.wire.Membership;
+import org.junit.jupiter.api.Test;
+
+/** Which moves begin and which are cancelled, as seen at the first squad of five nodes. */
+class PlacementControllerTest {
+  private final Mission mission = Fleets.mission(150);
+  private Configuration now =
+      new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(5, 1), 2));
+  private final List<Integer> old = squad().members();
+
+  @Test
+  void aDrainedNodeStaysAMemberWhileItsSuccessorLearns() {
+    drain(old.get(0));
+    settleWithout();
+    assertThat(squad().state()).isEqualTo(Membership.State.LEARNING);
+    assertThat(squad().voters()).isEqualTo(old);
+    assertThat(now.placement().holdsAnything(old.get(0))).isTrue();
+    assertThat(NodeChanges.hasPlannedMoves(now)).isTrue();
+  }
+
+  @Test
+  void aSquadLosesNoSecondReplicaUntilItsMoveHasEnded() {
+    drain(old.get(0));
+    drain(old.get(1));
+    settleWithout();
+    Membership first = squad();
+    assertThat(first.destination()).containsAnyOf(old.get(0), old.get(1));
+
+    take(first.advance());
+    take(squad().advance());
+    settleWithout();
+    assertThat(squad().destination()).doesNotContain(old.get(0), old.get(1));
+  }
+
+  @Test
+  void aMoveWhoseLearnerDiesBeginsAgainWithAnother() {
+    drain(old.get(0));
+    settleWithout();
+    int learner = squad().learner();
+    settleWithout(learner);
+    assertThat(squad().members()).isEqualTo(old);
+    assertThat(squad().learner()).isNotIn(learner, Membership.NOBODY);
+  }
+
+  @Test
+  void aDeadSurvivorIsReplacedBeforeALivingLeaver() {
+    drain(old.get(0));
+    settleWithout();
+    settleWithout(old.get(1));
+    assertThat(squad().leaver()).isEqualTo(old.get(1));
+  }
+
+  @Test
+  void aSquadWithTwoDeadMembersKeepsItsLearner() {
+    settleWithout(old.get(0));
+    Membership begun = squad();
+    settleWithout(old.get(0), old.get(1));
+    assertThat(begun.isMoving()).isTrue();
+    assertThat(squad()).isEqualTo(begun);
+  }
+
+  private Membership squad() {
+    return now.placement().membership(0);
+  }
+
+  private void take(Membership next) {
+    now = now.withPlacement(now.placement().withMemberships(Map.of(0, next)));
+  }
+
+  private void drain(int node) {
+    now = NodeChanges.drain("n" + node).applyTo(now, 0).next();
+  }
+
+  /** Takes steps until none is due. */
+  private void settleWithout(Integer... dead) {
+    Liveness liveness = new Liveness(1000);
+    IntStream.range(0, 20).forEach(_ -> liveness.tick(true));
+    IntStream.range(0, 5).filter(node -> !List.of(dead).contains(node)).forEach(liveness::heard);
+    for (int left = 10; left > 0; left--) {
+      now = PlacementController.next(now, liveness).map(step -> step.outcome().next()).orElse(now);
+    }
+    assertThat(PlacementController.next(now, liveness)).isEmpty();
+  }
+}

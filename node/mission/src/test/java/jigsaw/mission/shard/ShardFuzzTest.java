@@ -1,0 +1,85 @@
+package jigsaw.mission.shard;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.ReportOutbox;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.host.Disk;
+import jigsaw.host.sim.ParserFuzzer;
+import jigsaw.host.sim.World;
+import jigsaw.mission.PostedFleet;
+import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.mission.ledger.FeedBlock;
+import jigsaw.mission.ledger.Ledger;
+import jigsaw.wire.Placement;
+import jigsaw.wire.report.StreamPosition;
+import jigsaw.wire.report.ToShard;
+import org.junit.jupiter.api.Test;
+
+/** A shard's formats, without the checksums that guard them on disk. */
+class ShardFuzzTest {
+  private final PostedFleet fleet = new PostedFleet(World.START_MS, 10);
+  private final Rulebook rules = fleet.rules;
+  private final Disk disk = new World(1).addMachine().host().disk("shard");
+  private final Ledger ledger = new Ledger(disk);
+  private final ShardConfig first =
+      new ShardConfig(
+          1,
+          rules,
+          PlacementPlanner.plan(
+              rules.mission(),
+              Collections.nCopies(3, new Placement.Node("n", "site", "host", 1, 2, 3)),
+              1));
+  private final ShardState state = new ShardState(0, first, () -> first, ledger);
+  private final Entry entry = entry();
+
+  private Entry entry() {
+    ReportOutbox outbox = new ReportOutbox();
+    SquadFold fold = new SquadFold(rules, 0, fleet, outbox);
+    Fix at = Objects.requireNonNull(rules.mission().agents().getFirst().start());
+    fold.fold(
+        new EventBatch(
+            0,
+            List.of(
+                Event.collect(0, at.latE7(), at.lonE7(), "x", "site-0").stamped(1, at.timeMs()),
+                Event.emit(0, at.latE7(), at.lonE7(), 500).stamped(2, at.timeMs()),
+                Event.collect(0, 0, 0, "y", "").stamped(3, at.timeMs()))));
+    fold.reportAllCoverage();
+    Entry.StreamReport report =
+        new Entry.StreamReport(
+            new Source(0, 0), 7, ToShard.NO_STREAM, StreamPosition.NONE, 1, outbox.take(100));
+    EventResponse eventResponse =
+        new EventResponse(
+            1, 0, rules.mission().firstWindow(), 0, 500, List.of(new EventRange(0, 2, 2)));
+    return new Entry(
+        World.START_MS + 5000, List.of(report), List.of(eventResponse), List.of(), 100);
+  }
+
+  @Test
+  void logEntries() {
+    ParserFuzzer.fuzz(List.of(entry.toBytes()), bytes -> Entry.read(rules, bytes));
+  }
+
+  @Test
+  void snapshots() {
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    ParserFuzzer.fuzz(List.of(state.snapshot().toBytes()), state::restore);
+  }
+
+  @Test
+  void ledgerBlocks() {
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    state.apply(entry.toBytes(), () -> 0, () -> {});
+    ParserFuzzer.fuzz(
+        ledger.recentFrom(0).stream().map(FeedBlock::payload).toList(),
+        payload -> FeedBlock.parse(payload).records());
+  }
+}

@@ -1,0 +1,140 @@
+package jigsaw.operator.alert;
+
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.operator.incident.Incident;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One message to one route. A repeat has the same id and state.
+ *
+ * @param content the incident, or what stands for one
+ * @param endsMs when it ended or, for a heartbeat, lapses; 0 while it fires
+ */
+record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
+  /** Alertmanager takes silence for recovery unless told that an alert lasts. */
+  private static final long INDEFINITELY_MS = Duration.ofDays(3650).toMillis();
+
+  /** Of two ends that are both ahead of its own clock, Alertmanager keeps the later. */
+  private static final long CLOCK_MARGIN_MS = Duration.ofMinutes(5).toMillis();
+
+  private static final int MISSED_HEARTBEATS = 3;
+
+  /** Only for Alertmanager: an incident gains regions, but a label must not change. */
+  private static final String REGION_LABEL = "region";
+
+  private static final String SEVERITY = "severity";
+
+  /** Receivers drop an id that they have seen, so each episode of an incident has its own. */
+  static String idOf(Incident incident, int episode) {
+    return episode == 1 ? incident.id() : incident.id() + "-" + episode;
+  }
+
+  static Alert firing(Incident incident, int episode) {
+    return new Alert(contentOf(incident, episode).putNull("resolved"), true, incident.foundMs(), 0);
+  }
+
+  static Alert ended(Incident incident, int episode, long endsMs) {
+    return new Alert(contentOf(incident, episode), false, incident.foundMs(), endsMs);
+  }
+
+  private static ObjectNode contentOf(Incident incident, int episode) {
+    return incident
+        .toJson()
+        .put("id", idOf(incident, episode))
+        .put("incident", incident.id())
+        .put(SEVERITY, incident.kind().isProved() ? "critical" : "warning")
+        .put(REGION_LABEL, String.join(",", incident.firstRegions()));
+  }
+
+  static Alert nodeDown(String id, String node, long sinceMs) {
+    String summary = "Node %s has not served since %s".formatted(node, Times.format(sinceMs));
+    return new Alert(aboutNode(id, node, summary).putNull("resolved"), true, sinceMs, 0);
+  }
+
+  static Alert nodeBack(String id, String node, long downMs, long nowMs) {
+    ObjectNode content = aboutNode(id, node, "Node " + node + " serves again, or is revoked");
+    return new Alert(content.put("resolved", Times.format(nowMs)), false, downMs, nowMs);
+  }
+
+  private static ObjectNode aboutNode(String id, String node, String summary) {
+    ObjectNode content = Json.MAPPER.createObjectNode().put("id", id).put("kind", "node");
+    return content.put(SEVERITY, "warning").put("node", node).put("summary", summary);
+  }
+
+  static Alert heartbeat(AlertRoute route, long nowMs) {
+    ObjectNode content =
+        Json.MAPPER.createObjectNode().put("id", "heartbeat-" + nowMs / route.heartbeatMs());
+    content
+        .put("kind", "heartbeat")
+        .put("summary", "The monitor is judging and can reach this route");
+    return new Alert(
+        content, true, route.addedMs(), nowMs + MISSED_HEARTBEATS * route.heartbeatMs());
+  }
+
+  /** For one that 0.3.0 fired. With a new label it would be another alert, and never end. */
+  Alert unrated() {
+    return new Alert(content.deepCopy().without(SEVERITY), firing, startsMs, endsMs);
+  }
+
+  String id() {
+    return content.path("id").asString();
+  }
+
+  /** An incident that no evidence has ended is acknowledged, and never resolved. */
+  String state() {
+    return firing ? "firing" : content.hasNonNull("resolved") ? "resolved" : "acknowledged";
+  }
+
+  ObjectNode forWebhook(String mission, String console) {
+    return content
+        .deepCopy()
+        .without(REGION_LABEL)
+        .put("version", 1)
+        .put("state", state())
+        .put("mission", mission)
+        .put("link", link(console));
+  }
+
+  /** The labels are the alert's identity, so they hold nothing that changes while it fires. */
+  ObjectNode forAlertmanager(String mission, String console, long nowMs) {
+    ObjectNode alert = Json.MAPPER.createObjectNode();
+    String kind = content.path("kind").asString();
+    ObjectNode labels = alert.putObject("labels").put("alertname", "jigsaw_" + kind);
+    labels.put("mission", mission);
+    ObjectNode annotations = alert.putObject("annotations").set("summary", content.get("summary"));
+    if (!kind.equals("heartbeat")) {
+      Stream.of("id", "rule", "place", "squad", "node", SEVERITY)
+          .filter(content::has)
+          .forEach(label -> labels.set(label, content.get(label)));
+    }
+    if (content.has("incident")) {
+      labels.set(REGION_LABEL, content.get(REGION_LABEL));
+      annotations.put("agents", joined("agents"));
+    }
+    long toldEndMs =
+        firing
+            ? (endsMs != 0 ? endsMs : nowMs + INDEFINITELY_MS)
+            : Math.max(startsMs, Math.min(endsMs, nowMs - CLOCK_MARGIN_MS));
+    alert.put("startsAt", Times.format(startsMs)).put("endsAt", Times.format(toldEndMs));
+    return alert.put("generatorURL", link(console));
+  }
+
+  private String joined(String list) {
+    return content
+        .path(list)
+        .valueStream()
+        .map(JsonNode::asString)
+        .collect(Collectors.joining(","));
+  }
+
+  private String link(String console) {
+    return content.has("incident")
+        ? console + "#incident=" + content.get("incident").asString()
+        : console;
+  }
+}

@@ -1,0 +1,21 @@
+package jigsaw.operator.alert;
+
+import java.util.List;
+import java.util.Map;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentAcknowledgements;
+
+/**
+ * What a node has to tell at one moment.
+ *
+ * @param incidents newest first
+ * @param nodes by name, since when each has not served, or 0 if it does. One that has not been
+ *     watched long enough is left out
+ * @param judging whether every shard is heard
+ */
+record AlertInputs(
+    List<Incident> incidents,
+    IncidentAcknowledgements acknowledgements,
+    Map<String, Long> nodes,
+    boolean judging,
+    long nowMs) {}

@@ -1,0 +1,117 @@
+package jigsaw.operator.alert;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import jigsaw.files.text.Json;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The address that a route posts to. It uses {@link HttpURLConnection}, since the JDK's newer
+ * client refuses the underscores in containers' names.
+ */
+final class Receiver {
+  private static final int TIMEOUT_MS = 5000;
+
+  private final URL url;
+
+  /**
+   * Checks the address. No message quotes all of it, since it may hold a password.
+   *
+   * @throws IllegalArgumentException with the cause
+   */
+  Receiver(String address) {
+    if (!address.matches("(?is)https?://.*")) {
+      throw new IllegalArgumentException("a route's URL must start with http:// or https://");
+    }
+    try {
+      url = new URI(address).toURL();
+    } catch (URISyntaxException | MalformedURLException e) {
+      throw unreadable();
+    }
+    if (host().isEmpty() || url.getPort() > 65_535) {
+      throw unreadable();
+    }
+    if (!host().matches("[\\w.-]+|\\[.*]")) {
+      throw new IllegalArgumentException(
+          "the host '" + host() + "' must be written in ASCII letters, digits, '.', '-' and '_'");
+    }
+    if (url.getProtocol().equals("https") && host().contains("_")) {
+      throw new IllegalArgumentException(
+          "the host '" + host() + "' has an underscore, so no certificate can be checked for it");
+    }
+  }
+
+  private static IllegalArgumentException unreadable() {
+    return new IllegalArgumentException(
+        "the URL has no host and port that can be read; percent-encode spaces, and any @ / ? # or %"
+            + " in a password");
+  }
+
+  String host() {
+    return Objects.requireNonNullElse(url.getHost(), "");
+  }
+
+  /** The same host with a path after its own. */
+  Receiver under(String path) {
+    String query = url.getQuery() == null ? "" : "?" + url.getQuery();
+    String base = url.getProtocol() + "://" + url.getAuthority() + url.getPath();
+    return new Receiver(base.replaceAll("/+$", "") + path + query);
+  }
+
+  /** Returns the answer's status. The time limit covers the look-up and a trickling answer too. */
+  int post(JsonNode body, Map<String, String> headers) throws IOException, InterruptedException {
+    FutureTask<Integer> exchange = new FutureTask<>(() -> exchange(body, headers));
+    Thread.startVirtualThread(exchange);
+    try {
+      return exchange.get(TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      // A message could quote the URL.
+      throw new IOException(
+          Objects.requireNonNullElse(e.getCause(), e).getClass().getSimpleName(), e);
+    } finally {
+      exchange.cancel(true);
+    }
+  }
+
+  private int exchange(JsonNode body, Map<String, String> headers) throws IOException {
+    HttpURLConnection call = (HttpURLConnection) url.openConnection();
+    call.setInstanceFollowRedirects(false);
+    call.setDoOutput(true);
+    call.setRequestProperty("Content-Type", "application/json");
+    headers.forEach(call::setRequestProperty);
+    if (url.getUserInfo() != null) {
+      call.setRequestProperty("Authorization", "Basic " + credentials(url.getUserInfo()));
+    }
+    try (OutputStream out = call.getOutputStream()) {
+      out.write(Json.MAPPER.writeValueAsBytes(body));
+    }
+    int status = call.getResponseCode();
+    if (status / 100 == 2) {
+      call.getInputStream().close();
+    } else {
+      call.disconnect();
+    }
+    return status;
+  }
+
+  private static String credentials(String userInfo) {
+    // Only in a form does a plus stand for a space.
+    String plain = URLDecoder.decode(userInfo.replace("+", "%2B"), StandardCharsets.UTF_8);
+    String pair = userInfo.contains(":") ? plain : plain + ":";
+    return Base64.getEncoder().encodeToString(pair.getBytes(StandardCharsets.UTF_8));
+  }
+}

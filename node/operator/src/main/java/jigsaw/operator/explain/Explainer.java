@@ -1,0 +1,268 @@
+package jigsaw.operator.explain;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.rule.budget.BudgetRule;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.Degrees;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.files.trace.ExpiredLine;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.mission.query.Situation;
+import jigsaw.operator.status.LatestWindow;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Says why one verdict is what it is. Blocks while it fetches from the cluster. */
+public final class Explainer {
+  private final Rulebook rulebook;
+  private final Mission mission;
+  private final ClusterClient cluster;
+  private final VerdictJson json;
+
+  /**
+   * Which part of a long list is wanted.
+   *
+   * @param allEvents also those in a Violation's ranges that are no piece
+   */
+  public record Page(long offset, int limit, boolean allEvents) {}
+
+  public Explainer(Rulebook rulebook, ClusterClient cluster) {
+    this.rulebook = rulebook;
+    this.mission = rulebook.mission();
+    this.cluster = cluster;
+    this.json = new VerdictJson(mission);
+  }
+
+  /**
+   * The present verdict of the window that holds the time.
+   *
+   * @throws RefusedException if it has none
+   */
+  public static Verdict verdictAt(ClusterClient cluster, String rule, String place, long timeMs) {
+    return verdictsIn(cluster, rule, place, timeMs, timeMs + 1).getFirst();
+  }
+
+  /** The same for the windows that overlap a period, in order. */
+  public static List<Verdict> verdictsIn(
+      ClusterClient cluster, String rule, String place, long timeMs, long toMs) {
+    List<String> lines = new ArrayList<>();
+    VerdictQuery query =
+        new VerdictQuery(rule, place, Long.toString(timeMs), Long.toString(toMs), "");
+    if (!cluster.verdicts(query, lines::add)) {
+      throw new UnreachableException("the shard that decides " + place + " cannot be reached");
+    }
+    if (lines.isEmpty()) {
+      String why =
+          rule.equals(Names.LIMITS)
+              ? "limits has no Violation of " + place
+              : "no window of the mission has begun";
+      throw new RefusedException(why + " at " + Times.format(timeMs));
+    }
+    VerdictJson json = new VerdictJson(cluster.mission());
+    return lines.stream()
+        .map(line -> json.read(line).verdict())
+        .sorted(Comparator.comparingLong(Verdict::fromMs))
+        .toList();
+  }
+
+  public ObjectNode explain(Verdict verdict, Situation situation, Page page, long nowMs) {
+    ObjectNode document = Json.MAPPER.createObjectNode().set("verdict", json.toJson(verdict, null));
+    Reasons reasons = new Reasons(rulebook, verdict);
+    ArrayNode blockers = document.putArray("blockers");
+    for (Missing missing : verdict.missing()) {
+      Coverage coverage = situation.agents().get(missing.agent());
+      ObjectNode blocker = FleetPicture.agent(mission, coverage).setAll(json.toJson(missing));
+      boolean onTime =
+          missing.cause() == Missing.Cause.SILENT
+              && coverage.sealedThroughMs() >= LatestWindow.of(mission, nowMs).toMs();
+      String why =
+          onTime
+              ? "it is on time, and its marker for this window is not due yet"
+              : reasons.blocks(coverage, missing);
+      blockers.add(blocker.put("on_time", onTime).put("why", why));
+    }
+    long total =
+        switch (verdict.answer()) {
+          case VIOLATION -> addProof(verdict, page, document);
+          case CLEAR ->
+              verdict.contradicted()
+                  ? addContradiction(verdict, page, document)
+                  : addAgents(verdict, situation, page, document);
+          case UNKNOWN -> addMargin(verdict, document);
+        };
+    long next = page.offset() + page.limit();
+    return document
+        .put("total", total)
+        .put("next_offset", next < total ? Long.valueOf(next) : null);
+  }
+
+  private long addMargin(Verdict unknown, ObjectNode document) {
+    if (unknown.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.TOO_CLOSE)) {
+      new Margin(rulebook, unknown)
+          .measure(cluster)
+          .ifPresent(found -> document.set("measure", found.toJson()));
+    }
+    return 0;
+  }
+
+  private long addProof(Verdict violation, Page page, ObjectNode document) {
+    long total = addEvents(violation, page, document);
+    Optional<Measure.Result> measure =
+        page.offset() == 0 ? new Measure(rulebook, cluster).of(violation) : Optional.empty();
+    measure.ifPresent(
+        found -> {
+          document.set("measure", found.toJson());
+          for (JsonNode piece : document.path("events")) {
+            JsonNode event = piece.path("event");
+            if (event.path("seq").asLong() == found.offendingSeq()
+                && event
+                    .path("agent")
+                    .asString()
+                    .equals(json.placeName(violation.rule(), violation.place()))) {
+              ((ObjectNode) piece).put("offending", true);
+            }
+          }
+        });
+    return total;
+  }
+
+  /** The events that proved a Clear wrong are in the limits records that name it. */
+  private long addContradiction(Verdict clear, Page page, ObjectNode document) {
+    ArrayNode records = document.putArray("contradicted_by");
+    List<EventRange> events = new ArrayList<>();
+    boolean whole =
+        cluster.verdicts(
+            new VerdictQuery(Names.LIMITS, "", "", "", ""),
+            line -> {
+              Verdict record = json.read(line).verdict();
+              if (record.contradicts().stream()
+                  .anyMatch(about -> overlap(about, clear.subject()))) {
+                records.add(json.toJson(record, null));
+                events.addAll(record.events());
+              }
+            });
+    if (!whole) {
+      throw new UnreachableException("a shard that may hold the events cannot be reached");
+    }
+    return addProof(
+        Verdict.violation(clear.subject(), Evidence.COMPLETE, EventRange.joined(events), List.of()),
+        page,
+        document);
+  }
+
+  private static boolean overlap(Verdict.Subject one, Verdict.Subject other) {
+    return one.rule() == other.rule()
+        && one.place() == other.place()
+        && one.fromMs() < other.toMs()
+        && other.fromMs() < one.toMs();
+  }
+
+  private long addEvents(Verdict verdict, Page page, ObjectNode document) {
+    ArrayNode events = document.putArray("events");
+    Rule rule =
+        page.allEvents() || verdict.rule() == Verdict.LIMITS
+            ? null
+            : rulebook.rules().get(verdict.rule());
+    long before = 0;
+    for (EventRange range :
+        rule != null && rule.countsPresence() ? endsOf(verdict.events()) : verdict.events()) {
+      long first = range.first() + Math.max(0, page.offset() - before);
+      long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
+      before += range.last() - range.first() + 1;
+      if (first <= last) {
+        String squad = mission.rosterHistory(range.agent()).at(verdict.fromMs()).squad();
+        cluster.evidence(
+            range.agent(),
+            first,
+            last,
+            line -> {
+              ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
+              if (ExpiredLine.matches(event)) {
+                document.withArray("expired").add(event);
+              } else if (rule == null
+                  || !(rule instanceof BudgetRule)
+                  || emitsInside(event, rule, verdict.place())) {
+                events.addObject().put("squad", squad).set("event", event);
+              }
+            });
+      }
+    }
+    return before;
+  }
+
+  /** A stay is told by the event that begins it and the one that proves it lasted. */
+  private static List<EventRange> endsOf(List<EventRange> stays) {
+    return EventRange.joined(
+        stays.stream()
+            .flatMap(
+                stay ->
+                    Stream.of(stay.first(), stay.last())
+                        .map(seq -> new EventRange(stay.agent(), seq, seq)))
+            .toList());
+  }
+
+  static boolean emitsInside(JsonNode event, Rule rule, int zone) {
+    return event.path("type").asString().equals("emit")
+        && event.has("lat")
+        && rule.places()
+            .shape(zone)
+            .contains(
+                Degrees.toE7(event.path("lat").asDouble()),
+                Degrees.toE7(event.path("lon").asDouble()));
+  }
+
+  /**
+   * The agents that are still excused come first. One that has been sealed since counts as sealed.
+   */
+  private long addAgents(Verdict verdict, Situation situation, Page page, ObjectNode document) {
+    List<Coverage> enrolled =
+        situation.agents().stream()
+            .filter(agent -> mission.joinsMs(agent.agent()) < verdict.toMs())
+            .toList();
+    Predicate<Coverage> sealed = agent -> agent.sealedThroughMs() >= verdict.toMs();
+    document.put("sealed", enrolled.stream().filter(sealed).count());
+    document.put("excused", enrolled.stream().filter(sealed.negate()).count());
+    JsonNode expired = cluster.document("node").path("expired_through");
+    long lookbackMs = mission.rules().get(verdict.rule()).withinMs();
+    document.put(
+        "evidence_expired",
+        expired.isString() && Times.parse(expired.asString()) >= verdict.fromMs() - lookbackMs);
+    Reasons reasons = new Reasons(rulebook, verdict);
+    ArrayNode agents = document.putArray("agents");
+    enrolled.stream()
+        .sorted(Comparator.comparing(sealed::test))
+        .skip(page.offset())
+        .limit(page.limit())
+        .forEach(
+            agent -> {
+              String why =
+                  sealed.test(agent)
+                      ? "its evidence is sealed through " + Times.format(agent.sealedThroughMs())
+                      : reasons.isExcused(agent);
+              agents.add(
+                  FleetPicture.agent(mission, agent)
+                      .put("excused", !sealed.test(agent))
+                      .put("why", why));
+            });
+    return enrolled.size();
+  }
+}

@@ -1,0 +1,67 @@
+package jigsaw.operator.incident;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * The places whose windows are too close to call, one incident at most for each. An agent at an
+ * edge makes its place flicker, so the incident ends only when the place has stayed Clear.
+ */
+final class CloseCalls {
+  private final IncidentArchive archive;
+  private final Map<List<String>, Incident> open = new LinkedHashMap<>();
+
+  CloseCalls(IncidentArchive archive) {
+    this.archive = archive;
+  }
+
+  Stream<Incident> incidents() {
+    return open.values().stream();
+  }
+
+  /** Takes such a window, given as the incident that it would open. */
+  void noted(Incident fresh) {
+    // A lost agent's spool brings old windows again.
+    if (!archive.has(fresh)) {
+      open.merge(fresh.ruleAndPlace(), fresh, Incident::including);
+    }
+  }
+
+  /** What leads up to a breach is part of it. */
+  void mergeInto(Incident breach, long nowMs) {
+    Incident held = open.get(breach.ruleAndPlace());
+    if (held != null && held.isNear(breach, Breaches.QUIET_MS)) {
+      open.remove(breach.ruleAndPlace());
+      archive.put(held.mergedInto(breach, nowMs));
+    }
+  }
+
+  void cleared(List<String> ruleAndPlace, Verdict clear, long nowMs) {
+    Incident held = open.get(ruleAndPlace);
+    if (held != null && clear.toMs() > held.toMs() + Breaches.QUIET_MS) {
+      open.remove(ruleAndPlace);
+      archive.put(held.resolvedAt(nowMs));
+    }
+  }
+
+  void end(Predicate<Incident> isOver, long nowMs) {
+    for (Incident held : incidents().filter(isOver).toList()) {
+      open.remove(held.ruleAndPlace());
+      archive.put(held.resolvedAt(nowMs));
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.list(open.values(), Incident::write);
+  }
+
+  void restore(ByteReader in, int version) {
+    in.list(from -> Incident.read(from, version)).forEach(this::noted);
+  }
+}

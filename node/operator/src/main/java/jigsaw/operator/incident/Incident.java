@@ -1,0 +1,294 @@
+package jigsaw.operator.incident;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One continuing matter for an operator. Its id follows from the feed, so every node gives the
+ * same.
+ *
+ * @param rule empty where the matter is a squad's
+ * @param place the place, the agent or the squad
+ * @param shard for a squad's matter, the shard that found it; otherwise 0
+ * @param firstRegions those of the agents in its first record, which never change
+ * @param regions those of the agents in all its records
+ */
+public record Incident(
+    String id,
+    Kind kind,
+    String rule,
+    String place,
+    int shard,
+    List<String> firstRegions,
+    List<String> regions,
+    long fromMs,
+    long toMs,
+    IncidentBasis grounds,
+    Course course) {
+  private static final int ID_DIGITS = 12;
+  private static final int AGENTS_IN_SUMMARY = 5;
+
+  /** What the matter is. */
+  public enum Kind {
+    /** Violations at one place with no lasting Clear between them. */
+    BREACH,
+    /** An agent's limits Violations that lie close together. */
+    LIMITS,
+    /** Clears of one place that were proved wrong. */
+    CONTRADICTION,
+    /** Unknowns at risk that wait for a squad's agents. */
+    BLOCKED,
+    /** Unknowns at risk that a squad's lost evidence leaves undecided for good. */
+    LOST,
+    /** Windows of one place that the log does not break, but the world within the tolerance may. */
+    TOO_CLOSE;
+
+    /** Whether the log proves that something is wrong. The others alert only once they are old. */
+    public boolean isProved() {
+      return this == BREACH || this == LIMITS || this == CONTRADICTION;
+    }
+
+    /** Whether evidence can end it. The others end when an operator acknowledges them. */
+    public boolean resolves() {
+      return this == BREACH || this == BLOCKED || this == TOO_CLOSE;
+    }
+  }
+
+  /**
+   * What has happened to an incident, by the shards' time.
+   *
+   * @param foundMs when its first record was decided
+   * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
+   * @param waitedMs the longest that one of its verdicts has been undecided
+   * @param reopenings how often it has come back after it was resolved
+   * @param renewedMs when it last came back or gained a new cause, or 0
+   * @param mergedInto the incident that late evidence made it a part of, or empty
+   */
+  public record Course(
+      long foundMs,
+      long resolvedMs,
+      long waitedMs,
+      int reopenings,
+      long renewedMs,
+      String mergedInto) {}
+
+  static Incident opened(
+      Kind kind,
+      String rule,
+      String place,
+      List<String> regions,
+      long fromMs,
+      long toMs,
+      IncidentBasis grounds,
+      long foundMs) {
+    String id = idOf(new ByteWriter().choice(kind).text(rule).text(place).varint(fromMs));
+    Course course = new Course(foundMs, 0, 0, 0, 0, "");
+    return new Incident(id, kind, rule, place, 0, regions, regions, fromMs, toMs, grounds, course);
+  }
+
+  /** The same as one shard's part of a squad's incident, with an id of its own. */
+  Incident foundBy(int finder) {
+    String own = finder == 0 ? id : idOf(new ByteWriter().text(id).varint(finder));
+    return new Incident(
+        own, kind, rule, place, finder, firstRegions, regions, fromMs, toMs, grounds, course);
+  }
+
+  private static String idOf(ByteWriter identity) {
+    return UUID.nameUUIDFromBytes(identity.toBytes())
+        .toString()
+        .replace("-", "")
+        .substring(0, ID_DIGITS);
+  }
+
+  public static ObjectNode countByKind(List<Incident> incidents) {
+    ObjectNode counts = Json.MAPPER.createObjectNode();
+    for (Kind kind : Kind.values()) {
+      counts.put(Json.word(kind), incidents.stream().filter(one -> one.kind == kind).count());
+    }
+    return counts;
+  }
+
+  public long foundMs() {
+    return course.foundMs;
+  }
+
+  public long resolvedMs() {
+    return course.resolvedMs;
+  }
+
+  public long waitedMs() {
+    return course.waitedMs;
+  }
+
+  public boolean isMerged() {
+    return !course.mergedInto.isEmpty();
+  }
+
+  boolean isOfSquad() {
+    return rule.isEmpty();
+  }
+
+  List<String> ruleAndPlace() {
+    return List.of(rule, place);
+  }
+
+  boolean isNear(Incident other, long gapMs) {
+    return fromMs <= other.toMs + gapMs && other.fromMs <= toMs + gapMs;
+  }
+
+  boolean lacksAgentsOf(Incident other) {
+    return grounds.plus(other.grounds).agents().size() > grounds.agents().size();
+  }
+
+  public boolean involves(String agent) {
+    return grounds.agents().contains(agent) || (kind == Kind.LIMITS && place.equals(agent));
+  }
+
+  /** One that names no region is everybody's concern. */
+  public boolean concerns(List<String> someRegions) {
+    return regions.isEmpty() || !Collections.disjoint(regions, someRegions);
+  }
+
+  /** What it is about. Incidents of one subject follow each other in time. */
+  List<Object> subject() {
+    return List.of(kind, rule, place, shard);
+  }
+
+  Incident over(long newFromMs, long newToMs) {
+    return new Incident(
+        id, kind, rule, place, shard, firstRegions, regions, newFromMs, newToMs, grounds, course);
+  }
+
+  Incident including(Incident other) {
+    return new Incident(
+        id,
+        kind,
+        rule,
+        place,
+        shard,
+        firstRegions,
+        Stream.concat(regions.stream(), other.regions.stream()).distinct().sorted().toList(),
+        Math.min(fromMs, other.fromMs),
+        Math.max(toMs, other.toMs),
+        grounds.plus(other.grounds),
+        course);
+  }
+
+  Incident on(IncidentBasis newGrounds) {
+    return new Incident(
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, newGrounds, course);
+  }
+
+  Incident resolvedAt(long timeMs) {
+    return with(timeMs, waitedMs(), course.reopenings, course.renewedMs, course.mergedInto);
+  }
+
+  Incident having(long waitMs) {
+    long longestMs = Math.max(waitedMs(), waitMs);
+    return with(resolvedMs(), longestMs, course.reopenings, course.renewedMs, course.mergedInto);
+  }
+
+  /** Earlier acknowledgements no longer cover it. One that was resolved is open again. */
+  Incident renewedAt(long timeMs) {
+    return with(0, waitedMs(), course.reopenings + (resolvedMs() == 0 ? 0 : 1), timeMs, "");
+  }
+
+  Incident mergedInto(Incident whole, long timeMs) {
+    long endedMs = resolvedMs() == 0 ? timeMs : resolvedMs();
+    return with(endedMs, waitedMs(), course.reopenings, course.renewedMs, whole.id);
+  }
+
+  private Incident with(
+      long resolvedMs, long waitedMs, int reopenings, long renewedMs, String mergedInto) {
+    Course next = new Course(foundMs(), resolvedMs, waitedMs, reopenings, renewedMs, mergedInto);
+    return new Incident(
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, next);
+  }
+
+  /** One line for a person. */
+  public String summary() {
+    String since = Times.format(fromMs);
+    String matter =
+        switch (kind) {
+          case BREACH -> "Rule %s is broken at %s from %s".formatted(rule, place, since);
+          case LIMITS -> "Agent %s broke its own limits from %s".formatted(place, since);
+          case CONTRADICTION ->
+              "A Clear of %s at %s from %s was proved wrong".formatted(rule, place, since);
+          case BLOCKED -> "Verdicts at risk from %s wait for agents of %s".formatted(since, place);
+          case LOST ->
+              "Verdicts at risk from %s stay in doubt: %s lost evidence".formatted(since, place);
+          case TOO_CLOSE ->
+              "Rule %s may be broken at %s from %s: it is too close to call"
+                  .formatted(rule, place, since);
+        };
+    if (course.renewedMs != 0) {
+      matter += ", and again at " + Times.format(course.renewedMs);
+    }
+    List<String> agents = grounds.agents();
+    if (kind == Kind.LIMITS || agents.isEmpty()) {
+      return matter;
+    }
+    String named = agents.stream().limit(AGENTS_IN_SUMMARY).collect(Collectors.joining(", "));
+    return "%s (%s%s)"
+        .formatted(matter, named, agents.size() > AGENTS_IN_SUMMARY ? " and more" : "");
+  }
+
+  public ObjectNode toJson() {
+    ObjectNode json = Json.MAPPER.createObjectNode().put("id", id).put("kind", Json.word(kind));
+    if (isOfSquad()) {
+      json.put("squad", place);
+    } else {
+      json.put("rule", rule).put("place", place);
+    }
+    regions.forEach(json.putArray("regions")::add);
+    grounds.addTo(json);
+    json.put("from", Times.format(fromMs))
+        .put("to", Times.format(toMs))
+        .put("found", Times.format(foundMs()));
+    if (course.renewedMs != 0) {
+      json.put("renewed", Times.format(course.renewedMs));
+    }
+    if (isMerged()) {
+      json.put("merged_into", course.mergedInto);
+    }
+    return json.put("resolved", resolvedMs() == 0 ? null : Times.format(resolvedMs()))
+        .put("summary", summary());
+  }
+
+  void write(ByteWriter out) {
+    out.text(id).choice(kind).text(rule).text(place).list(regions, (region, to) -> to.text(region));
+    out.varint(fromMs).varint(toMs).varint(foundMs()).varint(resolvedMs()).varint(waitedMs());
+    grounds.write(out.varint(course.reopenings).varint(course.renewedMs).text(course.mergedInto));
+    out.list(firstRegions, (region, to) -> to.text(region)).varint(shard);
+  }
+
+  static Incident read(ByteReader in, int version) {
+    String id = in.text();
+    Kind kind = in.choice(Kind.values());
+    String rule = in.text();
+    String place = in.text();
+    List<String> regions = in.list(ByteReader::text);
+    long fromMs = in.varint();
+    long toMs = in.varint();
+    Course course =
+        version > 1
+            ? new Course(in.varint(), in.varint(), in.varint(), in.index(), in.varint(), in.text())
+            : new Course(in.varint(), in.varint(), in.varint(), 0, 0, "");
+    IncidentBasis grounds =
+        version > 1
+            ? IncidentBasis.read(in)
+            : new IncidentBasis(rule, place, fromMs, List.of(), List.of());
+    List<String> firstRegions = version > 1 ? in.list(ByteReader::text) : regions;
+    int shard = version > 2 ? in.index() : 0;
+    return new Incident(
+        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, course);
+  }
+}

@@ -1,0 +1,117 @@
+package jigsaw.operator.incident;
+
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The incidents that wait for no evidence. Those of one subject that lie close together are one.
+ */
+final class IncidentArchive {
+  /** Of each kind, only so many are kept besides those that are open. */
+  private static final int MOST_CLOSED = 10_000;
+
+  /** Memory is bounded even if nobody ever acknowledges anything. */
+  private static final int MOST_IN_ALL = 100_000;
+
+  /** For each kind, by id, oldest first. */
+  private final Map<Incident.Kind, LinkedHashMap<String, Incident>> byKind =
+      new EnumMap<>(Incident.Kind.class);
+
+  /** For each subject, by start; without the merged ones. */
+  private final Map<List<Object>, NavigableMap<Long, Incident>> bySubject = new HashMap<>();
+
+  Stream<Incident> incidents() {
+    return byKind.values().stream().flatMap(ofKind -> ofKind.values().stream());
+  }
+
+  boolean has(Incident incident) {
+    return ofKind(incident.kind()).containsKey(incident.id());
+  }
+
+  void put(Incident incident) {
+    SequencedMap<String, Incident> ofKind = ofKind(incident.kind());
+    unlist(ofKind.put(incident.id(), incident));
+    if (!incident.isMerged()) {
+      bySubject
+          .computeIfAbsent(incident.subject(), _ -> new TreeMap<>())
+          .put(incident.fromMs(), incident);
+    }
+    if (ofKind.size() > MOST_IN_ALL) {
+      unlist(ofKind.pollFirstEntry().getValue());
+    }
+  }
+
+  /** Takes out those that are {@link #near}. */
+  List<Incident> takeNear(Incident incident, long gapMs) {
+    List<Incident> near = near(incident, gapMs);
+    near.forEach(this::forget);
+    return near;
+  }
+
+  /** Those of the incident's subject that lie within the gap of it, first found first. */
+  List<Incident> near(Incident incident, long gapMs) {
+    NavigableMap<Long, Incident> ofSubject = bySubject.get(incident.subject());
+    if (ofSubject == null) {
+      return List.of();
+    }
+    return ofSubject.headMap(incident.toMs() + gapMs, true).reversed().values().stream()
+        .takeWhile(held -> held.toMs() + gapMs >= incident.fromMs())
+        .sorted(Comparator.comparingLong(Incident::foundMs))
+        .toList();
+  }
+
+  /** The whole with the parts, whose own ids are kept to lead to it. */
+  Incident merge(Incident whole, List<Incident> parts, long nowMs) {
+    for (Incident part : parts) {
+      if (!part.id().equals(whole.id())) {
+        put(part.mergedInto(whole, nowMs));
+        whole = whole.including(part);
+      }
+    }
+    return whole;
+  }
+
+  /** Forgets the oldest of these closed ones, which come newest first, with the parts of each. */
+  void forgetOldest(List<Incident> closed) {
+    Map<Incident.Kind, Integer> counts = new EnumMap<>(Incident.Kind.class);
+    Set<String> old = new HashSet<>();
+    for (Incident incident : closed) {
+      if (!incident.isMerged() && counts.merge(incident.kind(), 1, Integer::sum) > MOST_CLOSED) {
+        old.add(incident.id());
+      }
+    }
+    closed.stream()
+        .filter(one -> old.contains(one.id()) || old.contains(one.course().mergedInto()))
+        .forEach(this::forget);
+  }
+
+  private void forget(Incident incident) {
+    unlist(ofKind(incident.kind()).remove(incident.id()));
+  }
+
+  private void unlist(@Nullable Incident incident) {
+    if (incident != null) {
+      bySubject.computeIfPresent(
+          incident.subject(),
+          (_, ofSubject) -> {
+            ofSubject.remove(incident.fromMs(), incident);
+            return ofSubject.isEmpty() ? null : ofSubject;
+          });
+    }
+  }
+
+  private SequencedMap<String, Incident> ofKind(Incident.Kind kind) {
+    return byKind.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+  }
+}

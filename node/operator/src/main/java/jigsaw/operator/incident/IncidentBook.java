@@ -1,0 +1,246 @@
+package jigsaw.operator.incident;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+
+/** Groups the feed's records into incidents. It does no I/O. */
+public final class IncidentBook {
+  /** A shorter wait is routine under jamming, and is forgotten once it is over. */
+  public static final long LEAST_WAIT_MS = 5000;
+
+  private static final int VERSION = 3;
+
+  private final IncidentArchive archive = new IncidentArchive();
+  private final Breaches breaches = new Breaches(archive);
+  private final Blockages blockages = new Blockages();
+  private final CloseCalls closeCalls = new CloseCalls(archive);
+
+  public void accept(Mission mission, Names names, int shard, Verdict record, long decidedMs) {
+    String rule = names.rule(record.rule());
+    String place = names.place(record.rule(), record.place());
+    Function<Incident.Kind, Incident> fresh =
+        kind ->
+            Incident.opened(
+                kind,
+                rule,
+                place,
+                regionsOf(mission, record),
+                record.fromMs(),
+                record.toMs(),
+                IncidentBasis.ofEvents(names, record),
+                decidedMs);
+    if (record.rule() == Verdict.LIMITS) {
+      join(fresh.apply(Incident.Kind.LIMITS), Breaches.QUIET_MS, _ -> false);
+      record.contradicts().forEach(clear -> blame(names, clear, record));
+      return;
+    }
+    RuleSpec spec = mission.rules().get(record.rule());
+    if (record.contradicted()) {
+      join(
+          fresh.apply(Incident.Kind.CONTRADICTION),
+          0,
+          held -> record.fromMs() < held.fromMs() || record.toMs() > held.toMs());
+    } else if (record.answer() == Answer.VIOLATION) {
+      breaches.violated(
+          fresh.apply(Incident.Kind.BREACH), spec.kinds().isEmpty() ? List.of() : record.events());
+      breaches.openAt(rule, place).ifPresent(breach -> closeCalls.mergeInto(breach, decidedMs));
+    } else if (record.isAllClear()) {
+      breaches.cleared(rule, place, record, mission.endsMs(), decidedMs);
+      closeCalls.cleared(List.of(rule, place), record, decidedMs);
+    } else if (record.atRisk() || record.answer() == Answer.CLEAR) {
+      acceptRisk(mission, names, shard, record, decidedMs);
+      List<Missing> close =
+          record.missing().stream().filter(one -> one.cause() == Missing.Cause.TOO_CLOSE).toList();
+      if (record.settled()
+          && !close.isEmpty()
+          && !breaches.isPartOfOne(fresh.apply(Incident.Kind.BREACH))) {
+        closeCalls.noted(
+            ofGaps(Incident.Kind.TOO_CLOSE, rule, place, mission, names, record, close, decidedMs));
+      }
+    }
+    if (record.settled()) {
+      blockages.settled(record, mission.windowMs(), decidedMs, this::keepIfLong);
+    }
+  }
+
+  /**
+   * Ends what waits for a Clear that will never come, and forgets the oldest of the closed
+   * incidents.
+   */
+  public void tidy(Mission mission, Predicate<Incident> isOpen, long nowMs) {
+    Set<List<String>> inForce = new HashSet<>();
+    for (RuleSpec rule : mission.rules()) {
+      rule.places().stream()
+          .filter(place -> place.span().toMs() > nowMs)
+          .forEach(place -> inForce.add(List.of(rule.name(), place.name())));
+    }
+    breaches.endAllBut(inForce, nowMs);
+    closeCalls.end(
+        one ->
+            !inForce.contains(one.ruleAndPlace()) || nowMs - Breaches.QUIET_MS > mission.endsMs(),
+        nowMs);
+    archive.forgetOldest(incidents(nowMs).stream().filter(isOpen.negate()).toList());
+  }
+
+  /** Newest first, with those that have been merged into others. */
+  public List<Incident> incidents(long nowMs) {
+    return SquadIncidents.joined(
+            Stream.of(
+                    breaches.incidents(),
+                    blockages.incidents(nowMs),
+                    closeCalls.incidents(),
+                    archive.incidents())
+                .flatMap(some -> some)
+                .toList())
+        .map(incident -> aged(incident, nowMs))
+        .sorted(Comparator.comparingLong(Incident::foundMs).reversed().thenComparing(Incident::id))
+        .toList();
+  }
+
+  /** These verdicts stay undecided, so they have waited for as long as the incident has lasted. */
+  private static Incident aged(Incident incident, long nowMs) {
+    return incident.kind() == Incident.Kind.LOST || incident.kind() == Incident.Kind.TOO_CLOSE
+        ? incident.having(
+            (incident.resolvedMs() == 0 ? nowMs : incident.resolvedMs()) - incident.fromMs())
+        : incident;
+  }
+
+  /**
+   * An open Unknown waits only for those who can still deliver; a settled one, or a Clear in
+   * question, for nobody.
+   */
+  private void acceptRisk(
+      Mission mission, Names names, int shard, Verdict unknown, long decidedMs) {
+    Map<String, List<Missing>> bySquad = new TreeMap<>();
+    for (Missing missing : unknown.missing()) {
+      boolean lost = unknown.answer() == Answer.CLEAR || Causes.isLoss(missing.cause());
+      if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
+        bySquad
+            .computeIfAbsent(mission.agents().get(missing.agent()).squad(), _ -> new ArrayList<>())
+            .add(missing);
+      }
+    }
+    bySquad.forEach(
+        (squad, missing) -> {
+          Incident.Kind kind = unknown.settled() ? Incident.Kind.LOST : Incident.Kind.BLOCKED;
+          Incident fresh =
+              ofGaps(kind, "", squad, mission, names, unknown, missing, decidedMs).foundBy(shard);
+          if (unknown.settled()) {
+            join(fresh, SquadIncidents.LOST_GAP_MS, held -> held.lacksAgentsOf(fresh));
+          } else {
+            blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
+          }
+        });
+    if (!unknown.settled() && !unknown.missing().isEmpty()) {
+      blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
+    }
+  }
+
+  private static Incident ofGaps(
+      Incident.Kind kind,
+      String rule,
+      String place,
+      Mission mission,
+      Names names,
+      Verdict unknown,
+      List<Missing> missing,
+      long decidedMs) {
+    return Incident.opened(
+        kind,
+        rule,
+        place,
+        regionsOf(mission, missing.stream().mapToInt(Missing::agent)),
+        unknown.fromMs(),
+        unknown.toMs(),
+        IncidentBasis.ofGaps(names, unknown, missing),
+        decidedMs);
+  }
+
+  /** A contradicted Clear names nobody. The limits record that follows it does. */
+  private void blame(Names names, Verdict.Subject clear, Verdict limits) {
+    IncidentBasis offenders = IncidentBasis.ofEvents(names, limits);
+    Incident sought =
+        Incident.opened(
+            Incident.Kind.CONTRADICTION,
+            names.rule(clear.rule()),
+            names.place(clear.rule(), clear.place()),
+            List.of(),
+            clear.fromMs(),
+            clear.toMs(),
+            offenders,
+            0);
+    archive
+        .takeNear(sought, 0)
+        .forEach(held -> archive.put(held.on(held.grounds().plus(offenders))));
+  }
+
+  /** {@code isNews} says whether an acknowledgement of the incident so far would not cover it. */
+  private void join(Incident fresh, long gapMs, Predicate<Incident> isNews) {
+    List<Incident> near = archive.takeNear(fresh, gapMs);
+    if (near.isEmpty()) {
+      archive.put(fresh);
+      return;
+    }
+    Incident whole = archive.merge(near.getFirst(), near, fresh.foundMs());
+    boolean news = near.size() > 1 || isNews.test(whole);
+    archive.put((news ? whole.renewedAt(fresh.foundMs()) : whole).including(fresh));
+  }
+
+  private void keepIfLong(Incident wait) {
+    if (wait.waitedMs() >= LEAST_WAIT_MS / 2) {
+      archive.put(wait);
+    }
+  }
+
+  private static List<String> regionsOf(Mission mission, Verdict record) {
+    IntStream offender =
+        record.rule() == Verdict.LIMITS ? IntStream.of(record.place()) : IntStream.empty();
+    return regionsOf(
+        mission, IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
+  }
+
+  private static List<String> regionsOf(Mission mission, IntStream agents) {
+    return agents
+        .mapToObj(agent -> mission.agents().get(agent).region())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public void write(ByteWriter out) {
+    breaches.write(out.u8(VERSION));
+    blockages.write(out);
+    out.list(archive.incidents().toList(), Incident::write);
+    closeCalls.write(out);
+  }
+
+  public static IncidentBook read(ByteReader in) {
+    int version = in.index(VERSION + 1);
+    IncidentBook book = new IncidentBook();
+    book.breaches.restore(in, version);
+    book.blockages.restore(in, version);
+    in.list(from -> Incident.read(from, version)).forEach(book.archive::put);
+    if (version > 2) {
+      book.closeCalls.restore(in, version);
+    }
+    return book;
+  }
+}

@@ -1,0 +1,151 @@
+package jigsaw.operator.incident;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import jigsaw.client.Polling;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.Names;
+import jigsaw.host.Disk;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.operator.SavedState;
+import jigsaw.wire.Cursor;
+
+/** Keeps this node's incident book up with the feed. Any thread may read it. */
+public final class IncidentTracker {
+  /** Nobody waits on these pages, so they are fetched seldom and full. */
+  private static final long PAUSE_MS = 100;
+
+  private static final int BACKLOG_RECORDS = 1000;
+  private static final long SAVE_EVERY_MS = 30_000;
+  private static final long STALE_AFTER_MS = 5000;
+
+  private final MissionQueries queries;
+  private final Supplier<Mission> mission;
+  private final Supplier<Names> names;
+  private final Supplier<IncidentAcknowledgements> acknowledgements;
+  private final LongSupplier clockMs;
+  private final SavedState saved;
+  private IncidentBook book = new IncidentBook();
+  private volatile Cursor cursor;
+  private volatile long caughtUpAtMs;
+  private volatile long currentAtMs;
+  private final Map<Integer, Long> heardAtMs = new ConcurrentHashMap<>();
+
+  public IncidentTracker(
+      MissionQueries queries,
+      Supplier<Mission> mission,
+      Supplier<Names> names,
+      Supplier<IncidentAcknowledgements> acknowledgements,
+      LongSupplier clockMs,
+      Disk disk) {
+    this.queries = queries;
+    this.mission = mission;
+    this.names = names;
+    this.acknowledgements = acknowledgements;
+    this.clockMs = clockMs;
+    this.saved = new SavedState(disk, "incidents");
+    this.cursor = queries.start();
+  }
+
+  /** Whether the book held every shard's records a moment ago. */
+  public boolean isCurrent() {
+    return isRecent(currentAtMs);
+  }
+
+  /** The same for the shards that can be heard. */
+  public boolean isCaughtUp() {
+    return isRecent(caughtUpAtMs);
+  }
+
+  /** Whether the book has taken up the feed that far, before patience runs out. */
+  public boolean awaitRecordsBefore(Cursor shown, Duration patience) {
+    return Polling.until(patience, () -> cursor.covers(shown));
+  }
+
+  public boolean hears(int shard) {
+    return isRecent(heardAtMs.getOrDefault(shard, 0L));
+  }
+
+  /** Newest first, with those that have been merged into others. */
+  public synchronized List<Incident> incidents() {
+    // A book that has stopped hearing cannot know that a wait goes on.
+    return book.incidents(currentAtMs);
+  }
+
+  public IncidentAcknowledgements acknowledgements() {
+    return acknowledgements.get();
+  }
+
+  public List<Incident> open() {
+    return incidents().stream().filter(acknowledgements()::isOpen).toList();
+  }
+
+  /** Runs until the thread is interrupted. The listener gets the records that are news. */
+  public void follow(Consumer<Feed.Item> listener) throws InterruptedException, ExecutionException {
+    saved.load(this::restore);
+    Feed feed = queries.feed(cursor);
+    long savedAtMs = clockMs.getAsLong();
+    while (true) {
+      Feed.Page page = feed.next().get();
+      List<Feed.Item> items = accept(page);
+      long nowMs = clockMs.getAsLong();
+      IntStream.range(0, page.cursor().positions().size())
+          .filter(shard -> !page.unavailableShards().contains(shard))
+          .forEach(shard -> heardAtMs.put(shard, nowMs));
+      boolean recent = items.isEmpty() || isRecent(items.getLast().decidedMs());
+      if (recent) {
+        items.forEach(listener);
+        caughtUpAtMs = nowMs;
+        currentAtMs = page.unavailableShards().isEmpty() ? nowMs : currentAtMs;
+      }
+      if (nowMs - savedAtMs > SAVE_EVERY_MS) {
+        saved.save(tidyAndSnapshot());
+        savedAtMs = nowMs;
+      }
+      if (recent && items.size() < BACKLOG_RECORDS) {
+        Thread.sleep(PAUSE_MS);
+      }
+    }
+  }
+
+  private boolean isRecent(long timeMs) {
+    return clockMs.getAsLong() - timeMs < STALE_AFTER_MS;
+  }
+
+  /** Returns the page's records. */
+  private synchronized List<Feed.Item> accept(Feed.Page page) {
+    List<Feed.Item> items = new ArrayList<>();
+    for (Feed.Part part : page.parts()) {
+      for (Feed.Item item : part.items().toList()) {
+        book.accept(mission.get(), names.get(), part.shard(), item.verdict(), item.decidedMs());
+        items.add(item);
+      }
+    }
+    cursor = page.cursor();
+    return items;
+  }
+
+  private synchronized ByteWriter tidyAndSnapshot() {
+    book.tidy(mission.get(), acknowledgements()::isOpen, currentAtMs);
+    ByteWriter out = new ByteWriter();
+    book.write(out);
+    return out.text(cursor.text());
+  }
+
+  private synchronized void restore(ByteReader in) {
+    IncidentBook read = IncidentBook.read(in);
+    cursor = Cursor.parse(in.text());
+    book = read;
+  }
+}

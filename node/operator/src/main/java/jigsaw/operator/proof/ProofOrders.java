@@ -1,0 +1,79 @@
+package jigsaw.operator.proof;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Span;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Times;
+
+/** The operators' orders that a proof rests on. No agent has signed them. */
+final class ProofOrders {
+  private ProofOrders() {}
+
+  /** One sentence for each. {@code coverage} says how far the bundle seals an agent. */
+  static List<String> behind(Rulebook rulebook, Claims claims, IntFunction<Coverage> coverage) {
+    Mission mission = rulebook.mission();
+    Set<String> orders = new LinkedHashSet<>();
+    for (Verdict run : claims.runs()) {
+      if (run.rule() != Verdict.LIMITS) {
+        Span span = rulebook.rules().get(run.rule()).span(run.place());
+        if (span.changeNumber() > 0) {
+          orders.add("the place has had these terms since " + Times.format(span.fromMs()));
+        }
+      }
+    }
+    for (Verdict clear : claims.lastClears()) {
+      for (int agent = 0; agent < mission.agents().size(); agent++) {
+        if (mission.service(agent).equals(ServicePeriod.WHOLE)) {
+          continue;
+        }
+        orderAbout(rulebook, clear, coverage.apply(agent)).ifPresent(orders::add);
+      }
+    }
+    return List.copyOf(orders);
+  }
+
+  /** The order without which an agent whose log ends too early would block the Clear, if any. */
+  private static Optional<String> orderAbout(Rulebook rulebook, Verdict clear, Coverage log) {
+    Mission mission = rulebook.mission();
+    Rule rule = rulebook.rules().get(clear.rule());
+    RosterHistory rosterHistory = mission.rosterHistory(log.agent());
+    AgentSpec loosest = rosterHistory.loosestSince(0);
+    boolean couldBlock =
+        log.sealedThroughMs() < clear.toMs()
+            && rule.concerns(loosest)
+            && (rule.spec().scope() == RuleSpec.Scope.FLEET
+                || rulebook
+                        .reach()
+                        .earliestMs(loosest, log.anchor(), rule, clear.place(), clear.toMs())
+                    != Reach.NEVER);
+    ServicePeriod service = rosterHistory.service();
+    if (!couldBlock) {
+      return Optional.empty();
+    }
+    if (service.leavesMs() < clear.toMs()) {
+      return Optional.of(
+          "%s was %s, and is taken to have done nothing from %s"
+              .formatted(
+                  loosest.name(),
+                  service.lost() ? "declared lost" : "retired",
+                  Times.format(service.leavesMs())));
+    }
+    return Optional.of(
+            "the limits of %s were changed at %s"
+                .formatted(loosest.name(), Times.format(rosterHistory.amendedMs())))
+        .filter(_ -> rosterHistory.amendedMs() > 0);
+  }
+}

@@ -1,0 +1,303 @@
+package jigsaw.operator.alert;
+
+import static jigsaw.operator.ScriptedShift.clear;
+import static jigsaw.operator.ScriptedShift.collected;
+import static jigsaw.operator.ScriptedShift.crowded;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.mission.control.Configuration;
+import jigsaw.operator.ScriptedShift;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a receiver on loopback is sent. The tests move the clock. */
+class AlertSenderTest {
+  private final ScriptedShift shift = new ScriptedShift();
+  private final Deliveries deliveries = new Deliveries();
+  private final NodeWatch nodes = new NodeWatch();
+  private final List<JsonNode> accepted = new CopyOnWriteArrayList<>();
+  private final List<String> credentials = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+  private volatile Predicate<String> refuses = _ -> false;
+  private Configuration configuration =
+      new Configuration(
+          ScriptedShift.MISSION,
+          new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
+
+  AlertSenderTest() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          JsonNode body = Json.MAPPER.readTree(call.getRequestBody());
+          boolean refused = refuses.test(body.toString());
+          if (!refused) {
+            (body.isArray() ? body.valueStream() : Stream.of(body)).forEach(accepted::add);
+            credentials.addAll(call.getRequestHeaders().getOrDefault("Authorization", List.of()));
+          }
+          call.sendResponseHeaders(refused ? 400 : 204, -1);
+          call.close();
+        });
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void aShortBreachFiresUntilAlertmanagerHasLookedAndThenEndsInItsPast() {
+    AlertSender alertSender = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(alertSender, 0);
+    shift.hear(clear(2));
+    for (int second = 0; second < 330; second += 10) {
+      round(alertSender, 10_000);
+    }
+    assertThat(accepted).hasSizeGreaterThan(4).allMatch(alert -> endOf(alert) > shift.nowMs);
+
+    round(alertSender, 40_000);
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs - 60_000);
+    assertThat(accepted)
+        .map(alert -> alert.path("labels"))
+        .containsOnly(accepted.getFirst().path("labels"));
+  }
+
+  @Test
+  void theHoldGoesOnWhenAnotherNodeTakesOver() {
+    AlertSender first = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(first, 0);
+    shift.hear(clear(2));
+    round(first, 300_000);
+    ObjectNode page = Json.MAPPER.createObjectNode();
+    deliveries.describeAfter(0, page);
+    Deliveries copied = new Deliveries();
+    copied.addAll(page);
+    Deliveries restarted = new Deliveries();
+    restarted.restore(new ByteReader(copied.snapshot().toBytes()));
+    AlertSender second =
+        new AlertSender(AlertRoute.in(configuration).getFirst(), restarted, "m", "https://n2/");
+
+    round(second, 50_000);
+    assertThat(endOf(accepted.getLast())).isGreaterThan(shift.nowMs);
+    round(second, 10_000);
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs);
+  }
+
+  @Test
+  void aFlickeringEdgeIsOneWarningOnceItIsOldAndABreachIsCritical() {
+    AlertSender alertSender = route("webhook", url(""));
+    long first = ScriptedShift.MISSION.windowOf(shift.nowMs);
+    for (long window = first; window < first + 60; window++) {
+      shift.hear(
+          window % 4 == 0 && window < first + 40 ? ScriptedShift.tooClose(window) : clear(window));
+      round(alertSender, 10_000);
+      assertThat(accepted.isEmpty()).isEqualTo(window < first + 5);
+    }
+    String id = shift.only().id();
+    shift.hear(crowded(1, first + 60));
+    round(alertSender, 0);
+
+    assertThat(told()).startsWith(id + " firing", id + " resolved");
+    assertThat(accepted)
+        .map(alert -> alert.path("severity").asString())
+        .containsExactly("warning", "warning", "critical");
+  }
+
+  @Test
+  void aRegionHearsOfABreachThatItsAgentJoinsAndNoLabelChanges() {
+    ObjectNode order = Json.MAPPER.createObjectNode().put("name", "south").put("url", url(""));
+    order.putArray("regions").add("south");
+    AlertRoute route =
+        AlertRoute.in(AlertRoute.adding(order).applyTo(configuration, 1).next()).getFirst();
+    AlertSender south = new AlertSender(route, deliveries, "m", "https://n1/");
+    shift.hear(crowded(0, 1));
+    round(south, 0);
+    assertThat(accepted).isEmpty();
+    JsonNode labels = labels();
+
+    List<EventRange> southern = List.of(new EventRange(3, 1, 1));
+    shift.hear(
+        Verdict.violation(
+            ScriptedShift.window(ScriptedShift.CELLS, 0, 2),
+            Evidence.COMPLETE,
+            southern,
+            List.of()));
+    round(south, 0);
+
+    assertThat(told()).containsExactly(shift.only().id() + " firing");
+    assertThat(labels()).isEqualTo(labels);
+  }
+
+  @Test
+  void aLongBreachAlsoEndsWellInAlertmanagersPast() {
+    AlertSender alertSender = route("alertmanager", url(""));
+    shift.hear(crowded(0, 1));
+    round(alertSender, 0);
+    round(alertSender, 1000);
+    round(alertSender, 3_600_000);
+    shift.hear(clear(2));
+    round(alertSender, 0);
+
+    assertThat(endOf(accepted.getLast())).isLessThan(shift.nowMs - 60_000);
+  }
+
+  @Test
+  void aWholeNewCollectionAfterAnAcknowledgementPagesAgain() {
+    AlertSender alertSender = route("webhook", url(""));
+    shift.hear(collected(1, 1, 1), collected(2, 2, 2));
+    round(alertSender, 0);
+    String id = shift.only().id();
+    shift.acknowledge(id, "day");
+    shift.hear(collected(3, 2, 2), collected(4, 3, 2));
+    round(alertSender, 0);
+    assertThat(told()).containsExactly(id + " firing");
+
+    shift.hear(collected(5, 3, 3));
+    round(alertSender, 0);
+    assertThat(told()).containsExactly(id + " firing", id + " acknowledged", id + "-2 firing");
+    assertThat(accepted.getLast().path("agents").toString()).isEqualTo("[\"a0\",\"a2\"]");
+    assertThat(shift.notes().describe(shift.only()).has("acknowledged")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"webhook", "alertmanager"})
+  void aRefusedAlertHoldsBackNoOther(String format) {
+    AlertSender alertSender = route(format, url(""));
+    refuses = body -> body.contains("\"place\":\"p\"");
+    shift.hear(crowded(0, 1), crowded(1, 1));
+    round(alertSender, 0);
+    round(alertSender, 2000);
+    assertThat(accepted).map(alert -> alert.findValue("place").asString()).containsExactly("q");
+    assertThat(alertSender.failure()).contains("400");
+
+    refuses = _ -> false;
+    round(alertSender, 2000);
+    assertThat(accepted).hasSize(2);
+    assertThat(alertSender.failure()).isEmpty();
+  }
+
+  @Test
+  void anotherReceiverUnderAnOldNameGetsWhatIsOpen() {
+    shift.hear(crowded(0, 1));
+    round(route("webhook", url("")), 0);
+    round(route("webhook", url("")), 0);
+    assertThat(accepted).hasSize(1);
+
+    round(route("webhook", url("") + "other"), 0);
+    assertThat(accepted).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"webhook", "alertmanager"})
+  void aPasswordInTheUrlIsSentAndNeverShown(String format) {
+    shift.hear(crowded(0, 1));
+    round(route(format, url("pager:p%40ss+w@")), 0);
+
+    assertThat(credentials).containsExactly("Basic cGFnZXI6cEBzcyt3");
+    assertThat(AlertRoute.in(configuration).getFirst().describe().toString())
+        .doesNotContain("ss+w");
+    assertThatThrownBy(() -> route(format, url("pager:p ss+w@")))
+        .hasMessageContaining("percent-encode")
+        .hasMessageNotContaining("ss+w");
+  }
+
+  @Test
+  void aHostMayHaveAnUnderscoreUnlessItNeedsACertificate() {
+    assertThat(new Receiver("http://u:p@alert_manager_1:9093/").under("/x").host())
+        .isEqualTo("alert_manager_1");
+    assertThatThrownBy(() -> new Receiver("https://alert_manager_1/"))
+        .hasMessageContaining("'alert_manager_1' has an underscore");
+  }
+
+  @Test
+  void eachOutageOfANodeIsOneAlertWhoeverSendsIt() {
+    for (int outage = 0; outage < 2; outage++) {
+      nodes.note("n2", false, shift.nowMs);
+      round(route("webhook", url("")), NodeWatch.DOWN_AFTER_MS - 1000);
+      assertThat(accepted).hasSize(2 * outage);
+      round(route("webhook", url("")), 1000);
+      round(route("webhook", url("")), 1);
+      nodes.note("n2", true, shift.nowMs);
+      round(route("webhook", url("")), 1);
+    }
+    String id = "node-n2-" + AlertRoute.in(configuration).getFirst().serial();
+    assertThat(told())
+        .containsExactly(
+            id + "-1 firing", id + "-1 resolved", id + "-2 firing", id + "-2 resolved");
+  }
+
+  @Test
+  void aRouteThatAnEarlierReleaseStoredKeepsItsDeliveries() {
+    String stored =
+        """
+        {"name":"pager","format":"ALERTMANAGER","url":"%s","rules":[],"regions":[],
+         "unknownAfterMs":60000,"heartbeatMs":60000,"addedMs":5}"""
+            .formatted(url(""));
+    AlertRoute route =
+        AlertRoute.in(configuration.withSetting("alert-route-1/pager", stored)).getFirst();
+    shift.hear(crowded(0, 1), crowded(1, 1));
+    deliveries.add(shift.incidents().getLast().id() + "+pager", Deliveries.UNDATED);
+    round(new AlertSender(route, deliveries, "m", "https://n1/"), 0);
+
+    // The first is only refreshed, under the labels that it has had.
+    assertThat(accepted)
+        .map(alert -> alert.path("labels").has("severity"))
+        .containsExactly(false, true);
+    assertThat(route.holdMs()).isEqualTo(360_000);
+  }
+
+  private AlertSender route(String format, String url) {
+    ObjectNode order = Json.MAPPER.createObjectNode().put("name", "pager").put("url", url);
+    configuration =
+        AlertRoute.adding(order.put("format", format)).applyTo(configuration, ++shift.nowMs).next();
+    return new AlertSender(AlertRoute.in(configuration).getFirst(), deliveries, "m", "https://n1/");
+  }
+
+  private String url(String userInfo) {
+    return "http://" + userInfo + "127.0.0.1:" + server.getAddress().getPort() + "/";
+  }
+
+  private void round(AlertSender alertSender, long afterMs) {
+    long nowMs = shift.nowMs += afterMs;
+    alertSender.deliver(
+        new AlertInputs(
+            shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs));
+  }
+
+  private JsonNode labels() {
+    return Alert.firing(shift.only(), 1).forAlertmanager("m", "https://n1/", 0).path("labels");
+  }
+
+  private List<String> told() {
+    return accepted.stream()
+        .map(alert -> alert.path("id").asString() + " " + alert.path("state").asString())
+        .toList();
+  }
+
+  private static long endOf(JsonNode alert) {
+    return Times.parse(alert.path("endsAt").asString());
+  }
+}

@@ -1,0 +1,135 @@
+package jigsaw.operator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+
+class IncidentBookTest {
+  private static final Geometry POINT = new GeometryFactory().createPoint(new Coordinate(1, 1));
+  private static final Mission MISSION =
+      new Mission(
+          "m",
+          1,
+          0,
+          Mission.NO_END,
+          10_000,
+          30,
+          IntStream.range(0, 40)
+              .mapToObj(
+                  i -> new AgentSpec("a" + i, "squad", "north", null, 1, List.of(), 0, 1, -1, ""))
+              .toList(),
+          List.of(),
+          List.of(
+              new RuleSpec(
+                  "crowding",
+                  "occupancy",
+                  RuleSpec.Scope.REACH,
+                  List.of(new PlaceSpec("p", POINT, 3), new PlaceSpec("q", POINT, 3)),
+                  0,
+                  List.of())));
+  private static final List<Missing> WHOLE_SQUAD =
+      IntStream.range(0, 40)
+          .mapToObj(agent -> new Missing(agent, 1, Missing.OPEN, 0, Missing.Cause.SILENT))
+          .toList();
+
+  private IncidentBook book = new IncidentBook();
+  private long nowMs = 1_000_000;
+
+  @Test
+  void aBreachGoesOnThroughUnknownWindowsAndEndsOnlyAtAClear() {
+    hear(violation(1));
+    String id = only().id();
+    hear(Verdict.unknown(windows(0, 2, 300), Evidence.INCOMPLETE, WHOLE_SQUAD, false));
+    hear(violation(300));
+    assertThat(only())
+        .extracting(Incident::id, Incident::toMs, Incident::resolvedMs)
+        .containsExactly(id, 3_010_000L, 0L);
+    hear(Verdict.clear(windows(0, 301, 302), false));
+    assertThat(only()).extracting(Incident::id, Incident::resolvedMs).containsExactly(id, nowMs);
+  }
+
+  @Test
+  void theIdStaysWithItsFirstWindowWhenLateEvidenceSplitsABreach() {
+    hear(violation(30));
+    String id = only().id();
+    hear(violation(5));
+    hear(Verdict.clear(windows(0, 6, 8), false));
+    hear(Verdict.clear(windows(0, 8, 30), false));
+    assertThat(book.incidents(nowMs))
+        .extracting(
+            one -> one.id().equals(id),
+            Incident::fromMs,
+            Incident::toMs,
+            one -> one.resolvedMs() != 0)
+        .containsExactlyInAnyOrder(
+            tuple(true, 300_000L, 310_000L, false), tuple(false, 50_000L, 60_000L, true));
+  }
+
+  @Test
+  void aSquadsOutageIsOneIncidentUntilEveryPlaceIsSettled() {
+    hear(Verdict.unknown(windows(0, 1, 2), Evidence.INCOMPLETE, WHOLE_SQUAD, true));
+    hear(Verdict.unknown(windows(1, 1, 3), Evidence.INCOMPLETE, WHOLE_SQUAD, true));
+    hear(Verdict.clear(windows(0, 1, 2), false));
+    hear(Verdict.clear(windows(1, 1, 2), false));
+    assertThat(only())
+        .extracting(Incident::kind, Incident::resolvedMs)
+        .containsExactly(Incident.Kind.BLOCKED, 0L);
+    hear(Verdict.clear(windows(1, 2, 3), false));
+    assertThat(only().resolvedMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  void lostEvidenceAndAContradictedClearNeverResolve() {
+    List<Missing> blind = List.of(new Missing(0, 1, 1, 0, Missing.Cause.BLIND));
+    hear(Verdict.unknown(windows(0, 1, 2), Evidence.LOST, blind, true));
+    hear(Verdict.clear(windows(1, 1, 2), true));
+    hear(Verdict.clear(windows(0, 2, 9), false));
+    hear(Verdict.clear(windows(1, 2, 9), false));
+    assertThat(book.incidents(nowMs))
+        .extracting(Incident::kind, Incident::resolvedMs)
+        .containsExactlyInAnyOrder(
+            tuple(Incident.Kind.LOST, 0L), tuple(Incident.Kind.CONTRADICTION, 0L));
+  }
+
+  /** Restarts the book after every record, so that each test also covers its saved form. */
+  private void hear(Verdict record) {
+    book.accept(MISSION, new Names(MISSION), 0, record, ++nowMs);
+    ByteWriter saved = new ByteWriter();
+    book.write(saved);
+    book = IncidentBook.read(new ByteReader(saved.toBytes()));
+  }
+
+  private Incident only() {
+    assertThat(book.incidents(nowMs)).hasSize(1);
+    return book.incidents(nowMs).getFirst();
+  }
+
+  private static Verdict violation(long window) {
+    return Verdict.violation(
+        windows(0, window, window + 1),
+        Evidence.INCOMPLETE,
+        List.of(new EventRange(0, 1, 1)),
+        List.of());
+  }
+
+  private static Verdict.Subject windows(int place, long from, long to) {
+    return new Verdict.Subject(0, place, MISSION.startOf(from), MISSION.startOf(to));
+  }
+}

@@ -1,0 +1,137 @@
+package jigsaw.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.FencedAdministration;
+import jigsaw.mission.MissionTier;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.shard.ShardConfig;
+import jigsaw.squad.SquadTier;
+import jigsaw.store.StoreSettings;
+import jigsaw.wire.Placement;
+
+/**
+ * A node's roles, put together: control group, squad tier and mission tier. It touches the world
+ * only through its {@link Host} and {@link Peers}, so it runs the same in a process and in a
+ * simulation. It starts when it is made and runs until its host stops. Any thread may call it.
+ */
+public final class Node {
+  private final Control control;
+  private final SquadTier squads;
+  private final MissionTier missionTier;
+  private final MoveDriver moves;
+  private final Retention retention;
+  private final Administration administration;
+  private Rulebook rulebook;
+
+  /**
+   * Starts from the last configuration on this node's disk, or else from the first. That may be out
+   * of date, so the squad tier waits until the control group has confirmed it, and never again.
+   *
+   * @param clusterId the same on every node of a cluster, and on no other
+   * @throws ForeignDataException if the host's data is another node's or another cluster's
+   */
+  public Node(
+      Host host,
+      Peers peers,
+      long clusterId,
+      Configuration first,
+      ControlSettings settings,
+      StoreSettings storeSettings) {
+    List<Placement.Node> founders = first.placement().nodes();
+    String name =
+        peers.self() < founders.size()
+            ? founders.get(peers.self()).name()
+            : peers.nameOf(peers.self());
+    new DataIdentity(clusterId, name).claim(host.disk("node"));
+
+    control = new Control(host, peers, first, settings);
+    Configuration known = control.current();
+    Rulebook original = new Rulebook(first.mission());
+    rulebook = known.mission().changeNumber() == 0 ? original : new Rulebook(known.mission());
+    squads =
+        new SquadTier(
+            host, peers, control::askPlacementVersion, rulebook, known.placement(), storeSettings);
+    missionTier =
+        new MissionTier(
+            host,
+            peers,
+            original,
+            first.placement(),
+            known.placement(),
+            clusterId,
+            settings.group());
+    Loop follower = host.newWorker("placement");
+    moves = new MoveDriver(follower, peers, control, squads, settings.replaceAfterMs());
+    followMission(known);
+    retention = new Retention(host, peers.self(), control, missionTier, squads);
+    administration = new FencedAdministration(control, missionTier, follower);
+    control.subscribe(follower, this::follow);
+    control.whenConfirmed(follower, squads::confirm);
+    control.start();
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  /** Takes operators' orders. Unlike {@link #control}, it may be given changes of the mission. */
+  public Administration administration() {
+    return administration;
+  }
+
+  public Retention retention() {
+    return retention;
+  }
+
+  public SquadTier squads() {
+    return squads;
+  }
+
+  public MissionTier missionTier() {
+    return missionTier;
+  }
+
+  /** This node's members of Raft groups. */
+  public List<Group> groups() {
+    return Stream.concat(control.member().stream(), missionTier.groups().stream()).toList();
+  }
+
+  /** What keeps this node from serving, for a person. It is empty once the node serves. */
+  public List<String> awaited() {
+    List<String> awaited = new ArrayList<>(missionTier.awaited());
+    awaited.addAll(control.awaited());
+    if (control.confirmed() && !squads.ready()) {
+      awaited.add("the squad tier is reading its disk");
+    }
+    return awaited;
+  }
+
+  public List<GroupStatus> groupStatuses() {
+    return groups().stream().map(Group::status).toList();
+  }
+
+  private void follow(Configuration latest) {
+    followMission(latest);
+    moves.follow(latest);
+  }
+
+  private void followMission(Configuration latest) {
+    if (latest.mission().changeNumber() != rulebook.mission().changeNumber()) {
+      rulebook = new Rulebook(latest.mission());
+    }
+    missionTier.follow(new ShardConfig(latest.revision(), rulebook, latest.placement()));
+    squads.apply(latest.keys());
+    squads.apply(rulebook, latest.placement());
+  }
+}

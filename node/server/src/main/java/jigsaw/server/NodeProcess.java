@@ -1,0 +1,171 @@
+package jigsaw.server;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import jigsaw.client.NodeFolder;
+import jigsaw.client.NodeLock;
+import jigsaw.files.text.InputException;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.mission.control.Configuration;
+import jigsaw.net.AgentListener;
+import jigsaw.net.NettyHost;
+import jigsaw.net.TlsPeers;
+import jigsaw.server.backup.FreezableHost;
+import jigsaw.server.http.HttpApi;
+import jigsaw.server.http.NodeServices;
+import jigsaw.store.StoreSettings;
+import jigsaw.wire.Placement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Node} on a real machine, with its locks, sockets and HTTP API. It has no orderly
+ * shutdown: every stop is a crash, so recovery is the one path and is always exercised.
+ */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long WATCH_MICROS = 200_000;
+
+  /**
+   * A revoked node is heard for this long, so that an honest one can hand over its lead and stop.
+   */
+  private static final long FAREWELL_MICROS = 500_000;
+
+  private final NodeFolder folder;
+  private final Placement.Node self;
+  private final IdentityWatch identity;
+  private final NettyHost host;
+  private final TlsPeers peers;
+  private final Node node;
+  private final FreezableHost data;
+  private final CountDownLatch revoked = new CountDownLatch(1);
+
+  private NodeProcess(NodeFolder folder, NettyHost host, Host forRoles) {
+    this.folder = folder;
+    this.host = host;
+    List<Placement.Node> nodes = folder.latestPlacement().nodes();
+    self = nodes.get(folder.index());
+    if (self.isRevoked()) {
+      throw revocation();
+    }
+    data = new FreezableHost(forRoles, folder.data());
+    identity = new IdentityWatch(folder);
+    Map<String, InetSocketAddress> detours = folder.peerDetours();
+    peers =
+        new TlsPeers(
+            host,
+            identity,
+            folder.index(),
+            nodes,
+            peer -> detours.getOrDefault(peer.name(), TlsPeers.directAddress(peer)));
+    node =
+        new Node(
+            data,
+            peers,
+            identity.get().trust().clusterId(),
+            new Configuration(folder.mission(), folder.placement()),
+            folder.controlSettings(),
+            StoreSettings.DEFAULT);
+  }
+
+  /**
+   * Runs the node until the process ends, or it hears that it is revoked.
+   *
+   * @param wrap gives the host that the node's roles see
+   */
+  public static void run(NodeFolder folder, LongSupplier machineMs, UnaryOperator<Host> wrap)
+      throws IOException, InterruptedException {
+    try (NodeLock _ = NodeLock.acquire(folder);
+        NodeLock _ = NodeLock.acquireData(folder);
+        NettyHost host = NettyHost.withClock(folder.data(), machineMs)) {
+      LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
+      new NodeProcess(folder, host, wrap.apply(host)).serve();
+    } catch (ForeignDataException e) {
+      throw new InputException(folder.data().toString(), 0, String.valueOf(e.getMessage()));
+    } catch (BindException e) {
+      throw InputException.of(folder.path().toString(), e);
+    }
+  }
+
+  private void serve() throws BindException, InterruptedException {
+    Loop watcher = host.newWorker("node");
+    node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
+    node.control().subscribe(watcher, latest -> keepOutsideData(watcher, latest));
+    peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
+    AgentListener.open(
+        host,
+        identity,
+        new InetSocketAddress(folder.bindHost(), self.agentPort()),
+        node.squads()::hasStarted,
+        node.squads()::loopFor,
+        node.squads()::accept);
+    try (HttpApi api = openHttpApi()) {
+      watcher.execute(() -> identity.watch(watcher, api::renew));
+      watcher.execute(() -> logProgress(watcher, List.of("")));
+      revoked.await();
+    }
+    throw revocation();
+  }
+
+  private void followNodes(Loop watcher, List<Placement.Node> nodes) {
+    peers.include(nodes);
+    watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(nodes));
+  }
+
+  /** After data/ is emptied, the node must still know its peers and refuse old tokens. */
+  private void keepOutsideData(Loop watcher, Configuration latest) {
+    folder.remember(latest.placement());
+    folder.tokens(latest.settings());
+    if (folder.latestPlacement().nodes().get(folder.index()).isRevoked()) {
+      watcher.schedule(FAREWELL_MICROS, revoked::countDown);
+    }
+  }
+
+  private InputException revocation() {
+    return new InputException(
+        folder.path().toString(), 0, "this node is revoked; wipe its folder, and add a new node");
+  }
+
+  private HttpApi openHttpApi() {
+    return new HttpApi(
+        folder,
+        new NodeServices(
+            node.missionTier().queries(),
+            node.squads()::status,
+            node.squads()::evidence,
+            node.squads()::markers,
+            node.squads()::base,
+            node.retention()::neededFromMs,
+            node.squads()::expiredThroughMs,
+            node::awaited,
+            node::groups,
+            node::groupStatuses,
+            node.administration(),
+            host.clock()),
+        data);
+  }
+
+  /** Logs what the node awaits whenever that changes, until it serves. */
+  private void logProgress(Loop watcher, List<String> logged) {
+    List<String> awaited = node.awaited();
+    if (awaited.isEmpty()) {
+      LOG.info(
+          "Node {} serves agents on port {} and operators on port {}",
+          self.name(),
+          self.agentPort(),
+          self.httpPort());
+      return;
+    }
+    if (!awaited.equals(logged)) {
+      LOG.info("Not serving yet: {}", String.join("; ", awaited));
+    }
+    watcher.schedule(WATCH_MICROS, () -> logProgress(watcher, awaited));
+  }
+}

@@ -1,0 +1,198 @@
+package jigsaw.server;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.spec.Roster;
+import jigsaw.host.Disk;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.mission.MissionTier;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.RetentionSetting;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.ShardNeeds;
+import jigsaw.squad.SquadTier;
+import jigsaw.squad.query.TierStatus;
+import jigsaw.squad.retention.ExpiryTerms;
+import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's rounds of retention: asks every shard what it needs, reads the feed that far for
+ * the events that Violations name, and lets the squad tier expire the rest. A round in which
+ * anything is in doubt deletes nothing.
+ */
+public final class Retention {
+  private static final String FILE = "named";
+  private static final long TICK_MICROS = 250_000;
+  private static final int ROUNDS_PER_KEEP = 16;
+  private static final long LONGEST_PAUSE_MS = 600_000;
+
+  private final Loop loop;
+  private final Disk disk;
+  private final Administration control;
+  private final MissionTier missionTier;
+  private final SquadTier squads;
+  private final int self;
+  private @Nullable NamedEvents named;
+  private long lastRoundNanos;
+  private volatile OptionalLong neededFromMs = OptionalLong.empty();
+
+  Retention(
+      Host host, int self, Administration control, MissionTier missionTier, SquadTier squads) {
+    this.loop = host.newBackgroundWorker("retention");
+    this.disk = host.disk("retention");
+    this.self = self;
+    this.control = control;
+    this.missionTier = missionTier;
+    this.squads = squads;
+    lastRoundNanos = loop.monotonicNanos() - LONGEST_PAUSE_MS * 1_000_000;
+    loop.schedule(TICK_MICROS, this::tick);
+  }
+
+  /**
+   * As of the latest round, nothing dated from this time on can expire. Any thread may call this.
+   */
+  public OptionalLong neededFromMs() {
+    return neededFromMs;
+  }
+
+  private void tick() {
+    long keepMs = RetentionSetting.keepMs(control.current()).orElse(0);
+    if (keepMs == 0) {
+      neededFromMs = OptionalLong.empty();
+    }
+    long pauseMs = Math.min(keepMs / ROUNDS_PER_KEEP, LONGEST_PAUSE_MS);
+    if (keepMs == 0
+        || !squads.ready()
+        || loop.monotonicNanos() - lastRoundNanos < pauseMs * 1_000_000) {
+      rest();
+      return;
+    }
+    then(missionTier.needs(), shards -> new Round(shards).start());
+  }
+
+  private void rest() {
+    loop.schedule(TICK_MICROS, this::tick);
+  }
+
+  /** Goes on in a task of its own, so that a bug stops the node and is not swallowed. */
+  private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+    var _ =
+        step.whenComplete(
+            (value, failure) ->
+                loop.execute(failure == null ? () -> next.accept(value) : this::rest));
+  }
+
+  private final class Round {
+    private final List<ShardNeeds> shards;
+    private final Configuration known = control.current();
+    private final Roster roster = new Roster(known.mission());
+    private final Set<Integer> held =
+        IntStream.range(0, known.placement().squadReplicas().size())
+            .filter(squad -> known.placement().squadReplicas().get(squad).contains(self))
+            .boxed()
+            .collect(Collectors.toSet());
+    private final NamedEvents events =
+        named != null
+            ? named
+            : NamedEvents.read(disk.readAll(FILE), known.placement().shardCount());
+    private Cursor cursor = events.resumeAt(missionTier.queries().start());
+
+    Round(List<ShardNeeds> shards) {
+      this.shards = shards;
+    }
+
+    void start() {
+      named = events;
+      if (shards.stream().anyMatch(shard -> shard.revision() > known.revision())) {
+        // This node may have an old disk, and with it an old setting.
+        rest();
+      } else if (!events.isWholeFor(held)
+          || anyShard(shard -> events.records(shard) > shards.get(shard).records())) {
+        startOver();
+      } else {
+        read(missionTier.queries().feed(cursor));
+      }
+    }
+
+    private boolean anyShard(IntPredicate test) {
+      return IntStream.range(0, shards.size()).anyMatch(test);
+    }
+
+    private void startOver() {
+      named = new NamedEvents(shards.size());
+      rest();
+    }
+
+    private void read(Feed feed) {
+      if (anyShard(shard -> cursor.positions().get(shard) < shards.get(shard).records())) {
+        then(feed.next(), page -> take(page, feed));
+      } else {
+        expire();
+      }
+    }
+
+    private void take(Feed.Page page, Feed feed) {
+      for (Feed.Item item : page.items()) {
+        int shard =
+            Arrays.mismatch(cursor.positions().toArray(), item.cursor().positions().toArray());
+        cursor = item.cursor();
+        // Later records may name agents that this round's roster lacks.
+        if (cursor.positions().get(shard) <= shards.get(shard).records()
+            && !events.take(shard, item, roster, held)) {
+          startOver();
+          return;
+        }
+      }
+      if (page.unavailableShards().isEmpty()) {
+        read(feed);
+      } else {
+        rest();
+      }
+    }
+
+    private void expire() {
+      OptionalLong keepMs = RetentionSetting.keepMs(control.current());
+      if (keepMs.isEmpty()) {
+        rest();
+        return;
+      }
+      // Ages are by the slowest clock, in case one has jumped ahead. A shard's stops with the
+      // mission.
+      long nowMs =
+          shards.stream()
+              .mapToLong(ShardNeeds::timeMs)
+              .filter(timeMs -> timeMs < known.mission().endsMs())
+              .reduce(loop.wallMs(), Math::min);
+      NeededEvidence needs =
+          shards.stream()
+              .map(ShardNeeds::needs)
+              .reduce(new NeededEvidence(), NeededEvidence::addAll);
+      neededFromMs = OptionalLong.of(Math.max(needs.fromMs(), known.mission().startsMs()));
+      needs.retainFrom(nowMs - keepMs.getAsLong());
+      events.addTo(needs);
+      then(squads.expire(new ExpiryTerms(nowMs, keepMs.getAsLong(), needs, held)), this::finish);
+    }
+
+    private void finish(Map<Integer, Long> baseSeqs) {
+      baseSeqs.forEach(events::summariseThrough);
+      byte[] file = events.toBytes();
+      if (disk.freeBytes() > file.length + TierStatus.RESERVE_BYTES / 4) {
+        disk.replace(FILE, file);
+      }
+      lastRoundNanos = loop.monotonicNanos();
+      rest();
+    }
+  }
+}

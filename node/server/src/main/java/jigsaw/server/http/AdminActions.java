@@ -1,0 +1,45 @@
+package jigsaw.server.http;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Outcome;
+import jigsaw.operator.alert.AlertRoute;
+import tools.jackson.databind.JsonNode;
+
+/** Every order that the API takes, by its name under {@code /v1/admin/}. */
+final class AdminActions {
+  private AdminActions() {}
+
+  static Map<String, AdminEndpoints.Action> all() {
+    Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
+    // These only go on record.
+    for (String name : List.of("note", "restart", "gate-override")) {
+      actions.put(name, of(_ -> (current, _) -> new Outcome(current, List.of())));
+    }
+    actions.put("alerts-add", of(AlertRoute::adding, AlertRoute.FIELDS.toArray(String[]::new)));
+    actions.put("alerts-remove", of(AlertRoute::removing, "name"));
+    MissionActions.addTo(actions);
+    NodeActions.addTo(actions);
+    RetentionActions.addTo(actions);
+    SecretActions.addTo(actions);
+    return actions;
+  }
+
+  static AdminEndpoints.Action of(
+      Function<JsonNode, Administration.Change> reader, String... fields) {
+    return new AdminEndpoints.Action() {
+      @Override
+      public List<String> fields() {
+        return List.of(fields);
+      }
+
+      @Override
+      public Administration.Change read(JsonNode body) {
+        return reader.apply(body);
+      }
+    };
+  }
+}

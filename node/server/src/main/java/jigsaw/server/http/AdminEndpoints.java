@@ -1,0 +1,191 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The configuration, the audit log, and the one path by which orders change them. */
+final class AdminEndpoints {
+  private static final int MAX_TEXT_CHARS = 500;
+  private static final int MAX_AUDITED_CHANGES = 40;
+  static final List<String> COMMON_FIELDS = List.of("id", "who", "reason", "dry_run", "now");
+  private static final long MAX_CLOCK_GAP_MS = 5000;
+
+  /**
+   * These count from the cluster's time unless they name a time, and Clears may come to rest on it.
+   */
+  private static final Set<String> TIMED =
+      Set.of("mission-apply", "agent-retire", "agent-reenrol", "key-rotate");
+
+  private final Administration administration;
+  private final ConfirmedAnswers confirmed;
+  private final LongSupplier clockMs;
+
+  /** One kind of order: {@code POST /v1/admin/<name>}. */
+  interface Action {
+    /** The fields of the body that it reads; any other is refused. */
+    List<String> fields();
+
+    /**
+     * The change that the body asks for.
+     *
+     * @throws IllegalArgumentException if the body makes no sense
+     */
+    Administration.Change read(JsonNode body);
+  }
+
+  AdminEndpoints(Administration administration, LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    this.administration = administration;
+    confirmed = new ConfirmedAnswers(administration);
+  }
+
+  void configuration(Context request, Reply reply) throws IOException {
+    Parameters parameters =
+        new Parameters(request, "known", "old_keys", ConfirmedAnswers.UNCONFIRMED);
+    long known = parameters.parse("known", Long::parseLong, 0L);
+    boolean oldKeys = parameters.flag("old_keys").orElse(true);
+    boolean isConfirmed = confirmed.check(parameters);
+    Configuration current = administration.current();
+    ObjectNode document = Json.MAPPER.createObjectNode().put("revision", current.revision());
+    document.put("mission_version", current.mission().version()).put("confirmed", isConfirmed);
+    if (current.revision() > known) {
+      ByteWriter placement = new ByteWriter();
+      current.placement().write(placement);
+      document.put("mission", MissionCodec.encode(current.mission()));
+      document.put("placement", placement.toBytes());
+      document.put("keys", (oldKeys ? current.keys() : current.keys().newestOnly()).encode());
+    }
+    reply.document(document);
+  }
+
+  void audit(Context request, Reply reply) throws IOException {
+    List<AuditEntry> entries = administration.current().audit();
+    for (AuditEntry entry : entries) {
+      reply.line(toJson(entry).toString());
+    }
+    reply.end(Json.MAPPER.createObjectNode().put("records", entries.size()));
+  }
+
+  Reply.Endpoint serving(String name, Action action) {
+    return (request, reply) -> {
+      try {
+        JsonNode body =
+            bodyOf(
+                request, Stream.concat(action.fields().stream(), COMMON_FIELDS.stream()).toList());
+        if (TIMED.contains(name) && !body.has("from") && body.has("now")) {
+          requireSameClock(Times.parse(text(body, "now")));
+        }
+        Administration.Change change = action.read(body);
+        reply.document(
+            body.path("dry_run").asBoolean(false)
+                ? rehearse(change)
+                : commit(orderIn(body, name), change, reply));
+      } catch (RefusedChangeException e) {
+        throw ApiException.of(e);
+      } catch (IllegalArgumentException | MalformedException | JacksonException e) {
+        throw ApiException.badRequest(String.valueOf(e.getMessage()));
+      }
+    };
+  }
+
+  private void requireSameClock(long sendersMs) {
+    long gapMs = clockMs.getAsLong() - sendersMs;
+    if (Math.abs(gapMs) > MAX_CLOCK_GAP_MS) {
+      throw ApiException.unavailable(
+          "its clock is %d s %s yours; set the wrong one right"
+              .formatted(Math.abs(gapMs) / 1000, gapMs > 0 ? "ahead of" : "behind"));
+    }
+  }
+
+  /** An order whose body says only who gives it and why. */
+  static Order plainOrderIn(Context request, String action) {
+    try {
+      return orderIn(bodyOf(request, List.of("id", "who", "reason")), action);
+    } catch (IllegalArgumentException | JacksonException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private ObjectNode rehearse(Administration.Change change) {
+    confirmed.require();
+    Outcome outcome = change.applyTo(administration.current(), clockMs.getAsLong());
+    ObjectNode document = Json.MAPPER.createObjectNode().put("dry_run", true);
+    outcome.changes().forEach(document.putArray("changes")::add);
+    return document;
+  }
+
+  private ObjectNode commit(Order order, Administration.Change change, Reply reply)
+      throws IOException {
+    Administration.Change abridged =
+        (current, nowMs) -> {
+          Outcome outcome = change.applyTo(current, nowMs);
+          return new Outcome(outcome.next(), abridge(outcome.changes()));
+        };
+    return toJson(reply.awaitDocument(administration.commit(order, abridged)));
+  }
+
+  private static List<String> abridge(List<String> changes) {
+    int more = changes.size() - MAX_AUDITED_CHANGES;
+    return more <= 0
+        ? changes
+        : Stream.concat(
+                changes.stream().limit(MAX_AUDITED_CHANGES), Stream.of("and " + more + " more"))
+            .toList();
+  }
+
+  private static JsonNode bodyOf(Context request, List<String> known) {
+    JsonNode body = Json.MAPPER.readTree(request.bodyAsBytes());
+    if (!body.isObject()) {
+      throw new IllegalArgumentException("the body must be one JSON object");
+    }
+
+    for (String field : body.propertyNames()) {
+      if (!known.contains(field)) {
+        throw new IllegalArgumentException("'" + field + "' is not one of the fields " + known);
+      }
+    }
+    return body;
+  }
+
+  private static Order orderIn(JsonNode body, String action) {
+    String id = body.has("id") ? text(body, "id") : UUID.randomUUID().toString();
+    return new Order(id, text(body, "who"), action, text(body, "reason"));
+  }
+
+  /** A field that must hold some text. */
+  static String text(JsonNode body, String field) {
+    String text = body.path(field).asString("").strip();
+    if (text.isEmpty() || text.length() > MAX_TEXT_CHARS) {
+      throw new IllegalArgumentException(
+          "'%s' is needed, with at most %d characters".formatted(field, MAX_TEXT_CHARS));
+    }
+    return text;
+  }
+
+  private static ObjectNode toJson(AuditEntry entry) {
+    ObjectNode json = Json.MAPPER.createObjectNode().put("revision", entry.revision());
+    json.put("at", Times.format(entry.atMs())).put("who", entry.order().who());
+    json.put("action", entry.order().action()).put("reason", entry.order().reason());
+    entry.changes().forEach(json.putArray("changes")::add);
+    return json;
+  }
+}

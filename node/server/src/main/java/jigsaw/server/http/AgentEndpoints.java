@@ -1,0 +1,175 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.RefusedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Situation;
+import jigsaw.operator.status.AgentStates;
+import jigsaw.operator.status.LatestWindow;
+import jigsaw.operator.status.Overview;
+import jigsaw.squad.query.AgentStatus;
+import jigsaw.squad.query.TierStatus;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The roll call, and one agent's page. */
+final class AgentEndpoints {
+  private static final int MOST_BLOCKS = 100;
+
+  private final NodeServices services;
+  private final Supplier<Selections> selections;
+  private final Supplier<ClusterClient> cluster;
+  private final Supplier<VerdictJson> json;
+  private final Overviews overviews;
+  private final Batched<AgentStates> agentStates = new Batched<>(this::callRoll);
+
+  AgentEndpoints(
+      NodeServices services,
+      Supplier<Selections> selections,
+      Supplier<ClusterClient> cluster,
+      Supplier<VerdictJson> json,
+      Overviews overviews) {
+    this.services = services;
+    this.selections = selections;
+    this.cluster = cluster;
+    this.json = json;
+    this.overviews = overviews;
+  }
+
+  void agents(Context request, Reply reply) throws IOException {
+    Parameters parameters =
+        new Parameters(request, "state", "squad", "region", "name", "offset", "limit");
+    Set<AgentStates.State> states = parameters.choices("state", AgentStates.State.class);
+    String squad = selections.get().squad(parameters);
+    String region = selections.get().region(parameters);
+    String part = parameters.text("name").toLowerCase(Locale.ROOT);
+    Paging paging = Paging.of(parameters);
+    AgentStates roll = reply.awaitDocument(agentStates.get());
+    List<AgentStates.Row> rows =
+        roll.rows().stream()
+            .filter(row -> squad.isEmpty() || row.spec().squad().equals(squad))
+            .filter(row -> region.isEmpty() || row.spec().region().equals(region))
+            .filter(row -> row.spec().name().toLowerCase(Locale.ROOT).contains(part))
+            .toList();
+    ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", roll.moment().nowMs());
+    ObjectNode counts = document.putObject("states");
+    for (AgentStates.State state : AgentStates.State.values()) {
+      counts.put(Json.word(state), rows.stream().filter(row -> row.state() == state).count());
+    }
+    List<AgentStates.Row> chosen =
+        rows.stream().filter(row -> states.contains(row.state())).toList();
+    reply.document(paging.put(chosen, roll::describe, "agents", document));
+  }
+
+  void agent(Context request, Reply reply) throws IOException {
+    String name = new Parameters(request, "name").text("name");
+    if (name.isEmpty()) {
+      throw ApiException.badRequest("the parameter 'name' is needed");
+    }
+    int agent = selections.get().agentNamed(name);
+    CompletableFuture<Overview> asked = overviews.get();
+    AgentStates roll = reply.awaitDocument(agentStates.get());
+    AgentStates.Row row =
+        roll.rows().stream()
+            .filter(one -> one.coverage().agent() == agent)
+            .findFirst()
+            .orElseThrow(() -> ApiException.unavailable("the shards do not know that agent yet"));
+    ObjectNode document = roll.describe(row).put("now_ms", roll.moment().nowMs());
+    Overview now = reply.awaitDocument(asked);
+    MissionStatus.Blocker blocker =
+        now.status().blockers().stream()
+            .filter(one -> one.agent() == agent)
+            .findFirst()
+            .orElse(new MissionStatus.Blocker(agent, List.of(), 0, false));
+    document
+        .putArray("missing")
+        .addAll(blocker.missing().stream().map(json.get()::toJson).toList());
+    List<ObjectNode> blocks = blocks(agent, now);
+    document.putArray("blocks").addAll(blocks.stream().limit(MOST_BLOCKS).toList());
+    reply.document(
+        document
+            .put("places_at_least", blocker.orMore())
+            .put("blocks_total", Math.max(blocks.size(), blocker.places())));
+  }
+
+  /** What this node has heard from its squads' agents. */
+  void contacts(Context request, Reply reply) throws IOException {
+    TierStatus tier = Reply.awaitSilently(services.squads().get());
+    Mission mission = services.administration().current().mission();
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    ArrayNode rows = document.putArray("contacts");
+    for (AgentStatus agent : tier.agents()) {
+      ObjectNode row = rows.addObject().put("agent", mission.agents().get(agent.agent()).name());
+      if (agent.lastHeardMs() > 0) {
+        row.put("connected", agent.connected())
+            .put("last_contact_ms", agent.lastHeardMs())
+            .put("clock_offset_ms", agent.clockOffsetMs());
+      }
+      agent.problems().forEach(one -> row.withArray("problems").add(NodeEndpoints.toJson(one)));
+    }
+    reply.document(document);
+  }
+
+  /** The places whose latest verdict lacks the agent's evidence. */
+  private List<ObjectNode> blocks(int agent, Overview now) {
+    if (!now.status().latest().unavailable().isEmpty()) {
+      throw ApiException.unavailable("a shard cannot be reached");
+    }
+    return now.status().latest().verdicts().stream()
+        .filter(verdict -> verdict.rule() != Verdict.LIMITS && now.moment().isIn(verdict))
+        .flatMap(
+            verdict ->
+                verdict.missing().stream()
+                    .filter(missing -> missing.agent() == agent)
+                    .limit(1)
+                    .map(missing -> block(verdict, missing)))
+        .toList();
+  }
+
+  private ObjectNode block(Verdict verdict, Missing missing) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("rule", json.get().ruleName(verdict.rule()))
+        .put("place", json.get().placeName(verdict.rule(), verdict.place()))
+        .put("from", Times.format(verdict.fromMs()))
+        .put("evidence", Json.word(verdict.evidence()))
+        .put("cause", Json.word(missing.cause()));
+  }
+
+  private AgentStates callRoll() {
+    ClusterClient client = cluster.get();
+    List<CompletableFuture<JsonNode>> asked =
+        IntStream.range(0, client.placement().nodes().size())
+            .mapToObj(node -> OperatorEndpoints.inBackground(() -> contactsOf(client, node)))
+            .toList();
+    long nowMs = services.clock().nowMs();
+    Situation situation = services.queries().situation().join();
+    List<JsonNode> contacts = asked.stream().flatMap(one -> one.join().valueStream()).toList();
+    return new AgentStates(
+        LatestWindow.of(services.administration().current().mission(), nowMs), situation, contacts);
+  }
+
+  /** None from a node that is away, since the agents' other replicas tell of them. */
+  private static JsonNode contactsOf(ClusterClient client, int node) {
+    try {
+      return client.documentOf(node, "contacts").path("contacts");
+    } catch (IOException | RefusedException away) {
+      return Json.MAPPER.missingNode();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package jigsaw.server.http;
+
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import jigsaw.client.ControlLine;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.files.text.Json;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.query.UnavailableException;
+import org.slf4j.LoggerFactory;
+
+/** A request that fails, with the status and the message that its sender gets. */
+final class ApiException extends RuntimeException {
+  private final HttpStatus status;
+
+  ApiException(HttpStatus status, String message) {
+    super(message);
+    this.status = status;
+  }
+
+  /** What the sender is told of any failure. One that nobody expected goes to the log. */
+  static ApiException of(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case ApiException known -> known;
+      case CompletionException wrapped when wrapped.getCause() != null ->
+          of(Objects.requireNonNull(wrapped.getCause()));
+      case UnavailableException _, UnreachableException _, TimeoutException _ ->
+          unavailable(message);
+      case RefusedException _ -> notFound(message);
+      case RefusedChangeException _ -> new ApiException(HttpStatus.CONFLICT, message);
+      case HttpResponseException http ->
+          new ApiException(HttpStatus.forStatus(http.getStatus()), message);
+      default -> {
+        LoggerFactory.getLogger(HttpApi.class).error("a request failed", failure);
+        yield new ApiException(
+            HttpStatus.INTERNAL_SERVER_ERROR, "the request failed; see the node's log");
+      }
+    };
+  }
+
+  static ApiException badRequest(String message) {
+    return new ApiException(HttpStatus.BAD_REQUEST, message);
+  }
+
+  static ApiException notFound(String message) {
+    return new ApiException(HttpStatus.NOT_FOUND, message);
+  }
+
+  static ApiException unavailable(String message) {
+    return new ApiException(HttpStatus.SERVICE_UNAVAILABLE, message);
+  }
+
+  int status() {
+    return status.getCode();
+  }
+
+  String toLine() {
+    return ControlLine.ERROR.format(
+        Json.MAPPER.createObjectNode().put("status", status()).put("message", getMessage()));
+  }
+}

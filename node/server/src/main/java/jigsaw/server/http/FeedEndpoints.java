@@ -1,0 +1,106 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import jigsaw.client.ControlLine;
+import jigsaw.client.PackedRecords;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.files.text.Json;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.wire.Cursor;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The live feed, and the cursors at its two ends. */
+final class FeedEndpoints {
+  private final MissionQueries queries;
+  private final Supplier<VerdictJson> json;
+  private final Supplier<Tokens> tokens;
+  private final LongSupplier clockMs;
+
+  FeedEndpoints(
+      MissionQueries queries,
+      Supplier<VerdictJson> json,
+      Supplier<Tokens> tokens,
+      LongSupplier clockMs) {
+    this.clockMs = clockMs;
+    this.queries = queries;
+    this.json = json;
+    this.tokens = tokens;
+  }
+
+  void cursor(Context request, Reply reply) throws IOException {
+    Cursor cursor = named(new Parameters(request, "at").text("at"));
+    reply.document(Json.MAPPER.createObjectNode().put("cursor", cursor.text()));
+  }
+
+  /**
+   * Streams until the reader goes or its token is replaced. Each page is flushed as soon as it
+   * comes.
+   */
+  void feed(Context request, Reply reply) throws IOException {
+    Parameters parameters = new Parameters(request, "cursor", "format");
+    String given = parameters.text("cursor");
+    boolean packed = isPacked(parameters.text("format"));
+    Cursor after;
+    Feed feed;
+    try {
+      after = given.isEmpty() ? now() : Cursor.parse(given);
+      feed = queries.feed(after);
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+    Feed.Page page = new Feed.Page(List.of(), after, List.of());
+    List<Integer> toldUnavailable = List.of();
+    while (true) {
+      // A part at a time, so that a reader which stalls holds little that is unpacked.
+      for (Feed.Part part : page.parts()) {
+        if (packed) {
+          reply.line(PackedRecords.of(part, json.get().mission().version()).toLine());
+        } else {
+          for (Feed.Item item : part.items().toList()) {
+            reply.line(json.get().write(item.verdict(), item.cursor().text()));
+          }
+        }
+      }
+      if (page.parts().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
+        reply.line(heartbeat(page));
+        toldUnavailable = page.unavailableShards();
+      }
+      reply.flush();
+      page = Reply.awaitSilently(feed.next());
+      tokens.get().admit(request);
+    }
+  }
+
+  private static boolean isPacked(String format) {
+    return switch (format) {
+      case "packed" -> true;
+      case "json", "" -> false;
+      default ->
+          throw ApiException.badRequest("format: '" + format + "' is neither json nor packed");
+    };
+  }
+
+  private Cursor named(String end) {
+    return switch (end) {
+      case "start" -> queries.start();
+      case "now", "" -> now();
+      default -> throw ApiException.badRequest("at: '" + end + "' is neither start nor now");
+    };
+  }
+
+  private Cursor now() {
+    return Reply.awaitSilently(queries.now());
+  }
+
+  private String heartbeat(Feed.Page page) {
+    ObjectNode content = Json.MAPPER.createObjectNode().put("cursor", page.cursor().text());
+    page.unavailableShards().forEach(content.putArray("unavailable_shards")::add);
+    return ControlLine.HEARTBEAT.format(content.put("now_ms", clockMs.getAsLong()));
+  }
+}

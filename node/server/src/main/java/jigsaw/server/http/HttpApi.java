@@ -1,0 +1,210 @@
+package jigsaw.server.http;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import jigsaw.client.NodeFolder;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.net.FileDisk;
+import jigsaw.net.NodeIdentity;
+import jigsaw.server.backup.FreezableHost;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** The operators' API: HTTP over TLS, under /v1, for holders of a token. */
+public final class HttpApi implements AutoCloseable {
+  /** How long a reader may leave its connection full, or idle, before it is closed. */
+  private static final long IDLE_TIMEOUT_MS = 120_000;
+
+  private static final long MAX_BODY_BYTES = 16 << 20;
+  static final int MAX_FEED_READERS = 200;
+  private static final int MAX_QUERY_READERS = 100;
+
+  private final SslContextFactory.Server tls = new SslContextFactory.Server();
+  private final VerdictDelays delays = new VerdictDelays();
+  private final Javalin javalin;
+  private final Thread diskSampler;
+  private final OperatorEndpoints operator;
+
+  /** Binds the node's HTTP port and starts to serve. */
+  public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
+    BackupEndpoint backup = new BackupEndpoint(node.name(), services.administration(), data);
+    Supplier<Selections> selections =
+        Derived.ofMission(
+            services.administration()::current,
+            mission -> new Selections(mission, services.clusterTimeMs()));
+    operator =
+        new OperatorEndpoints(
+            node, services, selections, delays, new FileDisk(node.data().resolve("operator")));
+    Supplier<Tokens> tokens =
+        new Derived<>(
+            services.administration()::current, now -> new Tokens(node.tokens(now.settings())));
+    DiskForecast disk = DiskForecast.of(node.data());
+    javalin =
+        Javalin.create(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.concurrency.useVirtualThreads = true;
+              config.http.maxRequestSize = MAX_BODY_BYTES;
+              config.http.compressionStrategy = CompressionStrategy.NONE;
+              config.jetty.addConnector((server, http) -> connector(server, http, node));
+              config.routes.before("/v1/*", request -> tokens.get().admit(request));
+              route(config, node, services, selections, tokens, disk);
+              config.routes.post("/v1/backup", request -> Reply.serve(request, backup::backup));
+              config.routes.exception(HttpResponseException.class, HttpApi::fail);
+              config.routes.exception(Exception.class, HttpApi::fail);
+            });
+    javalin.start();
+    operator.start();
+    diskSampler = Thread.ofVirtual().name("disk-forecast").start(disk::keepSampling);
+  }
+
+  /** New connections get this certificate. Open ones carry on. */
+  public void renew(NodeIdentity identity) {
+    try {
+      tls.reload(factory -> factory.setSslContext(identity.sslContext()));
+    } catch (Exception e) {
+      throw new IllegalStateException("cannot use the renewed certificate", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    diskSampler.interrupt();
+    operator.close();
+    javalin.stop();
+  }
+
+  private void route(
+      JavalinConfig config,
+      NodeFolder node,
+      NodeServices services,
+      Supplier<Selections> selections,
+      Supplier<Tokens> tokens,
+      DiskForecast disk) {
+    MissionQueries queries = services.queries();
+    Administration administration = services.administration();
+    Supplier<Configuration> current = administration::current;
+    Supplier<VerdictJson> json = Derived.ofMission(current, VerdictJson::new);
+    FeedEndpoints feed = new FeedEndpoints(queries, json, tokens, services.clusterTimeMs());
+    ReaderLimit feedReaders = new ReaderLimit(MAX_FEED_READERS, "the feed");
+    ReaderLimit queryReaders = new ReaderLimit(MAX_QUERY_READERS, "verdicts and evidence");
+    Supplier<Roster> roster = Derived.ofMission(current, Roster::new);
+    Supplier<NodeEndpoints> self =
+        new Derived<>(
+            current,
+            now -> new NodeEndpoints(node.name(), now.mission(), roster.get(), services, disk));
+    AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
+    Overviews overviews = new Overviews(services, operator.tracker());
+    ApiDescription description = new ApiDescription();
+    ConfirmedAnswers confirmed = new ConfirmedAnswers(administration);
+    BiConsumer<String, Supplier<Reply.Endpoint>> get =
+        (path, endpoint) -> {
+          description.list(path);
+          config.routes.get(
+              path, request -> Reply.serve(request, confirmed.withConfirmedRefusals(endpoint)));
+        };
+    get.accept("/v1/health", () -> self.get()::health);
+    MonitoringEndpoints monitoring =
+        new MonitoringEndpoints(
+            node.index(), services, disk, operator.tracker(), overviews, delays);
+    get.accept("/v1/ready", () -> monitoring::ready);
+    get.accept("/v1/metrics", () -> monitoring::node);
+    get.accept("/v1/metrics/mission", () -> monitoring::mission);
+    get.accept("/v1/node", () -> self.get()::node);
+    get.accept("/v1/cursor", () -> feed::cursor);
+    get.accept("/v1/feed", () -> feedReaders.around(feed::feed));
+    get.accept(
+        "/v1/verdicts",
+        () -> queryReaders.around(new VerdictEndpoint(selections, queries, json)::verdicts));
+    Supplier<EvidenceEndpoint> evidence =
+        () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
+    get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
+    get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
+    Supplier<MissionStatusEndpoint> status =
+        () ->
+            new MissionStatusEndpoint(
+                current.get().mission(),
+                current.get().placement(),
+                overviews,
+                selections.get(),
+                json.get());
+    get.accept("/v1/status", () -> status.get()::status);
+    get.accept("/v1/overview", () -> status.get()::overview);
+    AgentEndpoints agents =
+        new AgentEndpoints(services, selections, operator.client(), json, overviews);
+    get.accept("/v1/agents", () -> agents::agents);
+    get.accept("/v1/agent", () -> agents::agent);
+    get.accept("/v1/contacts", () -> agents::contacts);
+    get.accept("/v1/configuration", () -> admin::configuration);
+    GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
+    get.accept("/v1/gate", () -> gate::waiting);
+    config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
+    get.accept("/v1/audit", () -> confirmed.of(admin::audit));
+    get.accept("/v1/map", () -> operator::map);
+    get.accept("/v1/situation", () -> operator::situation);
+    get.accept("/v1/cluster", () -> operator::cluster);
+    get.accept("/v1/time", () -> operator::time);
+    IncidentEndpoints incidents =
+        new IncidentEndpoints(operator.tracker(), queries, selections, services.clusterTimeMs());
+    get.accept("/v1/incidents", () -> confirmed.of(incidents::incidents));
+    get.accept("/v1/alerts", () -> operator::alerts);
+    get.accept("/v1/explain", () -> operator::explain);
+    config.routes.get("/", OperatorEndpoints::console);
+    config.routes.get("/console/{file}", OperatorEndpoints::console);
+    Map<String, AdminEndpoints.Action> actions = AdminActions.all();
+    actions.put("acknowledge", incidents.acknowledge());
+    actions.forEach(description::addOrder);
+    get.accept("/v1/openapi", () -> description::serve);
+    actions.forEach(
+        (name, action) ->
+            config.routes.post(
+                "/v1/admin/" + name,
+                request ->
+                    Reply.serve(
+                        request,
+                        confirmed.withConfirmedRefusals(() -> admin.serving(name, action)))));
+  }
+
+  private static void fail(Exception thrown, Context request) {
+    ApiException failure = ApiException.of(thrown);
+    request.status(failure.status()).contentType("application/json");
+    request.result((failure.toLine() + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private ServerConnector connector(Server server, HttpConfiguration http, NodeFolder node) {
+    tls.setSslContext(node.identity().sslContext());
+    tls.setIncludeProtocols("TLSv1.3");
+    // A node has one certificate, and it is for the client to check the name in it.
+    http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    ServerConnector connector =
+        new ServerConnector(
+            server,
+            1,
+            1,
+            new SslConnectionFactory(tls, "http/1.1"),
+            new HttpConnectionFactory(http));
+    connector.setHost(node.bindHost());
+    connector.setPort(node.latestPlacement().nodes().get(node.index()).httpPort());
+    connector.setAcceptedTcpNoDelay(true);
+    connector.setIdleTimeout(IDLE_TIMEOUT_MS);
+    return connector;
+  }
+}

@@ -1,0 +1,102 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import jigsaw.files.text.Json;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentAcknowledgements;
+import jigsaw.operator.incident.IncidentTracker;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Lists incidents and acknowledges them. */
+final class IncidentEndpoints {
+  private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
+
+  private final IncidentTracker tracker;
+  private final MissionQueries queries;
+  private final Supplier<Selections> selections;
+  private final LongSupplier clockMs;
+
+  IncidentEndpoints(
+      IncidentTracker tracker,
+      MissionQueries queries,
+      Supplier<Selections> selections,
+      LongSupplier clockMs) {
+    this.tracker = tracker;
+    this.queries = queries;
+    this.selections = selections;
+    this.clockMs = clockMs;
+  }
+
+  void incidents(Context request, Reply reply) throws IOException {
+    Parameters parameters =
+        new Parameters(
+            request, "id", "open", "kind", "rule", "place", "agent", "region", "offset", "limit");
+    Paging paging = Paging.of(parameters);
+    IncidentAcknowledgements notes = tracker.acknowledgements();
+    Predicate<Incident> wanted = filter(parameters, notes);
+    List<Incident> all = current();
+    String id = parameters.text("id");
+    List<Incident> chosen =
+        (id.isEmpty() ? all.stream().filter(one -> !one.isMerged()) : Stream.of(find(id, all)))
+            .filter(wanted)
+            .toList();
+    ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
+    document.set("open", Incident.countByKind(all.stream().filter(notes::isOpen).toList()));
+    reply.document(paging.put(chosen, notes::describe, "incidents", document));
+  }
+
+  AdminEndpoints.Action acknowledge() {
+    return AdminActions.of(
+        body ->
+            IncidentAcknowledgements.change(
+                find(AdminEndpoints.text(body, "incident"), current()).id()),
+        "incident");
+  }
+
+  private Predicate<Incident> filter(Parameters parameters, IncidentAcknowledgements notes) {
+    Set<Incident.Kind> kinds = parameters.choices("kind", Incident.Kind.class);
+    Optional<Boolean> open = parameters.flag("open");
+    Selections known = selections.get();
+    String rule = known.rule(parameters);
+    String place = known.placeOrSquad(parameters);
+    String agent = known.agent(parameters);
+    String region = known.region(parameters);
+    return one ->
+        kinds.contains(one.kind())
+            && open.map(wanted -> wanted == notes.isOpen(one)).orElse(true)
+            && (rule.isEmpty() || rule.equals(one.rule()))
+            && (place.isEmpty() || place.equals(one.place()))
+            && (agent.isEmpty() || one.involves(agent))
+            && (region.isEmpty() || one.concerns(List.of(region)));
+  }
+
+  /** A book that lags would list too few, so it lists none. */
+  private List<Incident> current() {
+    if (!tracker.isCurrent()
+        || !tracker.awaitRecordsBefore(Reply.awaitSilently(queries.now()), LAG_PATIENCE)) {
+      throw ApiException.unavailable("this node's incidents are behind the feed");
+    }
+    return tracker.incidents();
+  }
+
+  /** The id may be an alert's, or that of an incident which has become part of another. */
+  private static Incident find(String id, List<Incident> all) {
+    String own = id.replaceFirst("-\\d+$", "");
+    Incident found =
+        all.stream()
+            .filter(one -> one.id().equals(own))
+            .findFirst()
+            .orElseThrow(() -> ApiException.notFound("no incident has the id '" + id + "'"));
+    return found.isMerged() ? find(found.course().mergedInto(), all) : found;
+  }
+}

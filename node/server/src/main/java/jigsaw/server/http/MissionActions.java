@@ -1,0 +1,83 @@
+package jigsaw.server.http;
+
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.MissionBundle;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Outcome;
+import jigsaw.wire.keys.VerifyingKey;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the orders that change the mission. */
+final class MissionActions {
+  private MissionActions() {}
+
+  static void addTo(Map<String, AdminEndpoints.Action> actions) {
+    actions.put("mission-apply", AdminActions.of(MissionActions::apply, "files", "keys", "from"));
+    actions.put("agent-lose", AdminActions.of(body -> end(body, true), "agent", "from"));
+    actions.put("agent-retire", AdminActions.of(body -> end(body, false), "agent", "from"));
+    // The spool comes in over the agent's own link; this only puts it on record.
+    actions.put("agent-import", AdminActions.of(MissionActions::noteImport, "agent"));
+    actions.put(
+        "agent-reenrol",
+        AdminActions.of(MissionActions::enrolAgain, "agent", "key", "lat", "lon", "from"));
+  }
+
+  private static Administration.Change apply(JsonNode body) {
+    Mission stated;
+    try {
+      stated = MissionBundle.read(body.path("files"));
+    } catch (InputException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    JsonNode keys = body.path("keys");
+    List<AgentSpec> agents =
+        stated.agents().stream()
+            .map(row -> keys.has(row.name()) ? row.withKey(key(keys, row.name())) : row)
+            .toList();
+    return MissionChanges.apply(stated.withAgents(agents), from(body));
+  }
+
+  private static Administration.Change end(JsonNode body, boolean lost) {
+    long fromMs = lost ? Times.parse(AdminEndpoints.text(body, "from")) : from(body);
+    return MissionChanges.end(AdminEndpoints.text(body, "agent"), fromMs, lost);
+  }
+
+  private static Administration.Change enrolAgain(JsonNode body) {
+    Fix start = null;
+    if (body.has("lat") || body.has("lon")) {
+      start = new Fix(0, degrees(body, "lat", 90), degrees(body, "lon", 180));
+    }
+    return MissionChanges.enrolAgain(
+        AdminEndpoints.text(body, "agent"), key(body, "key"), start, from(body));
+  }
+
+  private static Administration.Change noteImport(JsonNode body) {
+    List<String> changes = List.of("the spool of " + AdminEndpoints.text(body, "agent"));
+    return (current, _) -> new Outcome(current, changes);
+  }
+
+  private static long from(JsonNode body) {
+    return body.has("from") ? Times.parse(AdminEndpoints.text(body, "from")) : MissionChanges.SOON;
+  }
+
+  static String key(JsonNode object, String field) {
+    String key = AdminEndpoints.text(object, field);
+    VerifyingKey _ = VerifyingKey.fromBase64(key);
+    return key;
+  }
+
+  private static int degrees(JsonNode body, String field, int most) {
+    JsonNode value = body.path(field);
+    if (!value.isNumber() || Math.abs(value.asDouble()) > most) {
+      throw new IllegalArgumentException("'%s' must be degrees, up to %d".formatted(field, most));
+    }
+    return (int) Math.round(value.asDouble() * 1e7);
+  }
+}

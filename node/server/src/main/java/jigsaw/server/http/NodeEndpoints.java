@@ -1,0 +1,111 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.RetentionSetting;
+import jigsaw.squad.query.AgentProblem;
+import jigsaw.squad.query.AgentStatus;
+import jigsaw.squad.query.SquadStatus;
+import jigsaw.squad.query.TierStatus;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What a node says of itself. */
+final class NodeEndpoints {
+  private final String name;
+  private final Mission mission;
+  private final Roster roster;
+  private final NodeServices services;
+  private final DiskForecast disk;
+
+  NodeEndpoints(
+      String name, Mission mission, Roster roster, NodeServices services, DiskForecast disk) {
+    this.disk = disk;
+    this.name = name;
+    this.mission = mission;
+    this.roster = roster;
+    this.services = services;
+  }
+
+  void health(Context request, Reply reply) throws IOException {
+    List<String> awaited = services.awaited().get();
+    if (!awaited.isEmpty()) {
+      throw ApiException.unavailable(String.join("; ", awaited));
+    }
+    reply.document(describe(awaited));
+  }
+
+  void node(Context request, Reply reply) throws IOException {
+    ObjectNode document = describe(services.awaited().get());
+    TierStatus tier;
+    try {
+      tier = Reply.awaitSilently(services.squads().get());
+    } catch (ApiException stillRecovering) {
+      reply.document(document.put("state", "waiting"));
+      return;
+    }
+    document.put("disk_full", tier.diskFull());
+    OptionalLong keepMs = RetentionSetting.keepMs(services.administration().current());
+    document.put("retention", RetentionActions.describe(keepMs));
+    long expiredMs = services.expiredThroughMs().getAsLong();
+    if (expiredMs > 0) {
+      document.put("expired_through", Times.format(expiredMs));
+    }
+    services.neededFromMs().get().ifPresent(ms -> document.put("needed_from", Times.format(ms)));
+    document.put("disk_free_bytes", disk.freeBytes());
+    disk.daysLeft().ifPresent(days -> document.put("days_left", Math.floor(days * 10) / 10));
+    if (new Parameters(request, "clocks").parse("clocks", Boolean::parseBoolean, false)) {
+      ObjectNode clocks = document.putObject("clock_offsets_ms");
+      tier.agents().stream()
+          .filter(agent -> agent.lastHeardMs() > 0)
+          .forEach(
+              agent ->
+                  clocks.put(mission.agents().get(agent.agent()).name(), agent.clockOffsetMs()));
+    }
+    document.put("agents_connected", tier.agents().stream().filter(AgentStatus::connected).count());
+    ArrayNode squads = document.putArray("squads");
+    for (SquadStatus squad : tier.squads()) {
+      ObjectNode entry = squads.addObject().put("squad", roster.squadName(squad.squad()));
+      entry.put("reconciled", squad.reconciled()).put("copies", squad.copies());
+    }
+    ArrayNode problems = document.putArray("problems");
+    for (AgentStatus agent : tier.agents()) {
+      for (AgentProblem problem : agent.problems()) {
+        problems.add(toJson(problem).put("agent", mission.agents().get(agent.agent()).name()));
+      }
+    }
+    ObjectNode counters = document.putObject("counters");
+    new TreeMap<>(tier.counters()).forEach(counters::put);
+    reply.document(document);
+  }
+
+  static ObjectNode toJson(AgentProblem problem) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("cause", Json.word(problem.cause()))
+        .put("detail", problem.detail())
+        .put("at", Times.format(problem.atMs()));
+  }
+
+  private ObjectNode describe(List<String> awaited) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("node", name);
+    document.put("state", awaited.isEmpty() ? "serving" : "waiting");
+    awaited.forEach(document.putArray("awaited")::add);
+    Configuration known = services.administration().current();
+    NodeChanges.drained(known).stream()
+        .map(node -> known.placement().nodes().get(node).name())
+        .forEach(document.putArray("drained")::add);
+    document.put("clock_offset_ms", services.clock().machineMs() - services.clock().nowMs());
+    document.set("process", ProcessFigures.now());
+    return document;
+  }
+}

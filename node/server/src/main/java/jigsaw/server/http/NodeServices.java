@@ -1,0 +1,51 @@
+package jigsaw.server.http;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.Marker;
+import jigsaw.host.WallClock;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.TierStatus;
+
+/**
+ * What the API asks of its node. Any thread may call each of them.
+ *
+ * @param awaited what the node lacks before it serves, for a person; empty once it does
+ */
+public record NodeServices(
+    MissionQueries queries,
+    Supplier<CompletableFuture<TierStatus>> squads,
+    EvidencePages evidence,
+    MarkerPages markers,
+    IntFunction<CompletableFuture<Optional<LogBase>>> bases,
+    Supplier<OptionalLong> neededFromMs,
+    LongSupplier expiredThroughMs,
+    Supplier<List<String>> awaited,
+    Supplier<List<Group>> groups,
+    Supplier<List<GroupStatus>> groupStatuses,
+    Administration administration,
+    WallClock clock) {
+  LongSupplier clusterTimeMs() {
+    return clock::nowMs;
+  }
+
+  /** Reads an agent's durable events. */
+  public interface EvidencePages {
+    CompletableFuture<EvidencePage> from(int agent, long seq);
+  }
+
+  /** Reads an agent's durable markers. */
+  public interface MarkerPages {
+    CompletableFuture<List<Marker>> from(int agent, long window);
+  }
+}

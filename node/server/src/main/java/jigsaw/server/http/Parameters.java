@@ -1,0 +1,67 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.files.text.Json;
+
+/** A request's query. A misspelt name is refused, since ignoring it would change the answer. */
+final class Parameters {
+  private final Context request;
+
+  Parameters(Context request, String... known) {
+    this.request = request;
+    request
+        .queryParamMap()
+        .forEach(
+            (name, values) -> {
+              if (!List.of(known).contains(name)) {
+                throw ApiException.badRequest(
+                    "'" + name + "' is not one of the parameters " + List.of(known));
+              }
+              if (values.size() != 1) {
+                throw ApiException.badRequest("'" + name + "' must have one readable value");
+              }
+            });
+  }
+
+  /** Empty if it is absent. */
+  String text(String name) {
+    return Objects.requireNonNullElse(request.queryParam(name), "");
+  }
+
+  Optional<Boolean> flag(String name) {
+    return switch (text(name)) {
+      case "" -> Optional.empty();
+      case "true" -> Optional.of(true);
+      case "false" -> Optional.of(false);
+      default -> throw ApiException.badRequest(name + " must be true or false");
+    };
+  }
+
+  /** Words with commas between them; all if it is absent. */
+  <E extends Enum<E>> Set<E> choices(String name, Class<E> type) {
+    return parse(
+        name,
+        words ->
+            Stream.of(words.split(",", -1))
+                .map(word -> Json.constant(type.getEnumConstants(), word, name))
+                .collect(Collectors.toSet()),
+        EnumSet.allOf(type));
+  }
+
+  <T> T parse(String name, Function<String, T> parser, T ifAbsent) {
+    try {
+      return text(name).isEmpty() ? ifAbsent : parser.apply(text(name));
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw ApiException.badRequest(name + ": " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package jigsaw.server.http;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.shard.ShardMember;
+import jigsaw.squad.query.TierStatus;
+import jigsaw.wire.Placement;
+
+/** Whether a node has caught up, so that another may be stopped. Serving comes earlier. */
+final class Readiness {
+  private Readiness() {}
+
+  /** What the node still lacks, for a person. */
+  static List<String> lacks(int self, NodeServices services, TierStatus tier) {
+    Configuration known = services.administration().current();
+    Placement placement = known.placement();
+    if (self >= placement.nodes().size()) {
+      return List.of("it has not heard from the control group");
+    }
+    Set<String> lacks = new LinkedHashSet<>(services.awaited().get());
+    long behind = tier.squads().stream().filter(squad -> !squad.reconciled()).count();
+    if (behind > 0 || placement.isLearner(self)) {
+      lacks.add("it is still comparing or fetching its squads' evidence");
+    }
+    if (tier.diskFull()) {
+      lacks.add("its disk is full");
+    }
+    Map<String, List<Integer>> placed = new TreeMap<>();
+    placed.put(Control.NAME, placement.controlMembers());
+    for (int shard = 0; shard < placement.shardCount(); shard++) {
+      placed.put(ShardMember.groupName(shard), placement.shardMembers().get(shard));
+    }
+    placed.values().removeIf(members -> !members.contains(self));
+    List<GroupStatus> groups = services.groupStatuses().get();
+    placed.forEach(
+        (name, members) -> {
+          if (groups.stream().noneMatch(group -> isSettled(group, name, members))) {
+            lacks.add(name + " lacks a leader or one of its three voters");
+          }
+        });
+    return List.copyOf(lacks);
+  }
+
+  private static boolean isSettled(GroupStatus group, String name, List<Integer> members) {
+    return group.name().equals(name)
+        && group.serving()
+        && group.leader() != Group.NO_LEADER
+        && Set.copyOf(group.voters()).equals(Set.copyOf(members));
+  }
+}

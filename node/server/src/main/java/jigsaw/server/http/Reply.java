@@ -1,0 +1,153 @@
+package jigsaw.server.http;
+
+import io.javalin.http.Context;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import jigsaw.client.ControlLine;
+import jigsaw.files.text.Json;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The body of one answer, written from the request's own virtual thread. A reader that stops
+ * reading blocks that thread alone, until the connection's idle timeout ends it.
+ */
+final class Reply {
+  private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+  private static final long HEARTBEAT_MS = 1_000;
+  private static final int PATIENCE_MS = 60_000;
+
+  /** Without heartbeats, an answer must come before its reader gives up. */
+  private static final int SILENT_PATIENCE_MS = 3_500;
+
+  private static final String LINES = "application/x-ndjson";
+  private static final String DOCUMENT = "application/json";
+
+  private final Context request;
+  private @Nullable OutputStream stream;
+  private long flushedNanos = System.nanoTime();
+
+  /** Answers one kind of request. */
+  interface Endpoint {
+    void answer(Context request, Reply reply) throws IOException;
+  }
+
+  private Reply(Context request) {
+    this.request = request;
+  }
+
+  /** A failure becomes an error status or, once a stream has begun, its last line. */
+  static void serve(Context request, Endpoint endpoint) {
+    Reply reply = new Reply(request);
+    try {
+      try {
+        endpoint.answer(request, reply);
+      } catch (RuntimeException e) {
+        if (reply.stream == null || e instanceof JacksonIOException) {
+          throw e;
+        }
+        reply.line(ApiException.of(e).toLine());
+      }
+      if (reply.stream != null) {
+        reply.stream.flush();
+      }
+    } catch (IOException | JacksonIOException e) {
+      LOG.debug("the reader of {} has gone: {}", request.path(), e.toString());
+    }
+  }
+
+  void document(ObjectNode document) throws IOException {
+    begin(DOCUMENT).write(bytesOf(document.toString()));
+  }
+
+  void line(String line) throws IOException {
+    stream().write(bytesOf(line));
+  }
+
+  void end(ObjectNode summary) throws IOException {
+    line(ControlLine.END.format(summary));
+  }
+
+  void flush() throws IOException {
+    stream().flush();
+    flushedNanos = System.nanoTime();
+  }
+
+  OutputStream stream() throws IOException {
+    return begin(LINES);
+  }
+
+  OutputStream begin(String contentType) throws IOException {
+    if (stream == null) {
+      request.contentType(contentType);
+      stream = new BufferedOutputStream(request.res().getOutputStream());
+    }
+    return stream;
+  }
+
+  /** Waits for a part of a streamed answer, and meanwhile shows the reader that the node lives. */
+  <T> T await(CompletableFuture<T> part) throws IOException {
+    return await(part, LINES, ControlLine.HEARTBEAT.format(Json.MAPPER.createObjectNode()));
+  }
+
+  /** Waits for a document's content. Its heartbeats are blank lines, which JSON ignores. */
+  <T> T awaitDocument(CompletableFuture<T> content) throws IOException {
+    return await(content, DOCUMENT, "");
+  }
+
+  private <T> T await(CompletableFuture<T> part, String contentType, String heartbeat)
+      throws IOException {
+    for (long waitedMs = 0; waitedMs < PATIENCE_MS; waitedMs += HEARTBEAT_MS) {
+      if (System.nanoTime() - flushedNanos >= TimeUnit.MILLISECONDS.toNanos(HEARTBEAT_MS)) {
+        begin(contentType).write(bytesOf(heartbeat));
+        flush();
+      }
+      Optional<T> result = poll(part, HEARTBEAT_MS);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    throw tooSlow();
+  }
+
+  /** Waits without writing anything. */
+  static <T> T awaitSilently(CompletableFuture<T> part) {
+    return awaitSilently(part, SILENT_PATIENCE_MS);
+  }
+
+  static <T> T awaitSilently(CompletableFuture<T> part, long patienceMs) {
+    return poll(part, patienceMs).orElseThrow(Reply::tooSlow);
+  }
+
+  private static <T> Optional<T> poll(CompletableFuture<T> part, long timeoutMs) {
+    try {
+      return Optional.of(part.get(timeoutMs, TimeUnit.MILLISECONDS));
+    } catch (TimeoutException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw ApiException.unavailable("the node is stopping");
+    } catch (ExecutionException e) {
+      throw ApiException.of(Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private static ApiException tooSlow() {
+    return ApiException.unavailable("the node did not find the answer in time");
+  }
+
+  private static byte[] bytesOf(String line) {
+    return (line + "\n").getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,80 @@
+package jigsaw.server.http;
+
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.client.OperatorTokens;
+import jigsaw.files.text.Times;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.Outcome;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the orders that replace agents' keys and operators' tokens. */
+final class SecretActions {
+  private static final long MAX_GRACE_S = Duration.ofDays(365).toSeconds();
+  private static final long DEFAULT_GRACE_S = Duration.ofDays(1).toSeconds();
+
+  private SecretActions() {}
+
+  static void addTo(Map<String, AdminEndpoints.Action> actions) {
+    actions.put("key-rotate", AdminActions.of(SecretActions::rotate, "keys", "grace_s"));
+    actions.put("key-revoke", AdminActions.of(SecretActions::revoke, "agent", "key", "stolen"));
+    // The CA's key is on no node, so this only puts a renewal on record.
+    actions.put("certificate-renew", AdminActions.of(SecretActions::noteCertificate, "name"));
+    actions.put("tokens-renew", AdminActions.of(SecretActions::renew, "admin_sha256", "read"));
+  }
+
+  private static Administration.Change rotate(JsonNode body) {
+    Map<String, String> keys = new TreeMap<>();
+    body.path("keys").propertyNames().forEach(name -> keys.put(name, key(body.path("keys"), name)));
+    long graceS = body.has("grace_s") ? body.path("grace_s").asLong(-1) : DEFAULT_GRACE_S;
+    if (keys.isEmpty()) {
+      throw new IllegalArgumentException("'keys' must give a public key for each agent's name");
+    } else if (graceS < 0 || graceS > MAX_GRACE_S) {
+      throw new IllegalArgumentException("'grace_s' must be seconds, up to a year");
+    }
+    return KeyChanges.rotate(keys, graceS * 1000);
+  }
+
+  private static Administration.Change noteCertificate(JsonNode body) {
+    List<String> changes = List.of("~ the certificate of " + AdminEndpoints.text(body, "name"));
+    return (current, _) -> new Outcome(current, changes);
+  }
+
+  private static Administration.Change revoke(JsonNode body) {
+    return KeyChanges.revoke(
+        AdminEndpoints.text(body, "agent"),
+        key(body, "key"),
+        Times.parse(AdminEndpoints.text(body, "stolen")));
+  }
+
+  private static Administration.Change renew(JsonNode body) {
+    String admin = AdminEndpoints.text(body, "admin_sha256");
+    String read = AdminEndpoints.text(body, "read");
+    if (!admin.matches("[0-9a-f]{64}") || !read.matches("[\\w-]{32,}(\\.[0-9]+)*")) {
+      throw new IllegalArgumentException(
+          "'admin_sha256' must be 64 hex digits, and 'read' at least 32 URL-safe characters");
+    } else if (admin.equals(OperatorTokens.sha256(read))) {
+      throw new IllegalArgumentException("the two tokens must differ");
+    }
+    return (current, nowMs) -> {
+      // The time keeps generations rising even after the whole cluster is restored from a backup.
+      String earlier = current.settings().get(OperatorTokens.SETTING);
+      long generation =
+          Math.max(nowMs, earlier == null ? 1 : OperatorTokens.parse(earlier).generation() + 1);
+      return new Outcome(
+          current.withSetting(
+              OperatorTokens.SETTING, new OperatorTokens(generation, admin, read).text()),
+          List.of("~ the admin token and the read-only token"));
+    };
+  }
+
+  /** In the one spelling that the roster uses, so that a used key is recognised. */
+  private static String key(JsonNode object, String field) {
+    return Base64.getEncoder()
+        .encodeToString(Base64.getDecoder().decode(MissionActions.key(object, field)));
+  }
+}

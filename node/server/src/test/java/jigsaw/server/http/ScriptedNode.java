@@ -1,0 +1,201 @@
+package jigsaw.server.http;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.WallClock;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.AuditEntry;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Order;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.ledger.FeedBlock;
+import jigsaw.mission.ledger.RecordCodec;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.MissionStatus;
+import jigsaw.mission.query.Rollup;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.Situation;
+import jigsaw.mission.query.UnavailableException;
+import jigsaw.mission.query.VerdictScan;
+import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.TierStatus;
+import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
+
+/** A node's services, answering from lists that a test fills. It has two shards. */
+final class ScriptedNode implements MissionQueries, Administration {
+  static final long CLUSTER_ID = 7;
+  private static final int EVIDENCE_PAGE = 100;
+
+  final List<Verdict> verdicts = new ArrayList<>();
+  final List<Verdict.Subject> unavailable = new ArrayList<>();
+  final List<Rollup> rollups = new ArrayList<>();
+  final List<Event> events = new ArrayList<>();
+  volatile List<String> awaited = List.of();
+  volatile boolean failsAfterOnePage;
+  volatile boolean cutOff;
+  volatile Runnable hearsOfLatest = () -> {};
+  volatile List<GroupStatus> groups = List.of();
+  volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
+  volatile MissionStatus status =
+      new MissionStatus(List.of(), List.of(), List.of(), MissionStatus.Latest.NONE);
+  private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
+  private CompletableFuture<Boolean> published = new CompletableFuture<>();
+
+  private volatile @Nullable Configuration configuration;
+
+  NodeServices services(Configuration first) {
+    configuration = first;
+    return new NodeServices(
+        this,
+        () -> CompletableFuture.completedFuture(tier),
+        this::evidence,
+        (_, _) -> CompletableFuture.completedFuture(List.of()),
+        _ -> CompletableFuture.completedFuture(Optional.empty()),
+        OptionalLong::empty,
+        () -> 0,
+        () -> awaited,
+        List::of,
+        () -> groups,
+        this,
+        new WallClock(System::currentTimeMillis, System::nanoTime));
+  }
+
+  @Override
+  public Configuration current() {
+    return Objects.requireNonNull(configuration);
+  }
+
+  @Override
+  public CompletableFuture<Long> confirm(long patienceMs) {
+    return cutOff
+        ? CompletableFuture.failedFuture(new TimeoutException("it is cut off"))
+        : CompletableFuture.runAsync(hearsOfLatest).thenApply(_ -> current().revision());
+  }
+
+  @Override
+  public CompletableFuture<AuditEntry> commit(Order order, Change change) {
+    return CompletableFuture.supplyAsync(
+        () -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
+  }
+
+  void commitSetting(String name, String value) {
+    commitChange((current, _) -> new Outcome(current.withSetting(name, value), List.of()));
+  }
+
+  void commitChange(Change change) {
+    Configuration now = change.applyTo(current(), 0).next();
+    configuration =
+        new Configuration(
+            now.revision() + 1,
+            now.mission(),
+            now.placement(),
+            now.settings(),
+            now.keys(),
+            now.audit());
+  }
+
+  void publish(int shard, Verdict verdict) {
+    CompletableFuture<Boolean> waiting;
+    synchronized (this) {
+      feeds.get(shard).add(verdict);
+      waiting = published;
+      published = new CompletableFuture<>();
+    }
+    waiting.complete(true);
+  }
+
+  @Override
+  public Cursor start() {
+    return Cursor.start(CLUSTER_ID, feeds.size());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Cursor> now() {
+    return CompletableFuture.completedFuture(
+        new Cursor(CLUSTER_ID, feeds.stream().map(feed -> (long) feed.size()).toList()));
+  }
+
+  @Override
+  public Feed feed(Cursor after) {
+    if (after.clusterId() != CLUSTER_ID) {
+      throw new IllegalArgumentException("the cursor is from another cluster");
+    }
+    Cursor[] reached = {after};
+    return () -> pageAfter(reached[0]).whenComplete((page, failure) -> reached[0] = page.cursor());
+  }
+
+  @Override
+  public VerdictScan verdicts(Selection selection) {
+    Iterator<CompletableFuture<VerdictScan.Page>> pages =
+        List.of(
+                CompletableFuture.completedFuture(new VerdictScan.Page(verdicts, List.of(), false)),
+                failsAfterOnePage
+                    ? CompletableFuture.<VerdictScan.Page>failedFuture(new UnavailableException(1))
+                    : CompletableFuture.completedFuture(
+                        new VerdictScan.Page(List.of(), unavailable, true)))
+            .iterator();
+    return pages::next;
+  }
+
+  @Override
+  public CompletableFuture<List<Rollup>> rollups(Rollup.Level level, Selection selection) {
+    return CompletableFuture.completedFuture(rollups);
+  }
+
+  @Override
+  public CompletableFuture<MissionStatus> status() {
+    // Slower than a heartbeat, as it is when a shard cannot be reached.
+    return new CompletableFuture<MissionStatus>()
+        .completeOnTimeout(status, 1_200, TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized CompletableFuture<Feed.Page> pageAfter(Cursor after) {
+    Feed.Page page = read(after);
+    return page.items().isEmpty()
+        ? published
+            .copy()
+            .completeOnTimeout(false, 200, TimeUnit.MILLISECONDS)
+            .thenApply(woken -> read(after))
+        : CompletableFuture.completedFuture(page);
+  }
+
+  private synchronized Feed.Page read(Cursor after) {
+    List<Feed.Part> parts = new ArrayList<>();
+    Cursor cursor = after;
+    for (int shard = 0; shard < feeds.size(); shard++) {
+      for (int i = after.positions().get(shard).intValue(); i < feeds.get(shard).size(); i++) {
+        RecordCodec one = new RecordCodec();
+        one.add(feeds.get(shard).get(i));
+        parts.add(new Feed.Part(shard, FeedBlock.of(i, 0, one), cursor));
+        cursor = cursor.with(shard, i + 1);
+      }
+    }
+    return new Feed.Page(parts, cursor, List.of());
+  }
+
+  private CompletableFuture<EvidencePage> evidence(int agent, long fromSeq) {
+    return CompletableFuture.completedFuture(
+        failsAfterOnePage && fromSeq > EVIDENCE_PAGE
+            ? new EvidencePage.Unavailable("it is reconciling")
+            : new EvidencePage.Events(
+                events.stream().filter(e -> e.seq() >= fromSeq).limit(EVIDENCE_PAGE).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Situation> situation() {
+    return CompletableFuture.completedFuture(new Situation(List.of(), List.of()));
+  }
+}

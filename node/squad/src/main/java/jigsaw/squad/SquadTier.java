@@ -1,0 +1,361 @@
+package jigsaw.squad;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.Marker;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Disk;
+import jigsaw.host.Host;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.squad.checkpoint.Checkpoint;
+import jigsaw.squad.checkpoint.Checkpointer;
+import jigsaw.squad.ingest.Signatures;
+import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.MoveProgress;
+import jigsaw.squad.query.TierStatus;
+import jigsaw.squad.retention.ExpiryTerms;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.DiskStore;
+import jigsaw.store.EvidenceStore;
+import jigsaw.store.StoreSettings;
+import jigsaw.wire.Placement;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.keys.KeyRing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part of the squad tier: it takes agents' evidence, makes it durable with its peers,
+ * folds it and reports to the mission tier. It starts to recover as it is made, and runs until its
+ * host stops. Any thread may call it, except where a method says otherwise.
+ */
+public final class SquadTier {
+  private static final Link.Handler DEAF =
+      new Link.Handler() {
+        @Override
+        public void onFrame(byte[] frame) {}
+
+        @Override
+        public void onClose() {}
+      };
+
+  /** A stripe's loop, and the stripe once it has recovered. */
+  private static final class Slot {
+    final Loop loop;
+    volatile @Nullable Stripe stripe;
+
+    /** Set once the disk is read, until the stripe has started. */
+    @Nullable Runnable start;
+
+    Slot(Loop loop) {
+      this.loop = loop;
+    }
+  }
+
+  private final StoreSettings storeSettings;
+  private final Loop statusWorker;
+  private final List<Slot> slots = new ArrayList<>();
+
+  /**
+   * Hellos that went to the first stripe, as their names were unknown then. They may not be now.
+   */
+  @SuppressWarnings("UndefinedEquals") // It is the very array that is looked for.
+  private final Set<byte[]> strangers =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private volatile boolean confirmed;
+  private volatile Plan plan;
+  private volatile KeyRing keys = KeyRing.NONE;
+
+  /** A mission version, and a placement that has all its squads and places. */
+  private record Plan(Rulebook rulebook, Placement placement) {}
+
+  public SquadTier(
+      Host host,
+      Peers peers,
+      PlacementAuthority authority,
+      Rulebook rulebook,
+      Placement placement,
+      StoreSettings storeSettings) {
+    this.storeSettings = storeSettings;
+    this.statusWorker = host.newWorker("status");
+    this.plan = new Plan(rulebook, placement);
+    for (int index = 0; index < placement.stripes(); index++) {
+      Loop loop = host.newLoop("stripe-" + index);
+      Slot slot = new Slot(loop);
+      slots.add(slot);
+      recover(
+          host,
+          new StripeContext(
+              index,
+              loop,
+              host.clock(),
+              peers,
+              authority,
+              new AtomicReference<>(rulebook),
+              host.newRandom(),
+              new Scheduler(loop),
+              new Counters()),
+          slot);
+    }
+  }
+
+  private void recover(Host host, StripeContext context, Slot slot) {
+    Loop worker = host.newWorker("checkpoints-" + context.index());
+    Disk disk = host.disk("folds-" + context.index());
+    Signatures signatures = new Signatures(context, host, () -> keys);
+    worker.execute(
+        () -> {
+          EvidenceStore store =
+              DiskStore.open(host, slot.loop, "stripe-" + context.index(), storeSettings);
+          Checkpoint checkpoint = Checkpointer.load(disk, context);
+          slot.loop.execute(
+              () -> {
+                slot.start =
+                    () -> {
+                      Plan now = plan;
+                      context.followed().set(now.rulebook);
+                      Placement latest = now.placement;
+                      Stripe stripe = new Stripe(context, store, signatures, disk, worker, latest);
+                      stripe.start(latest, checkpoint);
+                      slot.stripe = stripe;
+                    };
+                startIfDue(slot);
+              });
+        });
+  }
+
+  /**
+   * Says that the mission, placement and keys that it was given are no older than this node's
+   * start. Until then it takes no link, and is no replica of anything.
+   */
+  public void confirm() {
+    confirmed = true;
+    slots.forEach(slot -> slot.loop.execute(() -> startIfDue(slot)));
+  }
+
+  /** Whether every stripe takes links. Any thread may call this. */
+  public boolean hasStarted() {
+    return slots.stream().allMatch(slot -> slot.stripe != null);
+  }
+
+  private void startIfDue(Slot slot) {
+    Runnable start = slot.start;
+    if (confirmed && start != null) {
+      slot.start = null;
+      start.run();
+    }
+  }
+
+  /** Whether every stripe has read its disk and takes part in replication. */
+  public boolean ready() {
+    return slots.stream().allMatch(slot -> slot.stripe != null);
+  }
+
+  /** The loop that must own the link that began with this frame. */
+  public Loop loopFor(byte[] firstFrame) {
+    int agent;
+    try {
+      agent = plan.rulebook.roster().agentNamed(hello(firstFrame).agent());
+    } catch (MalformedException e) {
+      return slotOf(-1).loop;
+    }
+    if (agent < 0) {
+      strangers.add(firstFrame);
+    }
+    return slotOf(agent).loop;
+  }
+
+  /**
+   * Takes over a link. Call it on the loop that {@link #loopFor} gave for the same frame.
+   *
+   * @return what hears the link's later frames
+   */
+  public Link.Handler accept(Link link, byte[] firstFrame) {
+    FromAgent.Hello hello;
+    try {
+      hello = hello(firstFrame);
+    } catch (MalformedException e) {
+      return refuse(link, ToAgent.Refused.Cause.PROTOCOL, String.valueOf(e.getMessage()));
+    }
+    int agent =
+        strangers.remove(firstFrame) ? -1 : plan.rulebook.roster().agentNamed(hello.agent());
+    Stripe stripe = slotOf(agent).stripe;
+    return stripe == null
+        ? refuse(link, ToAgent.Refused.Cause.BUSY, "this node is starting")
+        : stripe.accept(link, hello);
+  }
+
+  private static Link.Handler refuse(Link link, ToAgent.Refused.Cause cause, String detail) {
+    link.send(new ToAgent.Refused(cause, detail).encode());
+    link.close();
+    return DEAF;
+  }
+
+  /**
+   * Reads a page of an agent's durable events. No event from {@code fromSeq} up to the page's last
+   * that was acknowledged before this call is left out, and an empty page means that none follows.
+   */
+  public CompletableFuture<EvidencePage> evidence(int agent, long fromSeq) {
+    CompletableFuture<EvidencePage> page = new CompletableFuture<>();
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    if (stripe == null) {
+      page.complete(new EvidencePage.Unavailable("it is still starting"));
+    } else {
+      slot.loop.execute(() -> stripe.readEvidence(agent, Math.max(1, fromSeq), page::complete));
+    }
+    return page;
+  }
+
+  /** The agent's next durable markers on this node, if it has any. */
+  public CompletableFuture<List<Marker>> markers(int agent, long fromWindow) {
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    return stripe == null
+        ? CompletableFuture.completedFuture(List.of())
+        : CompletableFuture.supplyAsync(() -> stripe.readMarkers(agent, fromWindow), slot.loop);
+  }
+
+  /** Nothing dated later has expired on this node, and 0 says that nothing has. */
+  public long expiredThroughMs() {
+    return slots.stream()
+        .flatMap(slot -> Stream.ofNullable(slot.stripe))
+        .mapToLong(Stripe::expiredThroughMs)
+        .max()
+        .orElse(0);
+  }
+
+  /** Where the agent's log begins on this node, if some of it has expired. */
+  public CompletableFuture<Optional<LogBase>> base(int agent) {
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    return stripe == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.supplyAsync(() -> stripe.base(agent), slot.loop);
+  }
+
+  /**
+   * Lets evidence expire, and frees its space. Call it again only after it has completed.
+   *
+   * @return by agent, the last number of its base
+   */
+  public CompletableFuture<Map<Integer, Long>> expire(ExpiryTerms terms) {
+    CompletableFuture<Map<Integer, Long>> all = CompletableFuture.completedFuture(new TreeMap<>());
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        CompletableFuture<Map<Integer, Long>> own = new CompletableFuture<>();
+        slot.loop.execute(() -> stripe.expire(terms, own::complete));
+        all =
+            all.thenCombine(
+                own,
+                (some, more) -> {
+                  some.putAll(more);
+                  return some;
+                });
+      }
+    }
+    return all;
+  }
+
+  /** A snapshot. It leaves out the squads of a stripe that is still recovering. */
+  public CompletableFuture<TierStatus> status() {
+    CompletableFuture<TierStatus> total =
+        CompletableFuture.completedFuture(new TierStatus(List.of(), List.of(), false, Map.of()));
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        CompletableFuture<TierStatus> part = new CompletableFuture<>();
+        slot.loop.execute(() -> stripe.status(part::complete));
+        total = total.thenCombineAsync(part, TierStatus::plus, statusWorker);
+      }
+    }
+    return total;
+  }
+
+  /** How far this node's replicas of moving squads have come. */
+  public CompletableFuture<List<MoveProgress>> moveProgress() {
+    CompletableFuture<List<MoveProgress>> all = CompletableFuture.completedFuture(List.of());
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      if (stripe != null) {
+        all =
+            all.thenCombine(
+                CompletableFuture.supplyAsync(stripe::moveProgress, slot.loop),
+                (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
+      }
+    }
+    return all;
+  }
+
+  /**
+   * Follows a later placement with the same stripes and shards. The caller has synced it, so that
+   * no restart takes a squad back to an earlier epoch.
+   */
+  public void apply(Placement next) {
+    apply(plan.rulebook, next);
+  }
+
+  /** Links that were opened with a key that has now ended are closed. */
+  public void apply(KeyRing next) {
+    if (!next.equals(keys)) {
+      keys = next;
+      for (Slot slot : slots) {
+        Stripe stripe = slot.stripe;
+        if (stripe != null) {
+          slot.loop.execute(stripe::sweepLinks);
+        }
+      }
+    }
+  }
+
+  /** The same, with the mission version that the placement is for. */
+  public synchronized void apply(Rulebook rulebook, Placement next) {
+    if (next.version() <= plan.placement.version()) {
+      return;
+    }
+    if (next.stripes() != plan.placement.stripes() || !next.keepsPlacesOf(plan.placement)) {
+      throw new IllegalArgumentException("a running node cannot change its stripes or shards");
+    }
+    plan = new Plan(rulebook, next);
+    for (Slot slot : slots) {
+      slot.loop.execute(
+          () -> {
+            Stripe stripe = slot.stripe;
+            if (stripe != null) {
+              Plan latest = plan;
+              stripe.apply(latest.rulebook, latest.placement);
+            }
+          });
+    }
+  }
+
+  /** Any stripe can refuse an agent that is not on the roster. */
+  private Slot slotOf(int agent) {
+    Plan now = plan;
+    boolean known = agent >= 0 && agent < now.rulebook.mission().agents().size();
+    return slots.get(known ? now.placement.stripeOf(now.rulebook.roster().squadOf(agent)) : 0);
+  }
+
+  private static FromAgent.Hello hello(byte[] firstFrame) {
+    if (FromAgent.decode(0, firstFrame) instanceof FromAgent.Hello hello) {
+      return hello;
+    }
+    throw new MalformedException("an agent's first frame is not a Hello");
+  }
+}

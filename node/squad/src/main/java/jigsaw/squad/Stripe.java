@@ -1,0 +1,325 @@
+package jigsaw.squad;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Disk;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.squad.checkpoint.Checkpoint;
+import jigsaw.squad.checkpoint.Checkpointer;
+import jigsaw.squad.checkpoint.SnapshotShipping;
+import jigsaw.squad.ingest.Sessions;
+import jigsaw.squad.ingest.Signatures;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.query.EvidencePage;
+import jigsaw.squad.query.EvidencePager;
+import jigsaw.squad.query.MoveProgress;
+import jigsaw.squad.query.StatusCollector;
+import jigsaw.squad.query.TierStatus;
+import jigsaw.squad.repair.Reconciler;
+import jigsaw.squad.repair.Repair;
+import jigsaw.squad.repair.RepairServer;
+import jigsaw.squad.repair.Summaries;
+import jigsaw.squad.replication.Reconfirmer;
+import jigsaw.squad.replication.Replication;
+import jigsaw.squad.report.Folds;
+import jigsaw.squad.report.ReportStream;
+import jigsaw.squad.report.Reports;
+import jigsaw.squad.report.Roles;
+import jigsaw.squad.report.ShardInbox;
+import jigsaw.squad.retention.BaseExchange;
+import jigsaw.squad.retention.ExpiryRound;
+import jigsaw.squad.retention.ExpiryTerms;
+import jigsaw.squad.retention.MovedSquadCleaner;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.EvidenceStore;
+import jigsaw.wire.Membership;
+import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.report.FromShard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it.
+ */
+final class Stripe implements PeerChannels.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);
+  private static final long TICK_MICROS = Timings.STRIPE_TICK_MS * 1000;
+  private static final long TICKS_PER_SUMMARY = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
+  private static final long TICKS_PER_REPORT = Timings.REPORT_BATCH_MS / Timings.STRIPE_TICK_MS;
+  private static final int TICKS_PER_SWEEP = 160;
+
+  private final StripeContext context;
+  private final StoredLogs logs;
+  private final PeerChannels channels;
+  private final Reports reports;
+  private final Replicas replicas;
+  private final Folds folds;
+  private final Roles roles;
+  private final SnapshotShipping shipping;
+  private final Replication replication;
+  private final Reconfirmer reconfirmer;
+  private final Repair repair;
+  private final RepairServer repairServer;
+  private final Summaries summaries;
+  private final Reconciler reconciler;
+  private final EvidencePager evidence;
+  private final Sessions sessions;
+  private final Checkpointer checkpointer;
+  private final StatusCollector statusCollector;
+  private final BaseExchange bases;
+  private final MovedSquadCleaner eraser;
+  private Placement placement;
+  private long ticks;
+
+  Stripe(
+      StripeContext context,
+      EvidenceStore store,
+      Signatures signatures,
+      Disk checkpointDisk,
+      Loop checkpointWorker,
+      Placement placement) {
+    this.context = context;
+    this.placement = placement;
+    logs = new StoredLogs(store);
+    channels = new PeerChannels(context);
+    reports = new Reports(context, placement);
+    folds = new Folds(context, logs, reports, signatures);
+    replicas = new Replicas(context, logs, reports, folds);
+    roles = new Roles(context, logs, replicas, folds, reports, channels);
+    shipping = new SnapshotShipping(context, replicas, channels, roles::onSnapshot);
+    replication = new Replication(context, logs, replicas, channels);
+    reconfirmer = new Reconfirmer(context, logs, replicas, replication.replay);
+    repair = new Repair(context, logs, replicas, replication.copy, channels);
+    repairServer = new RepairServer(context, logs, replicas, channels);
+    summaries = new Summaries(context, replicas, channels, repair);
+    reconciler = new Reconciler(context, replicas, channels, summaries);
+    evidence = new EvidencePager(context, logs, replicas, reconciler);
+    sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
+    statusCollector = new StatusCollector(context, logs, replicas, sessions);
+    bases = new BaseExchange(context, logs, replicas, channels);
+    eraser =
+        new MovedSquadCleaner(
+            context, logs, placement, () -> place(this.placement, Checkpoint.NONE));
+    checkpointer =
+        new Checkpointer(
+            context, replicas, folds, reports, shipping, checkpointDisk, checkpointWorker);
+  }
+
+  void start(Placement placement, Checkpoint checkpoint) {
+    place(placement, checkpoint);
+    logs.store().onDamage(this::onDamage);
+    logs.store().expiry().onAdopted(this::onBases);
+    context.scheduler().holdBacklogsWhile(reports::isBackedUp);
+    channels.listen(this);
+    ShardInbox inbox =
+        new ShardInbox(
+            context, reports, replicas, folds, sessions::hintAgentsIn, this::onShardLostReports);
+    folds.onCaughtUp(inbox::answerRecent);
+    context.peers().listen(FromShard.topic(context.index()), context.loop(), inbox);
+    tick();
+  }
+
+  void apply(Rulebook rulebook, Placement placement) {
+    reports.apply(placement);
+    if (rulebook.mission().changeNumber() != context.mission().changeNumber()) {
+      context.followed().set(rulebook);
+      replicas.followMission();
+    }
+    place(placement, Checkpoint.NONE);
+    sessions.follow(placement);
+    sessions.sweep();
+  }
+
+  private void onShardLostReports(int shard) {
+    LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
+    replicas.squads().forEach(squad -> squad.snapshot = null);
+    refoldAll();
+  }
+
+  /** Does to the folds and streams what a restart would. The store gives back all that is later. */
+  private void refoldAll() {
+    context.count(Counters.Name.REFOLDS, 1);
+    reports.restart();
+    replicas.squads().stream().filter(squad -> squad.active).forEach(folds::start);
+  }
+
+  private void place(Placement placement, Checkpoint checkpoint) {
+    this.placement = placement;
+    int self = context.peers().self();
+    Set<Integer> peerNodes = new HashSet<>();
+    for (int index = 0; index < placement.squadReplicas().size(); index++) {
+      Membership membership = placement.membership(index);
+      SquadReplica squad = replicas.squad(index);
+      if (placement.stripeOf(index) == context.index()
+          && membership.holders().contains(self)
+          && !eraser.isErasing(index)) {
+        peerNodes.addAll(membership.holders());
+        enter(squad != null ? squad : replicas.add(index, checkpoint), membership);
+      } else if (squad != null) {
+        replicas.drop(squad);
+      }
+    }
+    channels.follow(placement.version(), peerNodes);
+    replication.followPeers();
+    roles.followPeers();
+    eraser.follow(placement);
+  }
+
+  private void enter(SquadReplica squad, Membership next) {
+    Membership before = squad.membership;
+    if (next.equals(before)) {
+      return;
+    }
+    if (next.epoch() < before.epoch()) {
+      throw new IllegalStateException(
+          "squad " + squad.index + " went back from " + before + " to " + next);
+    }
+    squad.enter(next, placement.stripes(), channels::peer);
+    if (next.epoch() == before.epoch() + 1) {
+      reconciler.enterEpoch(squad);
+    } else {
+      // In the epochs that it missed, this node may have been out of the squad.
+      reconciler.reconcile(squad);
+    }
+  }
+
+  private void onBases(List<LogBase> adopted) {
+    for (SquadReplica overtaken : bases.follow(adopted)) {
+      context.count(Counters.Name.REFOLDS, 1);
+      folds.start(overtaken);
+    }
+  }
+
+  private void onDamage(int index, RangeSet events, RangeSet windows) {
+    AgentReplica agent = replicas.agent(index);
+    if (agent != null) {
+      agent.durable = agent.durable.minus(new EntryRanges(events, windows));
+      agent.noteChange();
+      summaries.review(agent);
+      reconciler.reconcile(agent.squad);
+    }
+  }
+
+  private void tick() {
+    context.loop().schedule(TICK_MICROS, this::tick);
+    replication.tick();
+    channels.tick();
+    roles.tick(ticks % TICKS_PER_SUMMARY == 0);
+    if (ticks % TICKS_PER_SUMMARY == 0) {
+      summaries.sendRound();
+      reconfirmer.tick();
+    }
+    sessions.tick();
+    summaries.tick();
+    repair.tick(replication.isBusyWithReplay());
+    reconciler.tick();
+    folds.tick();
+    checkpointer.tick();
+    shipping.tick();
+    eraser.tick();
+    reports.tick();
+    context.scheduler().tick();
+    if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
+      LOG.warn("a shard is back after its outbox overflowed; folding again from the snapshots");
+      refoldAll();
+    }
+    if (ticks % TICKS_PER_REPORT == 0) {
+      reports.sendBatch();
+    }
+    if (ticks % TICKS_PER_SWEEP == 0) {
+      sessions.sweep();
+    }
+    ticks++;
+  }
+
+  @Override
+  public void receive(Peer peer, Priority priority, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Append append -> replication.onAppend(peer, priority, append);
+      case PeerMessage.Ack ack -> replication.onAck(peer, ack);
+      case PeerMessage.Rewind rewind -> replication.onRewind(peer, rewind);
+      case PeerMessage.Summary summary -> {
+        summaries.onSummary(peer, summary);
+        bases.onSummary(peer, summary);
+      }
+      case PeerMessage.NewBase(LogBase base) -> bases.onBase(peer, base);
+      case PeerMessage.Fetch fetch -> repairServer.onFetch(peer, priority, fetch);
+      case PeerMessage.FetchResponse response -> repair.onFetchResponse(peer, response);
+      case PeerMessage.RangesRequest call -> reconciler.onRangesRequest(peer, call);
+      case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
+      case PeerMessage.Status status -> roles.onStatus(peer, status);
+      case PeerMessage.SnapshotPart part -> shipping.onPart(peer, part);
+      case PeerMessage.Proof proof -> {
+        AgentReplica agent = replicas.sharedWith(peer, proof.other().agent());
+        if (agent != null) {
+          replication.copy.witness(agent, proof.other());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void restarted(Peer peer) {
+    summaries.forget(peer);
+    replication.onRestart(peer);
+  }
+
+  void expire(ExpiryTerms terms, Consumer<Map<Integer, Long>> done) {
+    new ExpiryRound(context, logs, replicas, terms, done).start();
+  }
+
+  List<MoveProgress> moveProgress() {
+    return replicas.squads().stream()
+        .filter(squad -> squad.membership.isMoving())
+        .map(squad -> squad.progress(context.nowMs(), logs.isFull()))
+        .toList();
+  }
+
+  void sweepLinks() {
+    sessions.sweep();
+  }
+
+  Link.Handler accept(Link link, FromAgent.Hello hello) {
+    return sessions.accept(link, hello);
+  }
+
+  void readEvidence(int agent, long fromSeq, Consumer<EvidencePage> answer) {
+    evidence.read(agent, fromSeq, answer);
+  }
+
+  /** Any thread may call this. */
+  long expiredThroughMs() {
+    return logs.store().expiry().throughMs();
+  }
+
+  Optional<LogBase> base(int agent) {
+    return Optional.ofNullable(logs.store().base(agent));
+  }
+
+  List<Marker> readMarkers(int agent, long fromWindow) {
+    return evidence.markers(agent, fromWindow);
+  }
+
+  void status(Consumer<TierStatus> taken) {
+    statusCollector.take(taken);
+  }
+}

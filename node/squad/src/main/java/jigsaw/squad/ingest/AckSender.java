@@ -1,0 +1,86 @@
+package jigsaw.squad.ingest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.squad.report.Reports;
+import jigsaw.squad.state.Coalesced;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Timings;
+
+/**
+ * Sends each session one acknowledgement for all that has become durable since its last. One costs
+ * as much as reading a frame, so those that nobody waits for are held, and cover several frames.
+ */
+final class AckSender {
+  private static final long HINT_REVIEW_MS = 500;
+
+  private final StripeContext stripe;
+  private final Reports reports;
+  private final List<Session> soon = new ArrayList<>();
+
+  /** In the order in which they fall due. One that was sent early stays until then. */
+  private final Deque<Session> held = new ArrayDeque<>();
+
+  /** A standby gets no acknowledgements, with which its hint would be reviewed. */
+  private final Set<Session> hinted = new LinkedHashSet<>();
+
+  private final Coalesced sendSoon;
+  private long hintsReviewedMs = Long.MIN_VALUE / 2;
+
+  AckSender(StripeContext stripe, Reports reports) {
+    this.stripe = stripe;
+    this.reports = reports;
+    this.sendSoon = new Coalesced(stripe.loop(), this::sendSoon);
+  }
+
+  /** Sends it when the present task ends, or else holds it. */
+  void queue(Session session, boolean atOnce) {
+    session.ackOwed = true;
+    long nowMs = stripe.nowMs();
+    if (atOnce || !session.takesHeldAcks(nowMs)) {
+      soon.add(session);
+      sendSoon.request();
+    } else if (session.ackHeldUntilMs == Session.NOT_HELD) {
+      session.ackHeldUntilMs = nowMs + Timings.ACK_HOLD_MS;
+      held.add(session);
+    }
+    hint(session);
+  }
+
+  /** Sends what is held for the session, and holds nothing for a while. */
+  void onPing(Session session) {
+    session.bePrompt();
+    session.acknowledgeIfOwed();
+  }
+
+  /** Tells the agent if the rules that are near their limit where it is have changed. */
+  void hint(Session session) {
+    boolean wasHinted = session.isHinted();
+    session.hint(reports);
+    if (session.isHinted() && !wasHinted) {
+      hinted.add(session);
+    }
+  }
+
+  void tick(long nowMs) {
+    if (nowMs - hintsReviewedMs >= HINT_REVIEW_MS) {
+      hintsReviewedMs = nowMs;
+      hinted.forEach(session -> session.hint(reports));
+      hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
+    }
+    while (!held.isEmpty() && held.getFirst().ackHeldUntilMs <= nowMs) {
+      Session session = held.remove();
+      session.ackHeldUntilMs = Session.NOT_HELD;
+      session.acknowledgeIfOwed();
+    }
+  }
+
+  private void sendSoon() {
+    soon.forEach(Session::acknowledgeIfOwed);
+    soon.clear();
+  }
+}

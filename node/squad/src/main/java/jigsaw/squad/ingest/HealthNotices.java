@@ -1,0 +1,116 @@
+package jigsaw.squad.ingest;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import jigsaw.squad.Counters;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.ToAgent;
+
+/**
+ * Tells agents what they could find out only slowly: that this replica is behind, or that another
+ * has fallen silent. Most notices ride with an acknowledgement or a pong.
+ */
+final class HealthNotices {
+  /** Sending a frame costs about as much as folding this many events. */
+  private static final int EVENTS_PER_FRAME = 16;
+
+  final IntakeMeter meter = new IntakeMeter();
+
+  private final StripeContext stripe;
+  private final Replicas replicas;
+  private final BiConsumer<SquadReplica, Consumer<Session>> eachSession;
+
+  /** By node, when it was last named. */
+  private final Map<Integer, Long> accusedMs = new HashMap<>();
+
+  private ToAgent.Pace pace = ToAgent.Pace.KEEPING_UP;
+  private long lastTickMs = Long.MAX_VALUE / 2;
+
+  HealthNotices(
+      StripeContext stripe,
+      Replicas replicas,
+      BiConsumer<SquadReplica, Consumer<Session>> eachSession) {
+    this.stripe = stripe;
+    this.replicas = replicas;
+    this.eachSession = eachSession;
+  }
+
+  ToAgent.Pace pace() {
+    return pace;
+  }
+
+  void tick(long nowMs) {
+    long sinceTickMs = Math.max(0, nowMs - lastTickMs);
+    lastTickMs = nowMs;
+    meter.tick(nowMs, sinceTickMs);
+    stripe.count(Counters.Name.BEHIND_MS, meter.lagMs() > 0 ? sinceTickMs : 0);
+    long freshestMs = Long.MIN_VALUE / 2;
+    long stalestMs = nowMs;
+    for (SquadReplica squad : replicas.squads()) {
+      for (Peer peer : squad.peers) {
+        freshestMs = Math.max(freshestMs, peer.lastHeardMs);
+        stalestMs = Math.min(stalestMs, peer.lastHeardMs);
+      }
+    }
+    // A loop that was held up has its peers' messages unread.
+    boolean listening = sinceTickMs < Timings.BEHIND_MS;
+    follow(listening ? nowMs - freshestMs > 2 * Timings.BEHIND_MS : pace.cutOff());
+    // Measured against another peer, so that a node that is cut off names nobody.
+    long silentBeforeMs = freshestMs - Timings.PEER_SILENCE_MS;
+    if (listening && stalestMs < silentBeforeMs && meter.lagMs() <= Timings.LEAST_LAG_MS) {
+      for (SquadReplica squad : replicas.squads()) {
+        for (Peer peer : squad.peers) {
+          if (peer.lastHeardMs < silentBeforeMs) {
+            accuse(peer, nowMs);
+          }
+        }
+      }
+    }
+  }
+
+  private void follow(boolean cutOff) {
+    if (pace.lagMs() == meter.lagMs() && pace.cutOff() == cutOff) {
+      return;
+    }
+    // Agents act on the first two steps up, and on the last step down.
+    boolean rose = meter.lagMs() > pace.lagMs() && pace.lagMs() <= Timings.LEAST_LAG_MS;
+    boolean turned = rose || meter.lagMs() == 0 || pace.cutOff() != cutOff;
+    pace = new ToAgent.Pace(meter.lagMs(), cutOff);
+    if (turned) {
+      replicas.squads().forEach(squad -> tell(squad, Session::tellPaceIfAwaited));
+    }
+  }
+
+  /** Names a peer once for each silence, and not while the agents that left it are still away. */
+  private void accuse(Peer peer, long nowMs) {
+    long lastMs = accusedMs.getOrDefault(peer.node, Long.MIN_VALUE / 2);
+    if (peer.lastHeardMs <= lastMs || nowMs - lastMs < Timings.ACCUSE_AGAIN_MS) {
+      return;
+    }
+    accusedMs.put(peer.node, nowMs);
+    stripe.count(Counters.Name.SUSPICIONS, 1);
+    for (SquadReplica squad : replicas.squads()) {
+      if (squad.peers.contains(peer)) {
+        tell(squad, session -> session.nudgeIfStandby(peer.node, nowMs));
+      }
+    }
+  }
+
+  private void tell(SquadReplica squad, Consumer<Session> notice) {
+    stripe
+        .scheduler()
+        .defer(
+            Priority.LIVE,
+            () -> {
+              eachSession.accept(squad, notice);
+              return squad.agents.size() * EVENTS_PER_FRAME;
+            });
+  }
+}

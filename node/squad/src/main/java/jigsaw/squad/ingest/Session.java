@@ -1,0 +1,276 @@
+package jigsaw.squad.ingest;
+
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.host.Link;
+import jigsaw.squad.Counters;
+import jigsaw.squad.report.Reports;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.Credit;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+
+/** One link of an agent that has proved its key: its credit, and what it has yet to be told. */
+public final class Session {
+  /** An agent may begin a frame of this size with one byte of credit. */
+  private static final int OVERSHOOT_BYTES = 32 << 10;
+
+  /** An agent that leaves this much unread has stopped reading. */
+  private static final long UNREAD_BYTES = 256 << 10;
+
+  static final long NOT_HELD = Long.MIN_VALUE;
+  private static final long SLOW_LINK_MS = 12;
+
+  final AgentReplica agent;
+  final String key;
+  long nextPageMs = Long.MIN_VALUE;
+  long ackHeldUntilMs = NOT_HELD;
+  boolean ackOwed;
+  private final StripeContext stripe;
+  private final HealthNotices notices;
+  private final Link link;
+  private final int version;
+  private final long[] receivedBytes = new long[2];
+  private final long[] releasedBytes = new long[2];
+  private final long[] grantedBytes = new long[2];
+  private EntryRanges unacknowledged = EntryRanges.none();
+  private long hotRules;
+  private long leastDelayMs = Long.MAX_VALUE;
+  private long lastFrameMs;
+  private long lastRoutineMs = Long.MIN_VALUE / 2;
+  private long promptUntilMs;
+  private ToAgent.Pace toldPace = ToAgent.Pace.KEEPING_UP;
+  private boolean open = true;
+
+  Session(
+      StripeContext stripe,
+      HealthNotices notices,
+      AgentReplica agent,
+      Link link,
+      String key,
+      int version) {
+    this.notices = notices;
+    this.version = version;
+    this.key = key;
+    this.stripe = stripe;
+    this.agent = agent;
+    this.link = link;
+    heard();
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void heard() {
+    lastFrameMs = stripe.nowMs();
+    agent.lastHeardMs = stripe.loop().wallMs();
+  }
+
+  long silentForMs() {
+    return stripe.nowMs() - lastFrameMs;
+  }
+
+  void welcome() {
+    bePrompt();
+    send(new ToAgent.Welcome(version, stripe.loop().wallMs(), grant()));
+    tellPace();
+  }
+
+  void pong(FromAgent.Ping ping) {
+    long clusterMs = ToAgent.Pong.NO_TIME;
+    if (ping.wallMs() != ToAgent.Pong.NO_TIME) {
+      clusterMs = stripe.loop().wallMs();
+      agent.clockOffsetMs = ping.wallMs() - clusterMs;
+    }
+    tellPace();
+    send(new ToAgent.Pong(clusterMs));
+  }
+
+  void bePrompt() {
+    promptUntilMs = stripe.nowMs() + Timings.ACK_PROMPT_MS;
+  }
+
+  boolean takesHeldAcks(long nowMs) {
+    return nowMs >= promptUntilMs || (hearsPace() && toldPace.lagMs() > 0);
+  }
+
+  /** An agent that sends its routine frames here has no need to hear of another node. */
+  void nudgeIfStandby(int node, long nowMs) {
+    if (nowMs - lastRoutineMs >= Timings.ACK_HOLD_MS || nowMs < promptUntilMs) {
+      send(new ToAgent.Nudge(node));
+    }
+  }
+
+  /** Tells an agent that waits on this node, or that thinks worse of it than it should. */
+  void tellPaceIfAwaited() {
+    if (pendingBytes(Lane.LIVE) + pendingBytes(Lane.REPLAY) > 0
+        || notices.pace().equals(ToAgent.Pace.KEEPING_UP)) {
+      tellPaceAlone();
+    }
+  }
+
+  /** What is durable is named first, so that an agent that leaves does not send it again. */
+  private void tellPaceAlone() {
+    if (unacknowledged.isEmpty()) {
+      tellPace();
+    } else if (!toldPace.equals(notices.pace())) {
+      acknowledge();
+    }
+  }
+
+  private void tellPace() {
+    ToAgent.Pace pace = notices.pace();
+    if (pace.equals(toldPace)) {
+      return;
+    }
+    if (hearsPace()) {
+      send(pace);
+    } else if (toldPace.lagMs() == 0 && pace.lagMs() > 0) {
+      send(new ToAgent.Nudge(stripe.peers().self()));
+    }
+    toldPace = pace;
+  }
+
+  void tellNodes(ToAgent.Nodes nodes) {
+    if (version > FromAgent.OLDEST_VERSION) {
+      send(nodes);
+    }
+  }
+
+  private boolean hearsPace() {
+    return version > FromAgent.OLDEST_VERSION;
+  }
+
+  /** Counts a frame against its lane's credit; false if there was none for it. */
+  boolean spend(Lane lane, int tag, int bytes) {
+    int index = lane.ordinal();
+    boolean covered = receivedBytes[index] < grantedBytes[index] && bytes <= OVERSHOOT_BYTES;
+    boolean first = pendingBytes(lane) == 0;
+    receivedBytes[index] += bytes;
+    if (lane == Lane.REPLAY) {
+      notices.meter.addReplay(bytes);
+    }
+    // Live markers wait for their signatures, and hold no event up.
+    if (tag != FromAgent.MARKERS && (first || notices.meter.lagMs() > 0)) {
+      notices.meter.time(this, lane, receivedBytes[index], lastFrameMs);
+    }
+    if (tag == FromAgent.EVENTS) {
+      lastRoutineMs = lastFrameMs;
+    }
+    if (toldPace.lagMs() == 0 && notices.pace().lagMs() > 0) {
+      tellPaceAlone();
+    }
+    return covered;
+  }
+
+  /** Frees a frame's credit; true if the agent may soon run out unless it is told. */
+  boolean release(Lane lane, int bytes) {
+    int index = lane.ordinal();
+    releasedBytes[index] += bytes;
+    if (lane == Lane.REPLAY && open) {
+      notices.meter.addReplay(-bytes);
+    }
+    return grantedBytes[index] - receivedBytes[index] < notices.meter.windowBytes(lane) / 2;
+  }
+
+  boolean hasReleased(Lane lane, long bytes) {
+    return releasedBytes[lane.ordinal()] >= bytes;
+  }
+
+  private long pendingBytes(Lane lane) {
+    return receivedBytes[lane.ordinal()] - releasedBytes[lane.ordinal()];
+  }
+
+  private long grant(Lane lane) {
+    int index = lane.ordinal();
+    long limit = releasedBytes[index] + notices.meter.windowBytes(lane);
+    grantedBytes[index] = Math.max(grantedBytes[index], limit);
+    return grantedBytes[index];
+  }
+
+  private Credit grant() {
+    return new Credit(grant(Lane.LIVE), grant(Lane.REPLAY));
+  }
+
+  void noteDurable(LogKind log, long first, long last) {
+    unacknowledged.of(log).add(first, last);
+  }
+
+  void acknowledgeIfOwed() {
+    if (ackOwed) {
+      acknowledge();
+    }
+  }
+
+  private void acknowledge() {
+    ackOwed = false;
+    send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
+    unacknowledged = EntryRanges.none();
+    tellPace();
+  }
+
+  void reject(ToAgent.Reject.Cause cause, LogKind log, RangeSet numbers) {
+    EntryRanges rejected = EntryRanges.none();
+    rejected.of(log).addAll(numbers);
+    send(new ToAgent.Reject(cause, rejected.events(), rejected.windows(), stripe.loop().wallMs()));
+  }
+
+  /** Whether the agent's cell is near its limit, so that its marker may be what proves a crowd. */
+  boolean isInCrowd() {
+    return (hotRules & stripe.rulebook().presenceRules()) != 0;
+  }
+
+  boolean isHinted() {
+    return hotRules != 0;
+  }
+
+  /** Takes how old an urgent event was on arrival. A wrong clock makes the link seem slow. */
+  void timeUrgent(long ageMs) {
+    leastDelayMs = Math.min(leastDelayMs, Math.abs(ageMs));
+  }
+
+  /**
+   * Tells the agent which rules are near their limit where it is. In a full cell every event then
+   * travels alone, which pays only where a later hint would be long on its way.
+   */
+  void hint(Reports reports) {
+    if (!agent.squad.dropped) {
+      HotPlaces hot = leastDelayMs > SLOW_LINK_MS ? reports.hotOrFullPlaces() : reports.hotPlaces();
+      long rules = agent.squad.positions.hotRules(agent.index, hot);
+      if (rules != hotRules) {
+        hotRules = rules;
+        send(new ToAgent.Hint(rules));
+      }
+    }
+  }
+
+  void send(ToAgent message) {
+    if (link.queuedBytes() > UNREAD_BYTES) {
+      close();
+    } else if (open) {
+      link.send(message.encode());
+    }
+  }
+
+  void refuse(ToAgent.Refused.Cause cause, String detail) {
+    if (open) {
+      stripe.count(Counters.Name.LINKS_REFUSED, 1);
+      send(new ToAgent.Refused(cause, detail));
+      close();
+    }
+  }
+
+  void close() {
+    if (open) {
+      open = false;
+      notices.meter.addReplay(-pendingBytes(Lane.REPLAY));
+      link.close();
+    }
+  }
+}

@@ -1,0 +1,322 @@
+package jigsaw.squad.ingest;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.host.Link;
+import jigsaw.squad.Counters;
+import jigsaw.squad.query.AgentProblem;
+import jigsaw.squad.replication.Replication;
+import jigsaw.squad.report.Reports;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.wire.agent.ToAgent.Refused;
+import org.jspecify.annotations.Nullable;
+
+/** Admits agents' links to one stripe, and passes their frames to the two lanes. */
+public final class Sessions {
+  /** An agent needs one; a second covers a link whose end this node has not noticed. */
+  private static final int LINKS_PER_AGENT = 2;
+
+  private static final int MOST_UNCHECKED_HELLOS = 8192;
+  private static final String MOVING = "the squad is moving, and this node has no vote meanwhile";
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final Signatures signatures;
+  private final AckSender acknowledgements;
+  private final HealthNotices notices;
+  private final MissionUpdateServer missionUpdates;
+  private final Intake live;
+  private final Intake replay;
+  private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
+
+  private int uncheckedHellos;
+  private Placement placement;
+  private int changeNumber;
+
+  public Sessions(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      Reports reports,
+      Replication replication,
+      Signatures signatures,
+      Placement placement) {
+    this.placement = placement;
+    this.stripe = stripe;
+    this.changeNumber = stripe.mission().changeNumber();
+    this.notices = new HealthNotices(stripe, replicas, this::forEachSession);
+    this.missionUpdates = new MissionUpdateServer(stripe);
+    this.logs = logs;
+    this.replicas = replicas;
+    this.signatures = signatures;
+    this.acknowledgements = new AckSender(stripe, reports);
+    this.live =
+        new Intake(stripe, Lane.LIVE, logs, replicas, replication, signatures, acknowledgements);
+    this.replay =
+        new Intake(stripe, Lane.REPLAY, logs, replicas, replication, signatures, acknowledgements);
+  }
+
+  public Link.Handler accept(Link link, FromAgent.Hello hello) {
+    Caller caller = new Caller(link);
+    int index = stripe.rulebook().roster().agentNamed(hello.agent());
+    AgentReplica agent = replicas.agent(index);
+    String mission = stripe.mission().name();
+    if (agent != null && uncheckedHellos < MOST_UNCHECKED_HELLOS) {
+      caller.check(agent, agent, hello);
+    } else if (agent != null) {
+      caller.refuse(Refused.Cause.BUSY, "too many agents are connecting at once");
+    } else if (!hello.mission().equals(mission)) {
+      caller.refuse(Refused.Cause.WRONG_MISSION, "this cluster monitors another mission");
+    } else if (index < 0) {
+      caller.refuse(Refused.Cause.UNKNOWN_AGENT, "the roster has no agent of that name");
+    } else {
+      whereIs(index).ifPresent(moved -> link.send(moved.encode()));
+      caller.refuse(Refused.Cause.WRONG_NODE, "this node holds no replica of the agent's squad");
+    }
+    return caller;
+  }
+
+  /**
+   * Tells the agents whose squads have moved, and all of them if the mission or the nodes have
+   * changed.
+   */
+  public void follow(Placement next) {
+    Placement before = placement;
+    placement = next;
+    boolean changed = changeNumber != stripe.mission().changeNumber();
+    changeNumber = stripe.mission().changeNumber();
+    byAgent.forEach(
+        (agent, sessions) -> {
+          int squad = agent.squad.index;
+          if (changed
+              || !next.squadReplicas().get(squad).equals(before.squadReplicas().get(squad))) {
+            sessions.forEach(session -> session.send(ToAgent.Moved.of(next, squad)));
+          }
+          if (!next.nodes().equals(before.nodes())) {
+            sessions.forEach(session -> session.tellNodes(ToAgent.Nodes.of(next)));
+          }
+        });
+  }
+
+  /** Every agent knows the first placement. */
+  private Optional<ToAgent.Moved> whereIs(int agent) {
+    return placement.version() == 1
+        ? Optional.empty()
+        : Optional.of(ToAgent.Moved.of(placement, stripe.rulebook().roster().squadOf(agent)));
+  }
+
+  public boolean isConnected(AgentReplica agent) {
+    Deque<Session> sessions = byAgent.get(agent);
+    return sessions != null && sessions.stream().anyMatch(Session::isOpen);
+  }
+
+  public void tick() {
+    long nowMs = stripe.nowMs();
+    notices.tick(nowMs);
+    acknowledgements.tick(nowMs);
+  }
+
+  private void forEachSession(SquadReplica squad, Consumer<Session> action) {
+    for (AgentReplica agent : squad.agents) {
+      Deque<Session> sessions = byAgent.get(agent);
+      if (sessions != null) {
+        sessions.forEach(action);
+      }
+    }
+  }
+
+  /** Closes the links that are silent, whose key has ended, or whose squad has moved away. */
+  public void sweep() {
+    for (Deque<Session> sessions : byAgent.values()) {
+      for (Session session : sessions) {
+        if (session.agent.squad.dropped && replicas.agent(session.agent.index) != null) {
+          session.refuse(Refused.Cause.BUSY, "this node is folding the squad's evidence anew");
+        } else if (session.agent.squad.dropped) {
+          session.refuse(Refused.Cause.WRONG_NODE, "the agent's squad has moved to other nodes");
+        } else if (!session.agent.squad.votes()) {
+          session.refuse(Refused.Cause.BUSY, MOVING);
+        } else if (!signatures.opensLinks(session.agent.index, session.key)) {
+          session.refuse(Refused.Cause.BAD_SIGNATURE, "this key has been rotated or revoked");
+        } else if (session.silentForMs() > Timings.LINK_IDLE_MS) {
+          session.close();
+        }
+      }
+      sessions.removeIf(session -> !session.isOpen());
+    }
+    byAgent.values().removeIf(Deque::isEmpty);
+  }
+
+  /** Tells the agents in places that have become hot. */
+  public void hintAgentsIn(HotPlaces places) {
+    if (!places.isEmpty()) {
+      replicas.squads().forEach(squad -> squad.positions.forEachAgentIn(places, this::hint));
+    }
+  }
+
+  private void hint(int agent) {
+    Deque<Session> sessions = byAgent.get(replicas.agent(agent));
+    if (sessions != null) {
+      sessions.forEach(acknowledgements::hint);
+    }
+  }
+
+  private void receive(Session session, byte[] frame) {
+    session.heard();
+    stripe.count(Counters.Name.BYTES_FROM_AGENTS, frame.length);
+    int tag = frame.length == 0 ? 0 : frame[0];
+    Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
+    if (tag == FromAgent.PING || tag == FromAgent.TIMED_PING) {
+      pong(session, frame);
+    } else if (tag == FromAgent.ASK) {
+      brief(session, frame);
+    } else if (tag < FromAgent.EVENTS) {
+      breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
+    } else if (!session.spend(lane, tag, frame.length)) {
+      breach(session, "a frame of " + frame.length + " bytes goes beyond its credit");
+    } else if (logs.isFull()) {
+      session.refuse(Refused.Cause.BUSY, "this node's disk is full");
+    } else {
+      (lane == Lane.LIVE ? live : replay).take(session, frame);
+    }
+  }
+
+  private void pong(Session session, byte[] frame) {
+    try {
+      FromAgent.Ping ping = (FromAgent.Ping) FromAgent.decode(session.agent.index, frame);
+      acknowledgements.onPing(session);
+      session.pong(ping);
+    } catch (MalformedException e) {
+      breach(session, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void brief(Session session, byte[] frame) {
+    try {
+      missionUpdates.answer(
+          session,
+          (FromAgent.Ask) FromAgent.decode(session.agent.index, frame),
+          placement.version());
+    } catch (MalformedException e) {
+      breach(session, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void breach(Session session, String detail) {
+    replicas.noteProblem(session.agent, AgentProblem.Cause.MALFORMED, detail);
+    session.refuse(Refused.Cause.PROTOCOL, detail);
+  }
+
+  /** Hears one link, before and after it has a session. */
+  private final class Caller implements Link.Handler {
+    private final Link link;
+    private @Nullable Session session;
+    private final long arrivedMs = stripe.loop().wallMs();
+    private boolean closed;
+
+    Caller(Link link) {
+      this.link = link;
+    }
+
+    /** The key tells which of the logs that have borne this name is calling. */
+    void check(AgentReplica latest, AgentReplica log, FromAgent.Hello hello) {
+      uncheckedHellos++;
+      signatures.check(
+          log.index,
+          hello,
+          link.binding(),
+          key -> {
+            uncheckedHellos--;
+            boolean signed = key.isPresent();
+            AgentReplica earlier =
+                signed ? null : replicas.agent(stripe.mission().service(log.index).earlierLog());
+            if (earlier == null) {
+              admit(signed ? log : latest, hello, key);
+            } else {
+              check(latest, earlier, hello);
+            }
+          });
+    }
+
+    private void admit(AgentReplica agent, FromAgent.Hello hello, Optional<String> key) {
+      if (key.isEmpty()) {
+        String detail = "a link in its name was not signed with its roster key";
+        replicas.noteProblem(agent, AgentProblem.Cause.BAD_SIGNATURE, detail);
+        refuse(Refused.Cause.BAD_SIGNATURE, "the roster has another key for this agent");
+      } else if (!hello.mission().equals(stripe.mission().name())) {
+        replicas.noteProblem(
+            agent, AgentProblem.Cause.OTHER_MISSION, "it called for another mission");
+        refuse(Refused.Cause.WRONG_MISSION, "this cluster monitors another mission");
+      } else if (logs.isFull()) {
+        refuse(Refused.Cause.BUSY, "this node's disk is full");
+      } else if (!stripe.clock().isAgreed()) {
+        refuse(Refused.Cause.BUSY, "this node does not know the cluster's time yet");
+      } else if (!agent.squad.votes()) {
+        refuse(Refused.Cause.BUSY, MOVING);
+      } else if (agent.squad.partnersHeard(stripe.nowMs()) == 0) {
+        refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
+      } else if (!closed) {
+        agent.clockOffsetMs = hello.wallMs() - arrivedMs;
+        open(new Session(stripe, notices, agent, link, key.get(), hello.version()));
+      }
+    }
+
+    private void open(Session opened) {
+      session = opened;
+      Deque<Session> sessions = byAgent.computeIfAbsent(opened.agent, agent -> new ArrayDeque<>(4));
+      sessions.removeIf(earlier -> !earlier.isOpen());
+      if (sessions.size() == LINKS_PER_AGENT) {
+        sessions.removeFirst().close();
+      }
+      sessions.add(opened);
+      opened.welcome();
+      whereIs(opened.agent.index)
+          .ifPresent(
+              moved -> {
+                opened.send(moved);
+                opened.tellNodes(ToAgent.Nodes.of(placement));
+              });
+    }
+
+    void refuse(Refused.Cause cause, String detail) {
+      if (!closed) {
+        closed = true;
+        stripe.count(Counters.Name.LINKS_REFUSED, 1);
+        link.send(new Refused(cause, detail).encode());
+        link.close();
+      }
+    }
+
+    @Override
+    public void onFrame(byte[] frame) {
+      if (session == null) {
+        refuse(Refused.Cause.PROTOCOL, "a frame came before the welcome");
+      } else if (session.isOpen()) {
+        receive(session, frame);
+      }
+    }
+
+    @Override
+    public void onClose() {
+      closed = true;
+      if (session != null) {
+        session.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.squad.ingest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import jigsaw.core.log.Marker;
+import jigsaw.host.Host;
+import jigsaw.host.Loop;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import jigsaw.wire.keys.KeyRing;
+import jigsaw.wire.keys.VerifyingKey;
+
+/**
+ * Checks agents' signatures away from the stripe's loop, and answers on it. New links, live markers
+ * and backlogs each have their own worker, so that none delays another. The first has the priority
+ * of the handshakes, which would otherwise outrun it until their agents give up.
+ */
+public final class Signatures {
+  private final StripeContext stripe;
+  private final Loop helloWorker;
+  private final Loop liveWorker;
+  private final Loop replayWorker;
+  private final Map<String, Optional<VerifyingKey>> keys = new ConcurrentHashMap<>();
+  private final Supplier<KeyRing> ring;
+
+  public Signatures(StripeContext stripe, Host host, Supplier<KeyRing> ring) {
+    this.ring = ring;
+    this.stripe = stripe;
+    this.helloWorker = host.newWorker("hellos-" + stripe.index());
+    this.liveWorker = host.newBackgroundWorker("signatures-" + stripe.index());
+    this.replayWorker = host.newBackgroundWorker("replay-signatures-" + stripe.index());
+  }
+
+  /** Whether a link that was opened with this key may stay open. */
+  boolean opensLinks(int agent, String key) {
+    return linkKeys(agent, stripe.loop().wallMs()).contains(key);
+  }
+
+  /** Answers with the key that signed it, if one of the agent's did. */
+  void check(
+      int agent, FromAgent.Hello hello, byte[] binding, Consumer<Optional<String>> authentic) {
+    List<String> candidates = linkKeys(agent, stripe.loop().wallMs());
+    helloWorker.execute(
+        () -> {
+          Optional<String> signed =
+              candidates.stream()
+                  .filter(key -> decoded(key).filter(k -> k.signed(hello, binding)).isPresent())
+                  .findFirst();
+          stripe.loop().execute(() -> authentic.accept(signed));
+        });
+  }
+
+  /**
+   * Answers with the markers that the agent signed for this mission (true) and the rest. Urgent
+   * ones pass the queue of a window's end.
+   */
+  void check(
+      Lane lane,
+      boolean urgent,
+      List<Marker> markers,
+      Consumer<Map<Boolean, List<Marker>>> sorted) {
+    (urgent ? helloWorker : lane == Lane.LIVE ? liveWorker : replayWorker)
+        .execute(
+            () -> {
+              Map<Boolean, List<Marker>> bySigned =
+                  markers.stream().collect(Collectors.partitioningBy(this::isSigned));
+              stripe.loop().execute(() -> sorted.accept(bySigned));
+            });
+  }
+
+  /** It checks on the calling thread, so it is only for the few agents that had a key revoked. */
+  public boolean isSignedByUnrevoked(Marker marker) {
+    return ring.get().signedByUnrevoked(stripe.mission(), marker, this::decoded);
+  }
+
+  private boolean isSigned(Marker marker) {
+    return ring.get().signed(stripe.mission(), marker, this::decoded);
+  }
+
+  private List<String> linkKeys(int agent, long nowMs) {
+    return ring.get().forLinks(stripe.mission(), agent, nowMs);
+  }
+
+  private Optional<VerifyingKey> decoded(String key) {
+    return keys.computeIfAbsent(key, VerifyingKey::ifUsable);
+  }
+}

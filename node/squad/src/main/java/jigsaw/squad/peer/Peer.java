@@ -1,0 +1,25 @@
+package jigsaw.squad.peer;
+
+/** Another node that shares squads with this stripe. */
+public final class Peer {
+  /** Twenty missed heartbeats. */
+  private static final long SILENCE_MS = 1000;
+
+  public final int node;
+
+  /** The run of that node that was last heard. */
+  long incarnation;
+
+  public long lastHeardMs = Long.MIN_VALUE / 2;
+
+  /** What it last said of {@link PeerChannels#mayHaveMissedBlocks}. */
+  public boolean mayHaveMissedBlocks;
+
+  Peer(int node) {
+    this.node = node;
+  }
+
+  public boolean isHeard(long nowMs) {
+    return nowMs - lastHeardMs < SILENCE_MS;
+  }
+}

@@ -1,0 +1,110 @@
+package jigsaw.squad.peer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.report.ReportStream;
+import jigsaw.wire.Timings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this stripe can leave the reporting to one peer. A peer that is only busy is healthy, and
+ * so is one whose trouble this stripe shares: taking over would add work and gain nothing.
+ */
+public final class PeerHealth {
+  public static final long SLOW_SYNC_MS = 100;
+
+  /** However much this stripe is held up, a dead peer must be found out. */
+  private static final long MOST_ALLOWANCE_MS = 1000;
+
+  /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
+  private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
+
+  /** How long a peer may take to make itself heard after this stripe has learned of it. */
+  private static final int INTRODUCTION_TICKS = 40;
+
+  /** A shard that the peer cannot get a report committed at. */
+  private static final class Stall {
+    final long heardMs;
+
+    /** When this stripe saw one of its own later reports committed there. */
+    long overtakenMs = Long.MAX_VALUE / 4;
+
+    Stall(long heardMs) {
+      this.heardMs = heardMs;
+    }
+
+    /** A slow shard answers in turn, and soon answers the peer too. */
+    boolean isThePeersAlone(long nowMs, long allowanceMs) {
+      return nowMs > overtakenMs && nowMs - overtakenMs >= overtakenMs - heardMs + allowanceMs;
+    }
+  }
+
+  private final Peer peer;
+  private final Map<Integer, Stall> stalls = new TreeMap<>();
+  private PeerMessage.@Nullable Status status;
+  private long seenHeardMs;
+  private long silentTicks = SILENT_TICKS - INTRODUCTION_TICKS;
+  private boolean healthy = true;
+  private long unhealthyMs = Long.MIN_VALUE / 2;
+
+  public PeerHealth(Peer peer) {
+    this.peer = peer;
+  }
+
+  public void onStatus(PeerMessage.Status next, long nowMs, List<ReportStream> streams) {
+    status = next;
+    RangeSet stalled = next.stalledShards();
+    stalls.keySet().removeIf(shard -> !stalled.contains(shard));
+    for (int shard = 0; shard < streams.size(); shard++) {
+      if (stalled.contains(shard)) {
+        streams.get(shard).probe(stalls.computeIfAbsent(shard, _ -> new Stall(nowMs)).heardMs);
+      }
+    }
+  }
+
+  /** Returns why the peer is unhealthy, if it has only now become so. */
+  public @Nullable String tick(long nowMs, long allowanceMs, List<ReportStream> streams) {
+    boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
+    seenHeardMs = peer.lastHeardMs;
+    silentTicks = inTouch ? 0 : silentTicks + 1;
+    long cappedMs = Math.min(allowanceMs, MOST_ALLOWANCE_MS);
+    String trouble = null;
+    if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
+      trouble = "it is out of touch";
+    } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
+      trouble = "its disk is slow or full";
+    }
+    for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
+      Stall stall = entry.getValue();
+      if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
+        stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
+      }
+      if (trouble == null && stall.isThePeersAlone(nowMs, healthy ? cappedMs : 0)) {
+        trouble = "a shard does not answer it";
+      }
+    }
+    boolean wasHealthy = healthy;
+    healthy = trouble == null;
+    unhealthyMs = healthy ? unhealthyMs : nowMs;
+    return wasHealthy ? trouble : null;
+  }
+
+  public boolean isHealthy() {
+    return healthy;
+  }
+
+  public boolean isHealthySince(long sinceMs) {
+    return unhealthyMs < sinceMs;
+  }
+
+  /** A peer that has yet to introduce itself may be. */
+  public boolean isActiveFor(int squad) {
+    return status == null || status.active().contains(squad);
+  }
+
+  public boolean isWholeFor(int squad) {
+    return status == null || !status.incomplete().contains(squad);
+  }
+}

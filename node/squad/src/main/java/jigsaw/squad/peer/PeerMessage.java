@@ -1,0 +1,246 @@
+package jigsaw.squad.peer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.EntryBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replicas of a squad say to each other. An id is chosen at random, so no answer meant for
+ * an earlier run of a node matches a question of the present one.
+ */
+public sealed interface PeerMessage {
+  void write(ByteWriter out);
+
+  static PeerMessage read(ByteReader in) {
+    return switch (in.index(12)) {
+      case 0 -> Append.read(in);
+      case 1 -> Ack.read(in);
+      case 10 -> new Rewind(in.int64(), in.varint(), in.varint());
+      case 2 -> Summary.readBody(in);
+      case 3 -> new Fetch(in.int64(), in.list(Want::read));
+      case 4 -> new FetchResponse(in.int64(), in.list(EntryBatch::read));
+      case 5 -> new RangesRequest(in.int64(), in.list(ByteReader::index));
+      case 6 ->
+          new Roll(in.int64(), in.varint(), in.bool(), in.index(), in.list(Summary::readBody));
+      case 8 ->
+          new Status(
+              in.bool(), in.varint(), RangeSet.read(in), RangeSet.read(in), RangeSet.read(in));
+      case 11 -> new SnapshotPart(in.int64(), in.index(), in.bool(), in.blob());
+      case 9 -> new NewBase(LogBase.read(in));
+      default -> new Proof(EntryBatch.read(in));
+    };
+  }
+
+  /**
+   * A block of a {@code ReplicationStream}: the receiver's share of the entries from one position
+   * up to another. It may be empty.
+   *
+   * @param answered the sender wants no answer for earlier entries
+   * @param synced the sender has synced all earlier entries
+   * @param prompt sync at once
+   * @param probe answer at once
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Append(
+      long streamId,
+      long attempt,
+      long answered,
+      long from,
+      long through,
+      long synced,
+      boolean prompt,
+      boolean probe,
+      byte[] records,
+      int length)
+      implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(0).int64(streamId).varint(length).raw(records, 0, length).varint(attempt);
+      out.varint(answered).varint(from).varint(through).varint(synced).bool(prompt).bool(probe);
+    }
+
+    private static Append read(ByteReader in) {
+      long streamId = in.int64();
+      byte[] records = in.blob();
+      return new Append(
+          streamId,
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.varint(),
+          in.bool(),
+          in.bool(),
+          records,
+          records.length);
+    }
+  }
+
+  /**
+   * The entries before a position are durable at the sender, with two kinds of exception.
+   *
+   * @param idle whether it has answered all that it has received
+   * @param declined the positions of the entries that it could not take
+   * @param conflicts by position, the numbers of which it has another account
+   */
+  record Ack(
+      long streamId, long through, boolean idle, RangeSet declined, Map<Long, RangeSet> conflicts)
+      implements PeerMessage {
+    public @Nullable RangeSet refusedAt(long position) {
+      return conflicts.isEmpty() ? null : conflicts.get(position);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      declined.write(out.u8(1).int64(streamId).varint(through).bool(idle));
+      out.list(conflicts.entrySet(), (at, to) -> at.getValue().write(to.varint(at.getKey())));
+    }
+
+    private static Ack read(ByteReader in) {
+      Ack ack = new Ack(in.int64(), in.varint(), in.bool(), RangeSet.read(in), new TreeMap<>());
+      for (int left = in.count(); left > 0; left--) {
+        ack.conflicts.put(in.varint(), RangeSet.read(in));
+      }
+      return ack;
+    }
+  }
+
+  /** A block of that attempt has not come. The stream is to go on from this position. */
+  record Rewind(long streamId, long attempt, long position) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(10).int64(streamId).varint(attempt).varint(position);
+    }
+  }
+
+  /** All that the sender holds and knows to be durable of one agent, and its known disputes. */
+  record Summary(int agent, EntryRanges durable, RangeSet disputes, long baseVersion)
+      implements PeerMessage {
+    public static Summary of(AgentReplica agent) {
+      return new Summary(agent.index, agent.durable, agent.disputes, agent.baseVersion);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      writeBody(out.u8(2));
+    }
+
+    private void writeBody(ByteWriter out) {
+      durable.write(out.varint(agent));
+      disputes.write(out);
+      out.varint(baseVersion);
+    }
+
+    private static Summary readBody(ByteReader in) {
+      return new Summary(in.index(), EntryRanges.read(in), RangeSet.read(in), in.varint());
+    }
+  }
+
+  /** Entries of one agent that the sender of a {@link Fetch} lacks. */
+  record Want(int agent, EntryRanges entries) {
+    private void write(ByteWriter out) {
+      entries.write(out.varint(agent));
+    }
+
+    private static Want read(ByteReader in) {
+      return new Want(in.index(), EntryRanges.read(in));
+    }
+  }
+
+  /** Asks for one {@link FetchResponse}. */
+  record Fetch(long id, List<Want> wants) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(3).int64(id).list(wants, Want::write);
+    }
+  }
+
+  /** Durable content: as much of what was wanted as fits one answer. */
+  record FetchResponse(long id, List<EntryBatch> entryBatches) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(4).int64(id).list(entryBatches, EntryBatch::write);
+    }
+  }
+
+  /** Asks for a {@link Roll} of these agents of one squad. */
+  record RangesRequest(long id, List<Integer> agents) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(5).int64(id).list(agents, (agent, to) -> to.varint(agent));
+    }
+  }
+
+  /**
+   * Summaries that include everything on the sender's disk that it has ever confirmed. It has
+   * synced the epoch, and confirms nothing more under an earlier one.
+   */
+  record Roll(long id, long epoch, boolean reconciled, int squadSize, List<Summary> summaries)
+      implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(6)
+          .int64(id)
+          .varint(epoch)
+          .bool(reconciled)
+          .varint(squadSize)
+          .list(summaries, Summary::writeBody);
+    }
+  }
+
+  /**
+   * What a standby needs to know of the sender.
+   *
+   * @param syncWaitMs the longest that its disk has lately kept it waiting. Huge if that is full
+   * @param stalledShards those that have acknowledged none of its waiting reports for a while
+   * @param active the squads that it folds and reports
+   * @param incomplete the squads of which it may lack evidence
+   */
+  record Status(
+      boolean hearsYou,
+      long syncWaitMs,
+      RangeSet stalledShards,
+      RangeSet active,
+      RangeSet incomplete)
+      implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs));
+      active.write(out);
+      incomplete.write(out);
+    }
+  }
+
+  /** Some bytes of the {@code FoldSnapshotCodec} that the sender took together. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record SnapshotPart(long id, int offset, boolean last, byte[] bytes) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(11).int64(id).varint(offset).bool(last).blob(bytes);
+    }
+  }
+
+  /** An account that contradicts the one that the sender stores. */
+  record Proof(EntryBatch other) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      other.write(out.u8(7));
+    }
+  }
+
+  /** The sender's base, which is later than the one in the receiver's {@link Summary}. */
+  record NewBase(LogBase base) implements PeerMessage {
+    @Override
+    public void write(ByteWriter out) {
+      base.write(out.u8(9));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package jigsaw.squad.query;
+
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.repair.Reconciler;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+
+/** Serves pages of durable events that never skip an acknowledged one. */
+public final class EvidencePager {
+  private static final int PAGE_MARKERS = 256;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final Reconciler reconciler;
+
+  public EvidencePager(
+      StripeContext stripe, StoredLogs logs, Replicas replicas, Reconciler reconciler) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.reconciler = reconciler;
+  }
+
+  public void read(int index, long fromSeq, Consumer<EvidencePage> answer) {
+    AgentReplica agent = replicas.agent(index);
+    if (agent == null) {
+      answer.accept(
+          new EvidencePage.Unavailable("this node holds no replica of the agent's squad"));
+    } else if (!agent.squad.reconciled || agent.durable.events().contains(fromSeq)) {
+      readLater(agent, fromSeq, answer);
+    } else {
+      // Only the peers can tell a real gap, or the log's end, from this replica's lag.
+      reconciler.awaitAcknowledged(
+          agent,
+          caughtUp -> {
+            if (caughtUp) {
+              readLater(agent, agent.durable.events().nextPresent(fromSeq), answer);
+            } else {
+              answer.accept(new EvidencePage.Unavailable("it cannot catch up with its peers"));
+            }
+          });
+    }
+  }
+
+  /** The next durable markers here; none says only that this replica has no later one. */
+  public List<Marker> markers(int index, long fromWindow) {
+    AgentReplica agent = replicas.agent(index);
+    long first =
+        agent == null
+            ? Long.MAX_VALUE
+            : agent
+                .durable
+                .windows()
+                .minus(logs.expired(index, LogKind.MARKERS))
+                .nextPresent(fromWindow);
+    if (agent == null || first == Long.MAX_VALUE) {
+      return List.of();
+    }
+    long last = Math.min(agent.durable.windows().nextAbsent(first), first + PAGE_MARKERS) - 1;
+    return logs.markers(index, first, last);
+  }
+
+  private void readLater(AgentReplica agent, long fromSeq, Consumer<EvidencePage> answer) {
+    stripe
+        .scheduler()
+        .defer(
+            Priority.BULK,
+            () -> {
+              EvidencePage page = page(agent, fromSeq);
+              answer.accept(page);
+              return page instanceof EvidencePage.Events(List<Event> events) ? events.size() : 0;
+            });
+  }
+
+  private EvidencePage page(AgentReplica agent, long fromSeq) {
+    if (!agent.squad.reconciled || agent.squad.dropped) {
+      return new EvidencePage.Unavailable("it has not yet reconciled with its peers");
+    }
+    if (fromSeq == Long.MAX_VALUE) {
+      return new EvidencePage.Events(List.of());
+    }
+    RangeSet expired = logs.expired(agent.index, LogKind.EVENTS);
+    if (expired.contains(fromSeq)) {
+      return new EvidencePage.Expired(fromSeq, expired.nextAbsent(fromSeq) - 1);
+    }
+    long throughSeq = agent.durable.events().nextAbsent(fromSeq) - 1;
+    return logs.read(agent.index, LogKind.EVENTS, fromSeq, throughSeq)
+            instanceof EntryBatch.OfEvents(EventBatch batch)
+        ? new EvidencePage.Events(List.copyOf(batch.events()))
+        : new EvidencePage.Unavailable("its copy of event " + fromSeq + " cannot be read");
+  }
+}

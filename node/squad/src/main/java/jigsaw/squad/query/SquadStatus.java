@@ -1,0 +1,10 @@
+package jigsaw.squad.query;
+
+/**
+ * One replica's view of one squad.
+ *
+ * @param reconciled whether it has caught up with its peers since it started
+ * @param copies how many replicas, this one included, are heard and hold all but the latest
+ *     evidence; fewer than three is short of copies
+ */
+public record SquadStatus(int squad, boolean reconciled, int copies) {}

@@ -1,0 +1,240 @@
+package jigsaw.squad.repair;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Membership;
+
+/**
+ * Finds out when this replica holds every event that had been acknowledged at some moment. Such an
+ * event is on two members' disks, so it asks the members what they have and waits for repair to
+ * bring it. A disk that has not been reconciled since its node started may be old, and counts for
+ * nothing: then all three members must be heard. Only answers from the same epoch count.
+ *
+ * <p>For a query, one peer is enough only under the latest placement. Otherwise both may have been
+ * replaced.
+ */
+public final class Reconciler {
+  private static final long REPEAT_MS = 200;
+  private static final long QUERY_PATIENCE_MS = 3000;
+
+  /** Starting afresh drops what was learnt from a peer that has lost it since. */
+  private static final long RECONCILE_PATIENCE_MS = 10_000;
+
+  private enum Purpose {
+    RECONCILE,
+    QUERY,
+    MOVE
+  }
+
+  private static final class Barrier {
+    final Purpose purpose;
+    final SquadReplica squad;
+    final List<Peer> unanswered = new ArrayList<>();
+    final Map<AgentReplica, EntryRanges> awaited = new LinkedHashMap<>();
+    final Consumer<Boolean> passed;
+    long epoch;
+    long deadlineMs;
+    boolean heardReconciledPeer;
+    boolean placementConfirmed;
+    long repeatAtMs;
+
+    Barrier(
+        Purpose purpose, SquadReplica squad, List<AgentReplica> agents, Consumer<Boolean> passed) {
+      this.purpose = purpose;
+      this.squad = squad;
+      this.passed = passed;
+      agents.forEach(agent -> awaited.put(agent, EntryRanges.none()));
+      enterEpoch();
+    }
+
+    void enterEpoch() {
+      Membership membership = squad.membership;
+      epoch = membership.epoch();
+      heardReconciledPeer = false;
+      placementConfirmed = false;
+      repeatAtMs = Long.MIN_VALUE;
+      unanswered.clear();
+      unanswered.addAll(
+          squad.peersAmong(
+              purpose == Purpose.MOVE ? membership.survivors() : membership.members()));
+    }
+
+    /** A move does without the leaver's word, so each survivor must be sure of its own disk. */
+    boolean trusts(boolean reconciled) {
+      return reconciled || purpose != Purpose.MOVE || squad.membership.isLeaverGivenUp();
+    }
+
+    boolean mayDoWithOnePeer() {
+      return purpose == Purpose.QUERY && squad.reconciled && !squad.isLearner();
+    }
+
+    boolean isPassed() {
+      return (unanswered.isEmpty()
+              || (mayDoWithOnePeer() && heardReconciledPeer && placementConfirmed))
+          && (squad.isLearner() || trusts(squad.reconciled))
+          && awaited.entrySet().stream()
+              .allMatch(
+                  e -> e.getKey().isConfirmed() && e.getKey().durable.containsAll(e.getValue()));
+    }
+  }
+
+  private final StripeContext stripe;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final Summaries summaries;
+  private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
+
+  public Reconciler(
+      StripeContext stripe, Replicas replicas, PeerChannels channels, Summaries summaries) {
+    this.stripe = stripe;
+    this.replicas = replicas;
+    this.channels = channels;
+    this.summaries = summaries;
+  }
+
+  /** Marks the squad as not reconciled until it has caught up with what its peers have from now. */
+  public void reconcile(SquadReplica squad) {
+    squad.reconciled = false;
+    enterEpoch(squad);
+  }
+
+  /** Begins anew what the replica has yet to do, and its part in a move if there is one. */
+  public void enterEpoch(SquadReplica squad) {
+    barriers.values().removeIf(old -> old.squad == squad && old.purpose != Purpose.QUERY);
+    squad.caughtUpForMove = false;
+    if (!squad.reconciled) {
+      persist(Purpose.RECONCILE, squad, () -> squad.reconciled = true);
+    }
+    if (squad.membership.isMoving() && !squad.isLeaver()) {
+      persist(
+          Purpose.MOVE,
+          squad,
+          () -> {
+            squad.caughtUpForMove = true;
+            // A learner has confirmed nothing yet, so it can have forgotten nothing.
+            squad.reconciled |= squad.isLearner();
+          });
+    }
+  }
+
+  /** Says true once all of the agent's events acknowledged so far are here, or false in time. */
+  public void awaitAcknowledged(AgentReplica agent, Consumer<Boolean> caughtUp) {
+    start(new Barrier(Purpose.QUERY, agent.squad, List.of(agent), caughtUp), QUERY_PATIENCE_MS);
+  }
+
+  private void persist(Purpose purpose, SquadReplica squad, Runnable done) {
+    Consumer<Boolean> ended =
+        passed -> {
+          if (passed) {
+            done.run();
+          } else if (!squad.dropped) {
+            persist(purpose, squad, done);
+          }
+        };
+    start(new Barrier(purpose, squad, squad.agents, ended), RECONCILE_PATIENCE_MS);
+  }
+
+  private void start(Barrier barrier, long patienceMs) {
+    long id = stripe.random().nextLong();
+    barrier.deadlineMs = stripe.nowMs() + patienceMs;
+    barriers.put(id, barrier);
+    call(id, barrier);
+    if (!barrier.unanswered.stream().allMatch(peer -> peer.isHeard(stripe.nowMs()))) {
+      confirmPlacement(id, barrier);
+    }
+  }
+
+  private void confirmPlacement(long id, Barrier barrier) {
+    if (barrier.mayDoWithOnePeer() && !barrier.placementConfirmed) {
+      stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(id, latest)));
+    }
+  }
+
+  private void onLatest(long id, long placementVersion) {
+    Barrier barrier = barriers.get(id);
+    if (barrier != null && placementVersion <= channels.placementVersion()) {
+      barrier.placementConfirmed = true;
+      check(id, barrier);
+    }
+  }
+
+  private void call(long id, Barrier barrier) {
+    barrier.repeatAtMs = stripe.nowMs() + REPEAT_MS;
+    List<Integer> agents = barrier.awaited.keySet().stream().map(agent -> agent.index).toList();
+    channels.send(barrier.unanswered, Priority.LIVE, new PeerMessage.RangesRequest(id, agents));
+  }
+
+  public void onRangesRequest(Peer peer, PeerMessage.RangesRequest call) {
+    List<PeerMessage.Summary> answer = new ArrayList<>();
+    SquadReplica squad = null;
+    for (int index : call.agents()) {
+      AgentReplica agent = replicas.sharedWith(peer, index);
+      if (agent == null || !agent.isConfirmed()) {
+        return;
+      }
+      answer.add(PeerMessage.Summary.of(agent));
+      squad = agent.squad;
+    }
+    if (squad != null) {
+      channels.send(
+          peer,
+          Priority.LIVE,
+          new PeerMessage.Roll(
+              call.id(), squad.membership.epoch(), squad.reconciled, squad.agents.size(), answer));
+    }
+  }
+
+  public void onRoll(Peer peer, PeerMessage.Roll roll) {
+    Barrier barrier = barriers.get(roll.id());
+    if (barrier == null || roll.epoch() != barrier.epoch || !barrier.trusts(roll.reconciled())) {
+      return;
+    }
+    if (barrier.purpose != Purpose.QUERY && roll.squadSize() > barrier.awaited.size()) {
+      // An empty or old disk also forgets agents that joined. It starts afresh until it knows them.
+      barrier.deadlineMs = Math.min(barrier.deadlineMs, stripe.nowMs() + REPEAT_MS);
+      return;
+    }
+    if (!barrier.unanswered.remove(peer)) {
+      return;
+    }
+    barrier.heardReconciledPeer |= roll.reconciled();
+    for (PeerMessage.Summary summary : roll.summaries()) {
+      summaries.onSummary(peer, summary);
+      EntryRanges awaited = barrier.awaited.get(replicas.agent(summary.agent()));
+      if (awaited != null) {
+        awaited.addAll(summary.durable());
+      }
+    }
+    check(roll.id(), barrier);
+  }
+
+  public void tick() {
+    new LinkedHashMap<>(barriers).forEach(this::check);
+  }
+
+  private void check(long id, Barrier barrier) {
+    if (barrier.epoch != barrier.squad.membership.epoch()) {
+      barrier.enterEpoch();
+    }
+    boolean passed = barrier.isPassed();
+    if (passed || stripe.nowMs() >= barrier.deadlineMs) {
+      barriers.remove(id);
+      barrier.passed.accept(passed);
+    } else if (!barrier.unanswered.isEmpty() && stripe.nowMs() >= barrier.repeatAtMs) {
+      call(id, barrier);
+      confirmPlacement(id, barrier);
+    }
+  }
+}

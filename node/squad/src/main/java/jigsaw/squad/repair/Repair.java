@@ -1,0 +1,261 @@
+package jigsaw.squad.repair;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.LogKind;
+import jigsaw.squad.Counters;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.replication.LocalCopy;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+
+/**
+ * Fetches what is durable on a peer and missing here. The replica that lacks something asks for it,
+ * so it sets the pace and nothing is sent twice. Small gaps, such as a dead peer's last blocks, go
+ * first and with live priority. Large ones are filled in bulk, oldest first.
+ */
+public final class Repair {
+  private static final int SMALL_GAP_ENTRIES = 256;
+  private static final int FETCH_ENTRIES = 2 * EntryBatch.STEP_EVENTS;
+  private static final int LIVE_REQUESTS = 2;
+  private static final int BULK_REQUESTS = 8;
+  private static final long LIVE_PATIENCE_MS = 200;
+  private static final long BULK_PATIENCE_MS = 1000;
+
+  /** How many agents one call may pass over because their peers are busy. */
+  private static final int MOST_PASSED = 32;
+
+  private record Target(Peer peer, Priority priority) {}
+
+  private static final class Request {
+    final Target target;
+    final List<PeerMessage.Want> wants = new ArrayList<>();
+    final Map<AgentReplica, EntryRanges> overdue = new LinkedHashMap<>();
+    final long sentMs;
+    long entries;
+    boolean supplied;
+
+    Request(Target target, long sentMs) {
+      this.target = target;
+      this.sentMs = sentMs;
+    }
+  }
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final LocalCopy copy;
+  private final PeerChannels channels;
+  private final SequencedMap<AgentReplica, EntryRanges> waiting = new LinkedHashMap<>();
+  private final Set<AgentReplica> requested = new HashSet<>();
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private boolean yielding;
+
+  public Repair(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      LocalCopy copy,
+      PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.copy = copy;
+    this.channels = channels;
+  }
+
+  void add(AgentReplica agent, EntryRanges overdue) {
+    if (requested.contains(agent)) {
+      return;
+    }
+    if (priorityOf(overdue) == Priority.LIVE) {
+      waiting.putFirst(agent, overdue);
+    } else {
+      waiting.put(agent, overdue);
+    }
+  }
+
+  private static Priority priorityOf(EntryRanges gap) {
+    return gap.size() <= SMALL_GAP_ENTRIES ? Priority.LIVE : Priority.BULK;
+  }
+
+  /**
+   * Gives up on unanswered requests, and makes new ones.
+   *
+   * @param giveWay ask for bulk only now, and not again as answers come, because what is missing is
+   *     likely to be a replay that is still on its way
+   */
+  public void tick(boolean giveWay) {
+    yielding = giveWay;
+    long nowMs = stripe.nowMs();
+    for (long id : List.copyOf(requests.keySet())) {
+      Request request = requests.get(id);
+      if (request != null
+          && !request.supplied
+          && nowMs - request.sentMs
+              > (request.target.priority == Priority.LIVE ? LIVE_PATIENCE_MS : BULK_PATIENCE_MS)) {
+        finish(id, request, true);
+      }
+    }
+    fetch();
+  }
+
+  private void fetch() {
+    if (waiting.isEmpty() || logs.isFull()) {
+      return;
+    }
+    Map<Target, Request> drafts = new LinkedHashMap<>();
+    int passed = 0;
+    for (int left = waiting.size(); left > 0 && passed < MOST_PASSED; left--) {
+      Map.Entry<AgentReplica, EntryRanges> next = waiting.pollFirstEntry();
+      if (!assign(next.getKey(), next.getValue(), drafts)) {
+        waiting.put(next.getKey(), next.getValue());
+        passed++;
+      }
+    }
+    drafts.values().forEach(this::send);
+  }
+
+  /** Adds the agent to a request, or finds nothing to ask for; false if it has to wait its turn. */
+  private boolean assign(AgentReplica agent, EntryRanges overdue, Map<Target, Request> drafts) {
+    Priority priority = priorityOf(overdue);
+    // Older entries wait for what is already on the disk, so that the fold gets them in order.
+    if (agent.squad.dropped || (priority == Priority.BULK && !agent.isConfirmed())) {
+      return true;
+    }
+    boolean mustWait = false;
+    List<Peer> latestHeardFirst = new ArrayList<>(agent.squad.peers);
+    latestHeardFirst.sort(Comparator.comparingLong(peer -> -peer.lastHeardMs));
+    for (Peer peer : latestHeardFirst) {
+      EntryRanges theirs = agent.durableAt.get(peer);
+      if (theirs == null || !peer.isHeard(stripe.nowMs())) {
+        continue;
+      }
+      Target target = new Target(peer, priority);
+      if (!drafts.containsKey(target) && !hasRoom(target)) {
+        mustWait = true;
+        continue;
+      }
+      EntryRanges wanted = wanted(agent, overdue, theirs);
+      if (!wanted.isEmpty()) {
+        Request draft = drafts.computeIfAbsent(target, to -> new Request(to, stripe.nowMs()));
+        draft.wants.add(new PeerMessage.Want(agent.index, wanted));
+        draft.overdue.put(agent, overdue);
+        draft.entries += wanted.size();
+        requested.add(agent);
+        if (draft.entries >= FETCH_ENTRIES) {
+          drafts.remove(target);
+          send(draft);
+        }
+        return true;
+      }
+    }
+    return !mustWait;
+  }
+
+  private boolean hasRoom(Target target) {
+    int open = 0;
+    for (Request request : requests.values()) {
+      open += request.target.equals(target) ? 1 : 0;
+    }
+    return open < (target.priority == Priority.LIVE ? LIVE_REQUESTS : yielding ? 1 : BULK_REQUESTS);
+  }
+
+  private EntryRanges wanted(AgentReplica agent, EntryRanges overdue, EntryRanges theirs) {
+    // What is stored is on its way to being durable, unless it may be the wrong account or this
+    // replica has no vote to replicate it with.
+    EntryRanges present =
+        agent.contested || !agent.squad.votes() ? agent.durable : logs.held(agent.index);
+    return overdue.sharedWith(theirs).minus(present);
+  }
+
+  private void send(Request request) {
+    long id = stripe.random().nextLong();
+    requests.put(id, request);
+    channels.send(
+        request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
+  }
+
+  public void onFetchResponse(Peer peer, PeerMessage.FetchResponse response) {
+    Request request = requests.get(response.id());
+    if (request == null || request.supplied || !request.target.peer.equals(peer)) {
+      return;
+    }
+    request.supplied = true;
+    Priority priority = request.target.priority;
+    List<EntryBatch> adopted = new ArrayList<>();
+    Scheduler scheduler = stripe.scheduler();
+    for (EntryBatch entryBatch : response.entryBatches()) {
+      scheduler.run(priority, () -> adopt(peer, entryBatch, adopted));
+    }
+    scheduler.run(
+        priority,
+        () -> {
+          logs.store().sync(() -> settle(response.id(), request, adopted));
+          return 0;
+        });
+  }
+
+  private int adopt(Peer peer, EntryBatch entryBatch, List<EntryBatch> adopted) {
+    AgentReplica agent = replicas.sharedWith(peer, entryBatch.agent());
+    if (agent != null && copy.adopt(agent, entryBatch)) {
+      adopted.add(entryBatch);
+    }
+    return entryBatch.count();
+  }
+
+  private void settle(long id, Request request, List<EntryBatch> synced) {
+    Priority priority = request.target.priority;
+    for (EntryBatch entryBatch : synced) {
+      stripe
+          .scheduler()
+          .run(priority, () -> settle(entryBatch, request.target.peer, priority == Priority.LIVE));
+    }
+    stripe
+        .scheduler()
+        .run(
+            priority,
+            () -> {
+              finish(id, request, !synced.isEmpty());
+              if (!yielding || priority == Priority.LIVE) {
+                fetch();
+              }
+              return 0;
+            });
+  }
+
+  private int settle(EntryBatch entryBatch, Peer supplier, boolean urgent) {
+    AgentReplica agent = replicas.agent(entryBatch.agent());
+    if (agent != null
+        && copy.settle(agent, entryBatch.encoded(), supplier, urgent) != null
+        && entryBatch.log() == LogKind.EVENTS) {
+      stripe.count(Counters.Name.EVENTS_REPAIRED, entryBatch.count());
+    }
+    return entryBatch.count();
+  }
+
+  private void finish(long id, Request request, boolean askAgain) {
+    requests.remove(id);
+    request.overdue.forEach(
+        (agent, overdue) -> {
+          requested.remove(agent);
+          if (askAgain) {
+            waiting.put(agent, overdue);
+          }
+        });
+  }
+}

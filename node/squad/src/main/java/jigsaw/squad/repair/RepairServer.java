@@ -1,0 +1,112 @@
+package jigsaw.squad.repair;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the fetches of a peer that is repairing itself, with durable content only. */
+public final class RepairServer {
+  private static final int ANSWER_ENTRIES = 4 * EntryBatch.STEP_EVENTS;
+  private static final long ANSWER_HEAP_BYTES = 1 << 20;
+  private static final int MOST_UNANSWERED = 64;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final int[] unanswered = new int[Priority.values().length];
+
+  public RepairServer(
+      StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.channels = channels;
+  }
+
+  public void onFetch(Peer peer, Priority priority, PeerMessage.Fetch fetch) {
+    if (unanswered[priority.ordinal()] < MOST_UNANSWERED) {
+      unanswered[priority.ordinal()]++;
+      stripe.scheduler().defer(priority, new Answer(peer, priority, fetch)::step);
+    }
+  }
+
+  /** One answer, read from the disk a step at a time. */
+  private final class Answer {
+    private final Peer peer;
+    private final Priority priority;
+    private final long id;
+    private final Deque<PeerMessage.Want> wants;
+    private final List<EntryBatch> entryBatches = new ArrayList<>();
+    private int entries;
+    private long heapBytes;
+
+    Answer(Peer peer, Priority priority, PeerMessage.Fetch fetch) {
+      this.peer = peer;
+      this.priority = priority;
+      this.id = fetch.id();
+      this.wants = new ArrayDeque<>(fetch.wants());
+    }
+
+    int step() {
+      int entriesBefore = entries;
+      while (!isComplete() && entries - entriesBefore < EntryBatch.STEP_EVENTS) {
+        EntryBatch entryBatch = readNext(wants.getFirst());
+        if (entryBatch == null) {
+          wants.removeFirst();
+        } else {
+          entryBatches.add(entryBatch);
+          entries += entryBatch.count();
+          heapBytes += entryBatch.heapBytes();
+        }
+      }
+      if (isComplete()) {
+        unanswered[priority.ordinal()]--;
+        channels.send(peer, priority, new PeerMessage.FetchResponse(id, entryBatches));
+      } else {
+        stripe.scheduler().defer(priority, this::step);
+      }
+      return entries - entriesBefore;
+    }
+
+    private boolean isComplete() {
+      return wants.isEmpty() || entries >= ANSWER_ENTRIES || heapBytes >= ANSWER_HEAP_BYTES;
+    }
+
+    /** Reads the next run and strikes it from the want; null if there is no more to give. */
+    private @Nullable EntryBatch readNext(PeerMessage.Want want) {
+      AgentReplica agent = replicas.sharedWith(peer, want.agent());
+      if (agent == null) {
+        return null;
+      }
+      for (LogKind log : LogKind.values()) {
+        RangeSet wanted = want.entries().of(log);
+        RangeSet durable = agent.durable.of(log);
+        while (!wanted.isEmpty()) {
+          long from = durable.nextPresent(wanted.first(0));
+          long through = Math.min(wanted.last(0), durable.nextAbsent(from) - 1);
+          EntryBatch entryBatch =
+              from <= through ? logs.read(agent.index, log, from, through) : null;
+          wanted.remove(wanted.first(0), entryBatch == null ? wanted.last(0) : entryBatch.last());
+          if (entryBatch != null) {
+            return entryBatch;
+          }
+        }
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package jigsaw.squad.replication;
+
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.Counters;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.EncodedBatch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two steps that all evidence takes on a replica: it is <i>stored</i>, and it is <i>settled</i>
+ * once the same content is synced on two machines. A batch is decoded here only if it overlaps what
+ * is stored, or its agent has given two accounts.
+ */
+public final class LocalCopy {
+  private static final RangeSet NONE = new RangeSet();
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+
+  LocalCopy(StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.channels = channels;
+  }
+
+  /** Stores the batch if none of its numbers is held, and says whether it did. */
+  public boolean storeIfNew(EncodedBatch batch) {
+    if (logs.held(batch.agent(), batch.log()).intersects(batch.first(), batch.last())) {
+      return false;
+    }
+    logs.store().append(batch);
+    return true;
+  }
+
+  /**
+   * Stores what is new in the entry batch, and keeps as proof what contradicts the store.
+   *
+   * @return the numbers that were contradicted, or null if nothing could be done now
+   */
+  public @Nullable RangeSet store(AgentReplica agent, EntryBatch entryBatch) {
+    RangeSet differing = logs.differing(entryBatch);
+    if (differing != null) {
+      if (!differing.isEmpty()) {
+        keepAsProof(agent, entryBatch.slice(differing.first(0), differing.last(0)));
+      }
+      logs.append(entryBatch);
+    }
+    return differing;
+  }
+
+  /** Stores a batch of a partner's stream and returns its agent, or null if it cannot be taken. */
+  @Nullable AgentReplica storeFrom(Peer partner, EncodedBatch batch) {
+    AgentReplica agent = replicas.agent(batch.agent());
+    if (agent == null || !agent.squad.partners.contains(partner) || logs.isFull()) {
+      return null;
+    }
+    if (storeIfNew(batch)) {
+      return agent;
+    }
+    EntryBatch entryBatch = EntryBatch.of(batch);
+    return logs.hasExpired(entryBatch) || store(agent, entryBatch) == null ? null : agent;
+  }
+
+  /** Stores an entry batch that is durable elsewhere, in place of any account here that is not. */
+  public boolean adopt(AgentReplica agent, EntryBatch durable) {
+    RangeSet differing = logs.differing(durable);
+    if (differing == null) {
+      return false;
+    }
+    if (!differing.isEmpty()) {
+      EntryBatch ours =
+          logs.read(agent.index, durable.log(), differing.first(0), differing.last(0));
+      if (ours == null) {
+        return false;
+      }
+      durable.only(differing.minus(agent.durable.of(durable.log()))).forEach(logs::supersede);
+      keepAsProof(agent, ours);
+    }
+    logs.append(durable);
+    return true;
+  }
+
+  /** Keeps a peer's proof of two accounts, if it contradicts what is stored here too. */
+  public void witness(AgentReplica agent, EntryBatch proof) {
+    RangeSet differing = logs.differing(proof);
+    if (differing != null && !differing.isEmpty()) {
+      keepAsProof(agent, proof.slice(differing.first(0), differing.last(0)));
+    }
+  }
+
+  /**
+   * Records as durable a batch that was stored and synced here, and is synced on a peer.
+   *
+   * @param sender the peer that sent it, or null if it is from this replica's own stream
+   * @return the numbers that are not durable after all, as the store has another account of them;
+   *     or null if nothing was settled because the store cannot tell. Do not change the set.
+   */
+  public @Nullable RangeSet settle(
+      AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
+    RangeSet differing = agent.contested ? logs.differing(EntryBatch.of(batch)) : NONE;
+    if (differing == null
+        || agent.squad.dropped
+        || !logs.held(agent.index, batch.log()).containsAll(batch.first(), batch.last())) {
+      agent.markUnconfirmed(batch);
+      return null;
+    }
+    if (differing.isEmpty()) {
+      markDurable(agent, batch, sender, urgent);
+    } else {
+      EntryBatch.of(batch)
+          .without(differing)
+          .forEach(run -> markDurable(agent, run.encoded(), sender, urgent));
+    }
+    return differing;
+  }
+
+  private void markDurable(
+      AgentReplica agent, EncodedBatch batch, @Nullable Peer sender, boolean urgent) {
+    RangeSet durable = agent.durable.of(batch.log());
+    long first = batch.first();
+    long last = batch.last();
+    long known = durable.intersects(first, last) ? durable.within(first, last).size() : 0;
+    if (known < batch.count()) {
+      stripe.count(Counters.Name.EVENTS_DURABLE, batch.isMarker() ? 0 : batch.count() - known);
+      durable.add(first, last);
+      replicas.onDurable(agent, batch, urgent);
+      agent.noteGrowth(sender);
+    }
+  }
+
+  private void keepAsProof(AgentReplica agent, EntryBatch other) {
+    agent.contested = true;
+    logs.keepAsProof(other);
+    logs.store()
+        .sync(
+            () -> {
+              if (replicas.dispute(agent, Replicas.disputedNumber(other))) {
+                channels.send(agent.squad.peers, Priority.LIVE, new PeerMessage.Proof(other));
+              }
+            });
+  }
+}

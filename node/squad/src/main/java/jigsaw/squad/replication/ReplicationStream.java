@@ -1,0 +1,361 @@
+package jigsaw.squad.replication;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.RangeSet;
+import jigsaw.host.Loop;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Coalesced;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.EncodedBatch;
+import jigsaw.wire.Timings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates, in order, the batches that this stripe has stored for one lane. Partners answer by
+ * position, and only once both they and this node have synced, so the first answer makes a batch
+ * durable. Nothing waits for the second partner.
+ *
+ * <p>An urgent batch goes to one partner while it is synced here, so the two syncs overlap. The
+ * others are synced with the next tick and then sent together, which takes fewer messages.
+ */
+public final class ReplicationStream {
+  /** The patience of a replay with a partner that is not heard. Its agent would stay for ever. */
+  private static final long CUT_OFF_PATIENCE_MS = 1000;
+
+  /** While it replies to probes it has the batch queued, and the agent would only send it again. */
+  private static final long BUSY_PATIENCE_MS = 20_000;
+
+  /** A partner that is further behind is left to repair itself. */
+  private static final long RETAINED_BYTES = 16 << 20;
+
+  private final StripeContext stripe;
+  private final Priority priority;
+  private final StoredLogs logs;
+  private final LocalCopy copy;
+  private final PeerChannels channels;
+
+  /** Random, so that no answer to an earlier run of this node counts. */
+  private final long id;
+
+  private final StreamBuffer buffer = new StreamBuffer();
+  private final List<StreamSender> senders = new ArrayList<>();
+  private final EncodedBatch view = new EncodedBatch();
+  private final Coalesced syncAndSend;
+  private long synced;
+  private long endAtLastTick;
+  private long unfinishedBytes;
+  private int unfinishedUrgent;
+  private boolean settling;
+  private Loop.@Nullable Timer hedge;
+
+  /** The peer that last made an urgent batch durable, and so is likely the quickest. */
+  private @Nullable Peer quickest;
+
+  ReplicationStream(
+      StripeContext stripe,
+      Priority priority,
+      StoredLogs logs,
+      LocalCopy copy,
+      PeerChannels channels) {
+    this.stripe = stripe;
+    this.priority = priority;
+    this.logs = logs;
+    this.copy = copy;
+    this.channels = channels;
+    id = stripe.random().nextLong();
+    syncAndSend = new Coalesced(stripe.loop(), this::syncAndSend);
+  }
+
+  /** The bytes of the batches that have not finished. The caller bounds them. */
+  public long unfinishedBytes() {
+    return unfinishedBytes;
+  }
+
+  /**
+   * Replicates a batch whose content is stored here. A repeat takes the same path, so it is
+   * acknowledged on a fresh answer and never on the memory of what a peer once held. The outcome
+   * hears of it in a later task.
+   */
+  public StreamEntry append(
+      AgentReplica agent, EncodedBatch batch, boolean urgent, StreamEntry.Outcome outcome) {
+    if (!agent.squad.votes()) {
+      throw new IllegalStateException("squad " + agent.squad.index + " has no partner here");
+    }
+    StreamEntry entry = buffer.append(batch);
+    entry.agent = agent;
+    entry.outcome = outcome;
+    entry.urgent = urgent && priority == Priority.LIVE;
+    entry.partners = agent.squad.partners;
+    entry.awaited = entry.partners.size();
+    unfinishedBytes += entry.length;
+    if (priority != Priority.LIVE) {
+      hurryAll();
+      syncAndSend.request();
+    } else if (urgent) {
+      unfinishedUrgent++;
+      senderTo(promptPartner(agent.squad)).hurry(buffer.end());
+      syncAndSend.request();
+    }
+    return entry;
+  }
+
+  /**
+   * The primary must have the batch to report it. If that is this node, any second copy will do.
+   */
+  private Peer promptPartner(SquadReplica squad) {
+    Peer primary = squad.primary;
+    if (primary != null && squad.partners.contains(primary)) {
+      return primary;
+    }
+    return quickest != null && squad.partners.contains(quickest)
+        ? quickest
+        : squad.partners.getFirst();
+  }
+
+  private void hurryAll() {
+    for (StreamSender sender : senders) {
+      sender.hurry(buffer.end());
+    }
+  }
+
+  private void syncAndSend() {
+    send();
+    long end = buffer.end();
+    logs.store().sync(() -> onSynced(end));
+    if (unfinishedUrgent > 0 && hedge == null) {
+      hedge = stripe.loop().schedule(Timings.HEDGE_MS * 1000, this::hedge);
+    }
+  }
+
+  private void hedge() {
+    hedge = null;
+    hurryAll();
+    send();
+  }
+
+  private void syncThenSend() {
+    long end = buffer.end();
+    endAtLastTick = end;
+    logs.store()
+        .sync(
+            () -> {
+              senders.forEach(sender -> sender.release(end));
+              onSynced(end);
+            });
+  }
+
+  private void onSynced(long end) {
+    long nowMs = stripe.nowMs();
+    for (long position = Math.max(synced, buffer.start()); position < end; position++) {
+      buffer.at(position).syncedMs = nowMs;
+    }
+    synced = end;
+    send();
+  }
+
+  private void send() {
+    long oldest = buffer.end();
+    for (StreamSender sender : senders) {
+      sender.send(synced);
+      oldest = Math.min(oldest, sender.answered);
+    }
+    buffer.trim(oldest);
+  }
+
+  void onAck(Peer peer, PeerMessage.Ack ack) {
+    if (ack.streamId() != id) {
+      return;
+    }
+    senderTo(peer).onAck(ack);
+    if (!settling) {
+      settling = true;
+      stripe.scheduler().run(priority, this::settle);
+    }
+  }
+
+  void onRewind(Peer peer, PeerMessage.Rewind rewind) {
+    if (rewind.streamId() == id) {
+      senderTo(peer).onRewind(rewind);
+      send();
+    }
+  }
+
+  /** What the peer said before it restarted no longer counts. */
+  void onRestart(Peer peer) {
+    senderTo(peer).ack = null;
+  }
+
+  /** Follows the acknowledgements: a live stream to their end, any other for one step. */
+  private int settle() {
+    int most = priority == Priority.LIVE ? Integer.MAX_VALUE : Scheduler.STEP_EVENTS;
+    int events = 0;
+    for (StreamSender sender : senders) {
+      PeerMessage.Ack ack = sender.ack;
+      while (ack != null && sender.answered < ack.through() && events < most) {
+        if (sender.answered >= synced) {
+          throw new IllegalStateException("node " + sender.peer.node + " answered before the sync");
+        }
+        long position = sender.answered++;
+        StreamEntry entry = buffer.at(position);
+        if (entry.awaited > 0 && entry.partners.contains(sender.peer)) {
+          events += onAnswer(entry, sender.peer, ack, position);
+        }
+      }
+    }
+    settling = events >= most;
+    if (settling) {
+      stripe.scheduler().defer(priority, this::settle);
+    }
+    send();
+    return Scheduler.costOf(events);
+  }
+
+  private int onAnswer(StreamEntry entry, Peer peer, PeerMessage.Ack ack, long position) {
+    EncodedBatch batch = buffer.view(entry, view);
+    SquadReplica squad = entry.agent.squad;
+    // If a new epoch has begun since, this replica may already have told others all that it has.
+    if (squad.partners.contains(peer) && !ack.declined().contains(position)) {
+      RangeSet refused = ack.refusedAt(position);
+      if (refused == null && entry.contradicted == null) {
+        quickest = entry.urgent ? peer : quickest;
+        finish(entry, confirm(entry, batch));
+        return batch.count();
+      }
+      if (!confirmPart(entry, EntryBatch.of(batch), refused == null ? new RangeSet() : refused)) {
+        finish(entry, false);
+        return batch.count();
+      }
+    }
+    boolean allConfirmed = entry.contradicted != null && entry.contradicted.isEmpty();
+    if (allConfirmed || squad.partnersHeard(stripe.nowMs()) < 2) {
+      entry.awaited = 1;
+    }
+    stopAwaitingOne(entry);
+    return batch.count();
+  }
+
+  /** Confirms what the partner has not refused and no other has confirmed; false if it cannot. */
+  private boolean confirmPart(StreamEntry entry, EntryBatch whole, RangeSet refused) {
+    RangeSet open = entry.contradicted == null ? whole.numbers() : entry.contradicted;
+    RangeSet confirmed = open.minus(refused);
+    entry.contradicted = open.minus(confirmed);
+    return whole.only(confirmed).stream().allMatch(run -> confirm(entry, run.encoded()));
+  }
+
+  private boolean confirm(StreamEntry entry, EncodedBatch batch) {
+    RangeSet superseded = copy.settle(entry.agent, batch, null, entry.urgent);
+    if (superseded == null) {
+      return false;
+    }
+    LogKind log = batch.log();
+    if (superseded.isEmpty()) {
+      entry.outcome.durable(entry, log, batch.first(), batch.last());
+    } else {
+      RangeSet rest = RangeSet.of(batch.first(), batch.last()).minus(superseded);
+      for (int i = 0; i < rest.rangeCount(); i++) {
+        entry.outcome.durable(entry, log, rest.first(i), rest.last(i));
+      }
+      entry.outcome.contradicted(entry, log, superseded);
+    }
+    return true;
+  }
+
+  private void stopAwaitingOne(StreamEntry entry) {
+    if (entry.awaited > 1) {
+      entry.awaited--;
+      return;
+    }
+    RangeSet contradicted = entry.contradicted;
+    if (contradicted != null && !contradicted.isEmpty()) {
+      entry.outcome.contradicted(entry, buffer.view(entry, view).log(), contradicted);
+    }
+    finish(entry, contradicted != null);
+  }
+
+  private void finish(StreamEntry entry, boolean answered) {
+    if (!answered) {
+      entry.agent.markUnconfirmed(buffer.view(entry, view));
+    }
+    entry.awaited = 0;
+    entry.contradicted = null;
+    unfinishedBytes -= entry.length;
+    if (entry.urgent && --unfinishedUrgent == 0 && hedge != null) {
+      hedge.cancel();
+      hedge = null;
+    }
+    entry.outcome.finished(entry, answered);
+    entry.session = null;
+  }
+
+  /** Sends to these peers from now on. */
+  void follow(Collection<Peer> peers) {
+    for (StreamSender sender : List.copyOf(senders)) {
+      if (!peers.contains(sender.peer)) {
+        while (sender.answered < buffer.end()) {
+          leaveBehind(sender);
+        }
+        senders.remove(sender);
+      }
+    }
+    for (Peer peer : peers) {
+      if (senders.stream().noneMatch(sender -> sender.peer.equals(peer))) {
+        senders.add(new StreamSender(stripe, channels, priority, id, buffer, peer));
+      }
+    }
+  }
+
+  /** Sends what has gathered, probes partners that owe an answer, and leaves behind the slowest. */
+  void tick() {
+    if (endAtLastTick < buffer.end()) {
+      syncThenSend();
+    }
+    long nowMs = stripe.nowMs();
+    for (StreamSender sender : senders) {
+      while (sender.answered < synced && isTooFarBehind(sender, nowMs)) {
+        leaveBehind(sender);
+      }
+      sender.probe(synced, nowMs);
+    }
+    send();
+  }
+
+  private boolean isTooFarBehind(StreamSender sender, long nowMs) {
+    StreamEntry oldest = buffer.at(sender.answered);
+    long patienceMs = Timings.PARTNER_PATIENCE_MS;
+    if (priority != Priority.LIVE && !sender.peer.isHeard(nowMs)) {
+      patienceMs = CUT_OFF_PATIENCE_MS;
+    } else if (oldest.awaited > 0 && nowMs - sender.repliedMs < Timings.PARTNER_PATIENCE_MS) {
+      patienceMs = BUSY_PATIENCE_MS;
+    }
+    return nowMs - Math.max(sender.progressMs, oldest.syncedMs) >= patienceMs
+        || buffer.bytesBetween(sender.answered, buffer.end()) > RETAINED_BYTES;
+  }
+
+  private void leaveBehind(StreamSender sender) {
+    StreamEntry entry = buffer.at(sender.answered);
+    sender.leaveBehind();
+    if (entry.awaited > 0 && entry.partners.contains(sender.peer)) {
+      stopAwaitingOne(entry);
+    }
+  }
+
+  private StreamSender senderTo(Peer peer) {
+    for (StreamSender sender : senders) {
+      if (sender.peer.equals(peer)) {
+        return sender;
+      }
+    }
+    throw new IllegalStateException("node " + peer.node + " is no peer");
+  }
+}

@@ -1,0 +1,45 @@
+package jigsaw.squad.report;
+
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventSource;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored events that are known here to be durable. A snapshot from another replica may have
+ * folded numbers under which this store still has another account, and no fold may read that.
+ */
+record DurableEvents(EventSource store, IntFunction<RangeSet> durable) implements EventSource {
+  @Override
+  public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
+    long through = Math.min(throughSeq, durable.apply(agent).nextAbsent(fromSeq) - 1);
+    return through < fromSeq ? null : store.read(agent, fromSeq, through);
+  }
+
+  @Override
+  public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+    store.scan(
+        agent,
+        fromMs,
+        toMs,
+        stored -> {
+          RangeSet known = durable.apply(agent).within(stored.firstSeq(), stored.lastSeq());
+          for (int i = 0; i < known.rangeCount(); i++) {
+            batches.accept(stored.slice(known.first(i), known.last(i)));
+          }
+        });
+  }
+
+  @Override
+  public boolean holds(int agent, RangeSet numbers) {
+    return numbers.minus(durable.apply(agent)).isEmpty() && store.holds(agent, numbers);
+  }
+
+  @Override
+  public @Nullable LogBase base(int agent) {
+    return store.base(agent);
+  }
+}

@@ -1,0 +1,87 @@
+package jigsaw.squad.report;
+
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.RangeSet;
+import jigsaw.squad.checkpoint.FoldSnapshot;
+import jigsaw.squad.ingest.Signatures;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes a squad's fold from the latest state that can be used. */
+record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signatures signatures) {
+  private static final Logger LOG = LoggerFactory.getLogger(FoldLoader.class);
+
+  /** Queues the snapshot's open reports too, and so ahead of any coverage from the fold. */
+  SquadFold load(SquadReplica squad) {
+    FoldSnapshot snapshot = squad.snapshot;
+    SquadFold fold = snapshot == null ? null : restored(squad, snapshot.fold(), snapshot.open());
+    if (fold == null) {
+      squad.snapshot = null;
+      fold = newFold(squad);
+      basesOf(squad).forEach(fold::skipTo);
+    }
+    for (AgentReplica agent : squad.agents) {
+      if (!agent.disputes.isEmpty()) {
+        fold.twoAccounts(agent.index, agent.disputes.first(0));
+      }
+    }
+    return fold;
+  }
+
+  /** The same fold under the stripe's present mission version, or null if it cannot be had. */
+  @Nullable SquadFold carryOver(SquadReplica squad, SquadFold earlier) {
+    ByteWriter state = new ByteWriter(16 << 10);
+    earlier.write(state);
+    return restored(squad, state.toBytes(), null);
+  }
+
+  /** Null if the state is unusable, or needs evidence that has expired. */
+  private @Nullable SquadFold restored(
+      SquadReplica squad, byte[] state, @Nullable OpenReports open) {
+    SquadFold fold = newFold(squad);
+    try {
+      fold.restore(new ByteReader(state));
+      if (!basesOf(squad).stream().allMatch(fold::hasPassed)) {
+        return null;
+      }
+      if (open != null) {
+        reports.inherit(open);
+      }
+      return fold;
+    } catch (MalformedException e) {
+      LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
+      return null;
+    }
+  }
+
+  private SquadFold newFold(SquadReplica squad) {
+    return new SquadFold(
+        stripe.rulebook(),
+        squad.index,
+        new DurableEvents(logs.store(), agent -> durableOf(squad, agent)),
+        squad.reports,
+        signatures::isSignedByUnrevoked);
+  }
+
+  private RangeSet durableOf(SquadReplica squad, int agent) {
+    return squad.agents.get(stripe.rulebook().roster().slotOf(agent)).durable.events();
+  }
+
+  private List<LogBase> basesOf(SquadReplica squad) {
+    return squad.agents.stream()
+        .map(agent -> logs.store().base(agent.index))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+}

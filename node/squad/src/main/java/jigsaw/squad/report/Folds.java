@@ -1,0 +1,280 @@
+package jigsaw.squad.report;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import jigsaw.core.fold.SquadFold;
+import jigsaw.core.log.EventReader;
+import jigsaw.core.report.FoldSink;
+import jigsaw.squad.Counters;
+import jigsaw.squad.ingest.Signatures;
+import jigsaw.squad.state.Coalesced;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.EncodedBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the folds of the squads for which this replica is active. A takeover, a restart and a refold
+ * all begin alike: with the latest snapshot, its open reports, and then a {@link FoldBacklog}.
+ */
+public final class Folds {
+  private static final Logger LOG = LoggerFactory.getLogger(Folds.class);
+
+  /** Leaves room for the age of live input. */
+  private static final long LONGEST_ROUND_MS = FoldSink.LONGEST_DEFERRAL_MS - 5000;
+
+  /** Spreads the squads' rounds. */
+  private static final long STAGGER_MS = 1733;
+
+  private static final long OVERDUE_CHECK_MS = 250;
+
+  /**
+   * Live Violations wait for a takeover, so it has long slices of its own. In the {@link Scheduler}
+   * it would wait behind the notices to the failed node's agents.
+   */
+  private static final long SLICE_NANOS = 20_000_000;
+
+  private static final int SLICE_EVENTS = 32 * EntryBatch.STEP_EVENTS;
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Reports reports;
+  private final FoldLoader loader;
+  private final EventReader reader = new EventReader();
+  private final List<SquadReplica> running = new ArrayList<>();
+
+  /**
+   * The active squads that have yet to be loaded or to catch up. Each is finished before the next.
+   */
+  private final Deque<SquadReplica> starting = new ArrayDeque<>();
+
+  private boolean sliceQueued;
+  private long startingSinceMs;
+  private long startingEvents;
+  private final Coalesced coverAll;
+  private Consumer<SquadReplica> caughtUp = _ -> {};
+  private long tickedMs;
+
+  public Folds(StripeContext stripe, StoredLogs logs, Reports reports, Signatures signatures) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.reports = reports;
+    this.loader = new FoldLoader(stripe, logs, reports, signatures);
+    this.coverAll = new Coalesced(stripe.loop(), this::reportAllCoverage);
+    this.tickedMs = stripe.nowMs();
+  }
+
+  /** The listener hears of each fold that has begun and now has all that is durable here. */
+  public void onCaughtUp(Consumer<SquadReplica> listener) {
+    caughtUp = listener;
+  }
+
+  /** Makes the replica active, in place of any fold that it has. The work is done in slices. */
+  public void start(SquadReplica squad) {
+    stop(squad);
+    squad.active = true;
+    enqueue(squad);
+  }
+
+  private void enqueue(SquadReplica squad) {
+    if (!starting.contains(squad)) {
+      starting.add(squad);
+    }
+    if (!sliceQueued) {
+      sliceQueued = true;
+      startingSinceMs = stripe.nowMs();
+      startingEvents = 0;
+      stripe.loop().schedule(1, this::startSome);
+    }
+  }
+
+  /** A live Violation may be waiting for this squad, so it goes first if it has yet to start. */
+  void hasten(SquadReplica squad) {
+    if (starting.remove(squad)) {
+      starting.addFirst(squad);
+    }
+  }
+
+  /**
+   * Makes the replica a standby. Its facts still go to the shards, but on new streams: a shard must
+   * never take one agent's coverage from this fold and another's from a later one, since neither
+   * fold's totals need include both.
+   */
+  public void stop(SquadReplica squad) {
+    squad.active = false;
+    starting.remove(squad);
+    if (running.remove(squad)) {
+      squad.fold = null;
+      squad.backlog = null;
+      reports.detach(squad.reports);
+      coverAll.request();
+    }
+  }
+
+  /** The squads that have a fold here. */
+  public Collection<SquadReplica> running() {
+    return running;
+  }
+
+  /** A new stream needs this. */
+  void reportAllCoverage() {
+    running.forEach(SquadReplica::reportAllCoverage);
+    reports.sendBatch();
+  }
+
+  private void startSome() {
+    long startNanos = stripe.loop().monotonicNanos();
+    int events = 0;
+    while (!starting.isEmpty()
+        && events < SLICE_EVENTS
+        && stripe.loop().monotonicNanos() - startNanos < SLICE_NANOS) {
+      events += advance(starting.removeFirst());
+    }
+    startingEvents += events;
+    sliceQueued = !starting.isEmpty();
+    if (sliceQueued) {
+      stripe.loop().schedule(1, this::startSome);
+    } else {
+      long tookMs = stripe.nowMs() - startingSinceMs;
+      LOG.info(
+          "now folding {} squads, after {} ms and {} stored events",
+          running.size(),
+          tookMs,
+          startingEvents);
+    }
+  }
+
+  private int advance(SquadReplica squad) {
+    FoldBacklog backlog = squad.backlog;
+    if (backlog == null) {
+      SquadFold fold = loader.load(squad);
+      running.add(squad);
+      reports.attach(squad.reports);
+      squad.fold = fold;
+      backlog = squad.backlog = new FoldBacklog(squad, fold, logs);
+    }
+    // What is left of a long backlog goes on as a replay does, from the next tick on.
+    if (backlog.isLong() || reports.isNearlyFull()) {
+      return 0;
+    }
+    int folded = step(squad, backlog);
+    if (squad.backlog != null && folded > 0) {
+      starting.addFirst(squad);
+    }
+    return folded;
+  }
+
+  private void queueStep(SquadReplica squad, FoldBacklog backlog) {
+    backlog.queued = true;
+    stripe
+        .scheduler()
+        .defer(
+            Priority.REPLAY,
+            () -> {
+              backlog.queued = false;
+              int folded = backlog.equals(squad.backlog) ? step(squad, backlog) : 0;
+              if (squad.backlog != null && folded > 0) {
+                queueStep(squad, backlog);
+              }
+              return folded;
+            });
+  }
+
+  private int step(SquadReplica squad, FoldBacklog backlog) {
+    int folded = backlog.step();
+    stripe.count(Counters.Name.EVENTS_REFOLDED, folded);
+    if (backlog.isDone()) {
+      squad.backlog = null;
+      // Live Violations wait for the facts and the answers, and should not queue behind coverage.
+      reports.sendBatch();
+      caughtUp.accept(squad);
+      backlog.fold.reportAllCoverage();
+    }
+    return folded;
+  }
+
+  /**
+   * Folds a batch that has become durable, if this replica folds. It may overlap what is folded.
+   */
+  public void onDurable(SquadReplica squad, EncodedBatch batch, boolean urgent) {
+    SquadFold fold = squad.fold;
+    if (fold == null) {
+      if (urgent) {
+        hasten(squad);
+      }
+      return;
+    }
+    if (batch.isMarker()) {
+      reports.beginFolding(urgent, stripe.mission().endOf(batch.first()));
+      fold.fold(batch.marker());
+    } else {
+      reader.open(batch.bytes(), batch.offset(), batch.length()).next();
+      reports.beginFolding(urgent, reader.timeMs());
+      fold.fold(batch.agent(), batch.bytes(), batch.offset(), batch.length());
+    }
+    reports.endFolding();
+  }
+
+  /** Carries a fold over to the stripe's new mission version, as a snapshot would. */
+  public void followMission(SquadReplica squad) {
+    if (squad.fold == null) {
+      return;
+    }
+    SquadFold fold = loader.carryOver(squad, squad.fold);
+    if (fold == null) {
+      start(squad);
+    } else {
+      squad.fold = fold;
+      squad.backlog = new FoldBacklog(squad, fold, logs);
+      enqueue(squad);
+    }
+  }
+
+  public void tick() {
+    long nowMs = stripe.nowMs();
+    long roundMs = Math.min(LONGEST_ROUND_MS, stripe.mission().windowMs());
+    for (SquadReplica squad : running) {
+      SquadFold fold = Objects.requireNonNull(squad.fold);
+      if (squad.backlog != null && !squad.backlog.queued && !starting.contains(squad)) {
+        queueStep(squad, squad.backlog);
+      }
+      if (fold.mayBeBehind() && !squad.sealing) {
+        squad.sealing = true;
+        stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> seal(squad));
+      }
+      if (hasTurned(OVERDUE_CHECK_MS, 0, nowMs)) {
+        fold.reportOverdue(stripe.loop().wallMs());
+      }
+      // Like any coverage, an outline takes along the continuations that are held back.
+      if (hasTurned(roundMs, STAGGER_MS * squad.index, nowMs)) {
+        fold.reportOutline();
+      }
+    }
+    tickedMs = nowMs;
+  }
+
+  private boolean hasTurned(long periodMs, long offsetMs, long nowMs) {
+    return Math.floorDiv(nowMs + offsetMs, periodMs)
+        != Math.floorDiv(tickedMs + offsetMs, periodMs);
+  }
+
+  /** Lets a fold read back what a closed gap now lets it seal. */
+  private int seal(SquadReplica squad) {
+    squad.sealing = squad.fold != null && squad.fold.catchUp(EntryBatch.STEP_EVENTS);
+    if (!squad.sealing) {
+      return 0;
+    }
+    stripe.scheduler().defer(Scheduler.Queue.SEALING, () -> seal(squad));
+    return EntryBatch.STEP_EVENTS;
+  }
+}

@@ -1,0 +1,381 @@
+package jigsaw.squad.report;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Report;
+import jigsaw.core.report.ReportOutbox;
+import jigsaw.squad.Counters;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.StreamPosition;
+import jigsaw.wire.report.ToShard;
+import jigsaw.wire.report.ToShard.Prerequisite;
+
+/**
+ * This stripe's ordered stream of reports to one shard. A report is kept until the shard has
+ * committed it. While the window is full, state waits and coalesces in the outboxes.
+ */
+public final class ReportStream {
+  private static final int REPORT_ITEMS = 2048;
+  private static final int WINDOW_REPORTS = 128;
+  private static final long WINDOW_BYTES = 2 << 20;
+
+  /** A slow leader gets this from every stripe at once, so whole windows would bury it. */
+  private static final long RESEND_BYTES = 16 << 10;
+
+  private static final long FIRST_PATIENCE_MS = 200;
+  private static final long LAST_PATIENCE_MS = 800;
+
+  /** Reports that wait for longer than this with no acknowledgement at all are worth a probe. */
+  private static final long LATE_MS = 75;
+
+  private static final long TERM_MEMORY_MS = 3000;
+
+  private static final long CLAIM_EVERY_MS = 1000;
+
+  /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
+  private static final long STALLED_MS = 5000;
+
+  private record Sent(
+      long number, long sentMs, Report report, List<Prerequisite> prerequisites, byte[] message) {}
+
+  /** What leaves at the end of the present task. It never holds coverage. */
+  final ReportOutbox urgent = new ReportOutbox();
+
+  /** What leaves with the next batch, and only once {@link #urgent} is empty. */
+  final ReportOutbox lazy = new ReportOutbox();
+
+  private final StripeContext stripe;
+  private final String topic;
+  private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+  private final ByteWriter body = new ByteWriter(256);
+
+  /** Those that the next report will name. */
+  private final List<Prerequisite> prerequisites = new ArrayList<>();
+
+  private long unacknowledgedBytes;
+  private List<Integer> members;
+  private int leader;
+  private long term;
+  private long termHeardMs;
+  private long stream;
+  private long replaces = ToShard.NO_STREAM;
+  private long nextNumber = 1;
+  private long patienceMs = FIRST_PATIENCE_MS;
+  private long resendAtMs;
+
+  /**
+   * Reports through {@code missedThrough} may be lost; those through {@code resentThrough} have
+   * gone again.
+   */
+  private long missedThrough;
+
+  private long resentThrough;
+  private boolean batchDue;
+  private boolean hurried;
+  private long lastBatchNumber;
+  private final int maxWaitingItems;
+  private StreamPosition committed = StreamPosition.NONE;
+  private long claimAtMs = Long.MIN_VALUE;
+  private long progressMs;
+  private boolean overflowed;
+  private boolean probeDue;
+  private long lastSentMs = Long.MIN_VALUE;
+
+  /** When the latest committed report was first sent. */
+  private long committedSentMs = Long.MIN_VALUE;
+
+  ReportStream(StripeContext stripe, int shard, List<Integer> members, int maxWaitingItems) {
+    this.stripe = stripe;
+    this.maxWaitingItems = maxWaitingItems;
+    this.topic = ToShard.topic(shard);
+    this.members = members;
+    this.leader = members.getFirst();
+    this.stream = newStream();
+  }
+
+  private long newStream() {
+    return stripe.random().nextLong() | 1;
+  }
+
+  void setMembers(List<Integer> newMembers) {
+    members = newMembers;
+  }
+
+  /** Goes on from where another stream was. Whatever is given later builds on that. */
+  void inherit(OpenReports.OfShard other) {
+    other.committed().forEach(needed -> addUnlessImplied(prerequisites, needed));
+    other.uncommitted().forEach(lazy::addAll);
+  }
+
+  private static void addUnlessImplied(List<Prerequisite> all, Prerequisite added) {
+    StreamPosition position = added.position();
+    if (!position.equals(StreamPosition.NONE)
+        && all.stream().noneMatch(held -> held.position().includes(position))) {
+      all.removeIf(held -> position.includes(held.position()));
+      all.add(added);
+    }
+  }
+
+  /** All that this stream takes the shard to have committed. */
+  private List<Prerequisite> assumed() {
+    List<Prerequisite> all = new ArrayList<>(prerequisites);
+    addUnlessImplied(all, new Prerequisite(stripe.peers().self(), committed));
+    unacknowledged.forEach(sent -> sent.prerequisites.forEach(one -> addUnlessImplied(all, one)));
+    return all;
+  }
+
+  /** Sends a report, if need be an empty one, unless one has left since then. */
+  public void probe(long sinceMs) {
+    probeDue |= lastSentMs < sinceMs;
+    send();
+  }
+
+  public boolean hasCommittedSentFrom(long sinceMs) {
+    return committedSentMs >= sinceMs;
+  }
+
+  /** Whether the shard seems not to take this stream's reports. */
+  boolean isLate() {
+    return overflowed || hasWaited(LATE_MS);
+  }
+
+  /** Brings the next batch forward to the first tick at which the last one is committed. */
+  void hurryBatch() {
+    hurried = true;
+  }
+
+  void sendBatch() {
+    hurried = false;
+    batchDue = true;
+    send();
+  }
+
+  /** Sends what is due, as far as the window allows. */
+  void send() {
+    while (!overflowed
+        && unacknowledged.size() < WINDOW_REPORTS
+        && unacknowledgedBytes < WINDOW_BYTES) {
+      if (!urgent.isEmpty() || probeDue) {
+        sendNext(urgent, true);
+      } else if (batchDue && !lazy.isEmpty()) {
+        lastBatchNumber = nextNumber;
+        sendNext(lazy, false);
+      } else {
+        batchDue = false;
+        return;
+      }
+    }
+  }
+
+  private void sendNext(ReportOutbox outbox, boolean isUrgent) {
+    int items = REPORT_ITEMS;
+    Report report = outbox.take(items);
+    body.clear();
+    int coverageBytes = report.write(body);
+    while (body.size() > ToShard.MAX_BODY_BYTES && items > 1) {
+      outbox.addAll(report);
+      items /= 2;
+      report = outbox.take(items);
+      body.clear();
+      coverageBytes = report.write(body);
+    }
+    List<Prerequisite> needed = List.copyOf(prerequisites);
+    prerequisites.clear();
+    probeDue = false;
+    lastSentMs = stripe.nowMs();
+    int version = stripe.mission().version();
+    byte[] message =
+        new ToShard.Numbered(
+                stripe.index(),
+                stream,
+                committed.stream() == stream ? ToShard.NO_STREAM : replaces,
+                needed,
+                nextNumber,
+                version,
+                body.toBytes())
+            .toBytes();
+    if (unacknowledged.isEmpty()) {
+      progressMs = stripe.nowMs();
+      resendAtMs = stripe.nowMs() + patienceMs;
+    }
+
+    unacknowledged.add(new Sent(nextNumber++, stripe.nowMs(), report, needed, message));
+    unacknowledgedBytes += message.length;
+    stripe.count(Counters.Name.REPORTS, 1);
+    stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
+    stripe.count(Counters.Name.COVERAGE_BYTES_TO_MISSION_TIER, coverageBytes);
+    stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, isUrgent ? message.length : 0);
+    transmit(leader, message);
+  }
+
+  void transmit(int node, byte[] message) {
+    if (stripe.peers().send(node, topic, message)) {
+      stripe.count(Counters.Name.BYTES_TO_MISSION_TIER, message.length);
+    }
+  }
+
+  private void transmitAgain(int node, Sent sent) {
+    stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
+    transmit(node, sent.message());
+  }
+
+  void onAck(FromShard.Ack ack) {
+    if (ack.stream() != stream) {
+      return;
+    }
+    while (!unacknowledged.isEmpty() && unacknowledged.getFirst().number() <= ack.through()) {
+      committed = new StreamPosition(stream, unacknowledged.getFirst().number());
+      committedSentMs = unacknowledged.getFirst().sentMs();
+      progressMs = stripe.nowMs();
+      unacknowledgedBytes -= unacknowledged.removeFirst().message().length;
+      patienceMs = FIRST_PATIENCE_MS;
+      resendAtMs = stripe.nowMs() + patienceMs;
+    }
+    if (ack.through() >= resentThrough) {
+      resendSome();
+    }
+    send();
+  }
+
+  void onLeader(FromShard.Leader news) {
+    long nowMs = stripe.nowMs();
+    if (news.node() == FromShard.Leader.NOBODY
+        || (news.term() < term && nowMs - termHeardMs < TERM_MEMORY_MS)) {
+      return;
+    }
+    termHeardMs = nowMs;
+    if (news.term() != term || news.node() != leader) {
+      term = news.term();
+      leader = news.node();
+      patienceMs = FIRST_PATIENCE_MS;
+      resend();
+    }
+  }
+
+  /** Opens a new stream if the shard has refused this one; then all coverage must be sent anew. */
+  boolean reopen(FromShard.UnknownStream refusal) {
+    if (refusal.stream() != stream) {
+      return false;
+    }
+    renew();
+    replaces = refusal.held();
+    return true;
+  }
+
+  /** Goes on with all its state on a new stream, at which the shard forgets its coverage. */
+  void renew() {
+    OpenReports.OfShard now = open();
+    boolean incomplete = overflowed;
+    restart();
+    inherit(now);
+    overflowed = incomplete;
+  }
+
+  /** Forgets all that it was given, and opens a new stream. */
+  void restart() {
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
+    dropWaiting();
+    committed = StreamPosition.NONE;
+    lastSentMs = Long.MIN_VALUE;
+    overflowed = false;
+    replaces = nextNumber > 1 ? stream : replaces;
+    stream = newStream();
+    nextNumber = 1;
+    lastBatchNumber = 0;
+    missedThrough = 0;
+    resentThrough = 0;
+  }
+
+  /** Whether the shard has lost what this stream builds on. */
+  boolean isLost(FromShard.Forgotten news) {
+    return assumed().stream().anyMatch(one -> one.position().equals(news.claimed()));
+  }
+
+  /** Whether state has been dropped. Nothing more is sent, and nothing may be saved. */
+  boolean overflowed() {
+    return overflowed;
+  }
+
+  /** Whether the shard is back after an overflow, so that what was dropped must be folded again. */
+  public boolean awaitsRefold() {
+    return overflowed && unacknowledged.isEmpty();
+  }
+
+  /** How much waits for a shard that is taking it. What waits for a stalled one is dropped. */
+  int waitingCount() {
+    return hasWaited(STALLED_MS) ? 0 : urgent.size() + lazy.size();
+  }
+
+  private boolean hasWaited(long ms) {
+    return !unacknowledged.isEmpty() && stripe.nowMs() - progressMs > ms;
+  }
+
+  OpenReports.OfShard open() {
+    return new OpenReports.OfShard(assumed(), uncommitted());
+  }
+
+  private void dropWaiting() {
+    urgent.take(urgent.size());
+    lazy.take(lazy.size());
+    prerequisites.clear();
+  }
+
+  /** All partial state that is not known to be committed. Coverage is left to the folds. */
+  private List<Report> uncommitted() {
+    return Stream.concat(
+            unacknowledged.stream().map(Sent::report), Stream.of(urgent.peek(), lazy.peek()))
+        .map(report -> new Report(report.facts(), report.doubts(), report.breaches(), List.of()))
+        .filter(report -> !report.isEmpty())
+        .toList();
+  }
+
+  void tick() {
+    if (hurried
+        && (unacknowledged.isEmpty() || unacknowledged.getFirst().number() > lastBatchNumber)) {
+      sendBatch();
+    }
+    overflowed |= urgent.size() + lazy.size() > maxWaitingItems && hasWaited(STALLED_MS);
+    if (overflowed) {
+      dropWaiting();
+    }
+    if (stripe.nowMs() >= claimAtMs) {
+      claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;
+      assumed().forEach(one -> transmit(leader, new ToShard.Claim(stripe.index(), one).toBytes()));
+    }
+    if (unacknowledged.isEmpty() || stripe.nowMs() < resendAtMs) {
+      return;
+    }
+    patienceMs = Math.min(2 * patienceMs, LAST_PATIENCE_MS);
+    resend();
+    // A member that does not lead answers with the one that does.
+    for (int member : members) {
+      if (member != leader) {
+        transmitAgain(member, unacknowledged.getFirst());
+      }
+    }
+  }
+
+  private void resend() {
+    resendAtMs = stripe.nowMs() + patienceMs;
+    missedThrough = nextNumber - 1;
+    resendSome();
+  }
+
+  private void resendSome() {
+    long bytes = 0;
+    for (Sent sent : unacknowledged) {
+      if (sent.number() > missedThrough || bytes >= RESEND_BYTES) {
+        return;
+      }
+      transmitAgain(leader, sent);
+      bytes += sent.message().length;
+      resentThrough = sent.number();
+    }
+  }
+}

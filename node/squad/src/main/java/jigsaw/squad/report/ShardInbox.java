@@ -1,0 +1,173 @@
+package jigsaw.squad.report;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.host.Peers;
+import jigsaw.squad.Counters;
+import jigsaw.squad.state.EntryBatch;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
+
+/** Acts on what the mission tier sends to one stripe. */
+public final class ShardInbox implements Peers.Receiver {
+  private static final int MOST_QUESTIONS = 4096;
+
+  /** Longer than a takeover takes, from the failure on. */
+  private static final long MEMORY_MS = 1000;
+
+  private record Question(int node, int shard, EventRequest eventRequest, int squad) {}
+
+  private record Asked(Question question, long askedMs) {}
+
+  private final StripeContext stripe;
+  private final Reports reports;
+  private final Replicas replicas;
+  private final Folds folds;
+  private final Consumer<HotPlaces> becameHot;
+  private final IntConsumer shardLostReports;
+  private final Set<Question> queued = new HashSet<>();
+
+  /** The questions that came while the squad had no whole fold here. */
+  private final Deque<Asked> recent = new ArrayDeque<>();
+
+  public ShardInbox(
+      StripeContext stripe,
+      Reports reports,
+      Replicas replicas,
+      Folds folds,
+      Consumer<HotPlaces> becameHot,
+      IntConsumer shardLostReports) {
+    this.shardLostReports = shardLostReports;
+    this.stripe = stripe;
+    this.reports = reports;
+    this.replicas = replicas;
+    this.folds = folds;
+    this.becameHot = becameHot;
+  }
+
+  @Override
+  public void receive(int node, long incarnation, byte[] bytes) {
+    FromShard message = FromShard.read(bytes);
+    if (message.shard() >= reports.streams().size()) {
+      throw new MalformedException("node " + node + " speaks for no known shard");
+    }
+    ReportStream stream = reports.streams().get(message.shard());
+    int version = stripe.mission().version();
+    switch (message) {
+      case FromShard.Ack ack -> stream.onAck(ack);
+      case FromShard.Leader news -> stream.onLeader(news);
+      case FromShard.UnknownStream refusal -> {
+        if (stream.reopen(refusal)) {
+          folds.reportAllCoverage();
+        }
+      }
+      case FromShard.Forgotten news -> {
+        if (stream.isLost(news)) {
+          shardLostReports.accept(news.shard());
+        }
+      }
+      case FromShard.Ask ask -> {
+        if (ask.missionVersion() <= version) {
+          onEventRequest(node, ask.shard(), EventRequest.read(new ByteReader(ask.eventRequest())));
+        }
+      }
+      case FromShard.Hot hot -> {
+        if (hot.missionVersion() <= version) {
+          becameHot.accept(reports.setHotPlaces(hot.shard(), placesIn(hot.places())));
+          becameHot.accept(reports.setFullPlaces(hot.shard(), placesIn(hot.full())));
+          reportAgentsOf(reports.setNearSquads(hot.shard(), hot.nearSquads()));
+        }
+      }
+    }
+  }
+
+  private HotPlaces placesIn(byte[] bytes) {
+    HotPlaces places = HotPlaces.read(new ByteReader(bytes));
+    for (long key : places.keys()) {
+      stripe.rulebook().requirePlace(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
+    }
+    return places;
+  }
+
+  private void reportAgentsOf(RangeSet squads) {
+    if (!squads.isEmpty()) {
+      replicas.squads().stream()
+          .filter(squad -> squads.contains(squad.index))
+          .forEach(SquadReplica::reportAllCoverage);
+    }
+  }
+
+  private void onEventRequest(int node, int shard, EventRequest eventRequest) {
+    long nowMs = stripe.nowMs();
+    while (!recent.isEmpty()
+        && (recent.size() > MOST_QUESTIONS || nowMs - recent.getFirst().askedMs > MEMORY_MS)) {
+      recent.removeFirst();
+    }
+    for (int squad : eventRequest.squads()) {
+      SquadReplica replica = replicas.squad(squad);
+      Question question = new Question(node, shard, eventRequest, squad);
+      if (replica != null && replica.fold != null) {
+        answerSoon(question);
+      }
+      if (replica != null && (replica.fold == null || replica.backlog != null)) {
+        recent.add(new Asked(question, nowMs));
+        folds.hasten(replica);
+      }
+    }
+  }
+
+  /** Answers what a failed primary may have left unanswered, without waiting to be asked again. */
+  public void answerRecent(SquadReplica squad) {
+    recent.stream()
+        .filter(
+            one -> one.question.squad == squad.index && stripe.nowMs() - one.askedMs <= MEMORY_MS)
+        .map(Asked::question)
+        .distinct()
+        .forEach(this::answerSoon);
+  }
+
+  /**
+   * A replay raises event requests by the hundred, and their answers may have to be read from disk.
+   */
+  private void answerSoon(Question question) {
+    if (stripe.loop().wallMs() - question.eventRequest.toMs() < Reports.LIVE_AGE_MS) {
+      answer(question);
+    } else if (queued.size() < MOST_QUESTIONS && queued.add(question)) {
+      stripe.scheduler().defer(Scheduler.Queue.EVENT_REQUESTS, () -> answer(question));
+    }
+  }
+
+  private int answer(Question question) {
+    queued.remove(question);
+    SquadReplica squad = replicas.squad(question.squad());
+    // A budget's proof is sound however little of it is told.
+    if (squad != null && squad.fold != null) {
+      ByteWriter eventResponse = new ByteWriter();
+      squad
+          .fold
+          .respondTo(question.eventRequest())
+          .answering(question.eventRequest())
+          .write(eventResponse);
+      ToShard answer =
+          new ToShard.Answer(stripe.index(), stripe.mission().version(), eventResponse.toBytes());
+      byte[] message = answer.toBytes();
+      stripe.count(Counters.Name.TESTIMONY_BYTES_TO_MISSION_TIER, message.length);
+      reports.streams().get(question.shard()).transmit(question.node(), message);
+    }
+    return EntryBatch.STEP_EVENTS;
+  }
+}

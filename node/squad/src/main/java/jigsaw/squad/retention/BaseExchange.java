@@ -1,0 +1,88 @@
+package jigsaw.squad.retention;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.log.LogBase;
+import jigsaw.squad.Counters;
+import jigsaw.squad.peer.Peer;
+import jigsaw.squad.peer.PeerChannels;
+import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+
+/** Keeps a squad's replicas on the same bases: the latest one that any of them has made. */
+public final class BaseExchange {
+  private static final long RESEND_MS = 500;
+
+  private record Sent(int node, int agent) {}
+
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Replicas replicas;
+  private final PeerChannels channels;
+  private final Set<Sent> sentLately = new HashSet<>();
+  private long forgetAtMs = Long.MIN_VALUE;
+
+  public BaseExchange(
+      StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.replicas = replicas;
+    this.channels = channels;
+  }
+
+  /**
+   * A peer that is behind is sent the base; one that is ahead is shown that this replica is behind.
+   */
+  public void onSummary(Peer peer, PeerMessage.Summary summary) {
+    AgentReplica agent = replicas.sharedWith(peer, summary.agent());
+    if (agent == null || summary.baseVersion() == agent.baseVersion) {
+      return;
+    }
+    if (stripe.nowMs() >= forgetAtMs) {
+      sentLately.clear();
+      forgetAtMs = stripe.nowMs() + RESEND_MS;
+    }
+    if (sentLately.add(new Sent(peer.node, agent.index))) {
+      LogBase base = logs.store().base(agent.index);
+      if (base != null && summary.baseVersion() < agent.baseVersion) {
+        channels.send(peer, Priority.BULK, new PeerMessage.NewBase(base));
+      } else {
+        channels.send(peer, Priority.LIVE, PeerMessage.Summary.of(agent));
+      }
+    }
+  }
+
+  public void onBase(Peer peer, LogBase base) {
+    if (replicas.sharedWith(peer, base.agent()) != null) {
+      logs.store().expiry().adopt(List.of(base), () -> {});
+    }
+  }
+
+  /**
+   * Follows bases that the store has adopted.
+   *
+   * @return the squads whose folds need what has expired, and so must begin again
+   */
+  public Set<SquadReplica> follow(List<LogBase> adopted) {
+    Set<SquadReplica> overtaken = new LinkedHashSet<>();
+    for (LogBase base : adopted) {
+      AgentReplica agent = replicas.agent(base.agent());
+      if (agent != null) {
+        replicas.followStore(agent);
+        agent.noteChange();
+        if (agent.squad.fold != null && !agent.squad.fold.hasPassed(base)) {
+          overtaken.add(agent.squad);
+        }
+      }
+    }
+    stripe.count(Counters.Name.BASES_ADOPTED, adopted.size());
+    return overtaken;
+  }
+}

@@ -1,0 +1,105 @@
+package jigsaw.squad.retention;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.retain.Truncator;
+import jigsaw.core.spec.Mission;
+import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.SquadReplica;
+import jigsaw.squad.state.StoredLogs;
+import jigsaw.squad.state.StripeContext;
+import jigsaw.store.Expiry;
+
+/** One round of retention on one stripe: finds each agent's next base, and frees the space. */
+public final class ExpiryRound {
+  private final StripeContext stripe;
+  private final StoredLogs logs;
+  private final Expiry expiry;
+  private final Replicas replicas;
+  private final ExpiryTerms terms;
+  private final Consumer<Map<Integer, Long>> done;
+  private final Deque<AgentReplica> left = new ArrayDeque<>();
+  private final List<LogBase> found = new ArrayList<>();
+  private long agedGeneration;
+
+  /** {@code done} is given, by agent, the last number of its base. */
+  public ExpiryRound(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      ExpiryTerms terms,
+      Consumer<Map<Integer, Long>> done) {
+    this.stripe = stripe;
+    this.logs = logs;
+    this.expiry = logs.store().expiry();
+    this.replicas = replicas;
+    this.terms = terms;
+    this.done = done;
+  }
+
+  public void start() {
+    expiry.closeGeneration();
+    replicas.squads().stream()
+        .filter(squad -> terms.squads().contains(squad.index))
+        .forEach(squad -> left.addAll(squad.agents));
+    expiry.findGenerationBefore(
+        terms.nowMs() - terms.keepMs(),
+        generation -> {
+          agedGeneration = generation;
+          cutNext();
+        });
+  }
+
+  private void cutNext() {
+    AgentReplica agent = left.poll();
+    while (agent != null && !mayCut(agent)) {
+      agent = left.poll();
+    }
+    if (agent == null) {
+      expiry.adopt(found, () -> expiry.reclaim(terms.nowMs() - 2 * terms.keepMs(), this::finish));
+      return;
+    }
+    Mission mission = stripe.mission();
+    Coverage sealed = Objects.requireNonNull(agent.squad.fold).coverage(agent.index);
+    LogBase present = logs.store().base(agent.index);
+    expiry.study(
+        agent.index,
+        agedGeneration,
+        log -> Optional.ofNullable(Truncator.next(mission, sealed, present, log, terms.needs())),
+        next -> {
+          next.ifPresent(found::add);
+          cutNext();
+        });
+  }
+
+  /**
+   * A replica that is not reconciled may lack markers, or have a disk whose ages mean nothing yet.
+   * A standby is sent the bases.
+   */
+  private boolean mayCut(AgentReplica agent) {
+    return agent.squad.reconciled && agent.squad.fold != null && agedGeneration > 0;
+  }
+
+  private void finish() {
+    Map<Integer, Long> baseSeqs = new TreeMap<>();
+    for (SquadReplica squad : replicas.squads()) {
+      for (AgentReplica agent : squad.agents) {
+        LogBase base = logs.store().base(agent.index);
+        if (base != null) {
+          baseSeqs.put(agent.index, base.lastSeq());
+        }
+      }
+    }
+    done.accept(baseSeqs);
+  }
+}

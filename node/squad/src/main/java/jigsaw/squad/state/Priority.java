@@ -1,0 +1,8 @@
+package jigsaw.squad.state;
+
+/** The kinds of work that share a stripe, most pressing first. Each has its own peer topic. */
+public enum Priority {
+  LIVE,
+  REPLAY,
+  BULK
+}

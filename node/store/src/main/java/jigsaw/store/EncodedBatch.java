@@ -1,0 +1,116 @@
+package jigsaw.store;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.LogKind;
+import jigsaw.core.log.Marker;
+
+/**
+ * A reusable view of consecutive events of one agent, or of one marker, as the bytes that the agent
+ * sent. Only the numbers at their head are read. The journal and replication both carry batches in
+ * this form, as <i>records</i>: the agent with a marker flag, a length, and the bytes.
+ */
+public final class EncodedBatch {
+  private static final byte[] NO_BYTES = {};
+
+  private int agent;
+  private boolean isMarker;
+  private long first;
+  private int count;
+  private byte[] bytes = NO_BYTES;
+  private int offset;
+  private int length;
+
+  public static EncodedBatch of(EventBatch batch) {
+    ByteWriter out = new ByteWriter(32 + 10 * batch.events().size());
+    batch.write(out);
+    return new EncodedBatch().wrap(batch.agent(), false, out.array(), 0, out.size());
+  }
+
+  public static EncodedBatch of(Marker marker) {
+    ByteWriter out = new ByteWriter(128);
+    marker.write(out);
+    return new EncodedBatch().wrap(marker.agent(), true, out.array(), 0, out.size());
+  }
+
+  /** Views what {@link EventBatch#write} or {@link Marker#write} gave. */
+  public EncodedBatch wrap(int ofAgent, boolean marker, byte[] source, int from, int size) {
+    return wrap(ofAgent, marker, source, new ByteReader(source, from, size), size);
+  }
+
+  /**
+   * Views the record at which the reader stands in {@code source}, and moves the reader past it.
+   */
+  public EncodedBatch readRecord(byte[] source, ByteReader in) {
+    int head = in.index();
+    return wrap(head >> 1, (head & 1) != 0, source, in, in.count());
+  }
+
+  private EncodedBatch wrap(int ofAgent, boolean marker, byte[] source, ByteReader in, int size) {
+    agent = ofAgent;
+    isMarker = marker;
+    bytes = source;
+    offset = in.position();
+    length = size;
+    first = in.varint();
+    count = marker ? 1 : in.index(size);
+    if (first < 0 || count == 0 || last() < first) {
+      throw new MalformedException("a batch of " + count + " entries starts at " + first);
+    }
+    in.skip(offset + size - in.position());
+    return this;
+  }
+
+  public void writeRecord(ByteWriter out) {
+    out.varint((long) agent << 1 | (isMarker ? 1 : 0)).varint(length).raw(bytes, offset, length);
+  }
+
+  public int agent() {
+    return agent;
+  }
+
+  public boolean isMarker() {
+    return isMarker;
+  }
+
+  /** The first event's number, or the marker's window. */
+  public long first() {
+    return first;
+  }
+
+  public long last() {
+    return first + count - 1;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int offset() {
+    return offset;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Decodes the events. */
+  public EventBatch events() {
+    return EventBatch.read(agent, new ByteReader(bytes, offset, length));
+  }
+
+  /** Decodes the marker. */
+  public Marker marker() {
+    return Marker.read(agent, new ByteReader(bytes, offset, length));
+  }
+
+  public LogKind log() {
+    return isMarker ? LogKind.MARKERS : LogKind.EVENTS;
+  }
+}

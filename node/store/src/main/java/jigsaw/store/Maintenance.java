@@ -1,0 +1,119 @@
+package jigsaw.store;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import jigsaw.host.Disk;
+import jigsaw.host.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** Runs compaction, the scrub and the measure of free space on a worker, for the loop. */
+final class Maintenance {
+  private static final long MEASURE_INTERVAL_MICROS = 1_000_000;
+
+  /** Trimming rests for this many times as long as it works. */
+  private static final int TRIM_REST_FACTOR = 4;
+
+  private final Loop loop;
+  private final Loop worker;
+  private final Disk disk;
+  private final Compactor compactor;
+  private @Nullable Trimmer trimmer;
+  private volatile long freeBytes;
+  private volatile boolean closed;
+
+  Maintenance(Loop loop, Loop worker, Disk disk, Compactor compactor) {
+    this.loop = loop;
+    this.worker = worker;
+    this.disk = disk;
+    this.compactor = compactor;
+    measure();
+  }
+
+  /** Once the generation is in a segment, gives the loop the indexes to read from then on. */
+  void compact(Generation generation, Consumer<List<IndexFile>> done) {
+    long endedMs = loop.wallMs();
+    worker.execute(
+        unlessClosed(
+            () -> {
+              compactor.compact(generation, endedMs);
+              List<IndexFile> replaced = compactor.merge();
+              List<IndexFile> indexes = compactor.indexes();
+              loop.execute(
+                  unlessClosed(
+                      () -> {
+                        done.accept(indexes);
+                        worker.execute(() -> compactor.discard(replaced));
+                      }));
+            }));
+  }
+
+  /** Scrubs from now on, and gives the loop each finding in a task of its own. */
+  void scrub(Scrubber scrubber, long intervalMicros, Consumer<Scrubber.Finding> found) {
+    worker.schedule(
+        intervalMicros,
+        unlessClosed(
+            () -> {
+              for (Scrubber.Finding finding :
+                  scrubber.checkNext(compactor.indexes(), compactor.segments())) {
+                loop.execute(unlessClosed(() -> found.accept(finding)));
+              }
+              scrub(scrubber, intervalMicros, found);
+            }));
+  }
+
+  /** Trims all segments after the delay, in place of any such pass under way. */
+  void trim(long delayMicros) {
+    worker.schedule(
+        delayMicros,
+        () -> {
+          Trimmer started = new Trimmer(disk, compactor);
+          trimmer = started;
+          trimOn(started);
+        });
+  }
+
+  private void trimOn(Trimmer pass) {
+    long startNanos = worker.monotonicNanos();
+    if (!closed && pass.equals(trimmer) && pass.step()) {
+      long tookMicros = (worker.monotonicNanos() - startNanos) / 1000;
+      worker.schedule(1 + TRIM_REST_FACTOR * tookMicros, () -> trimOn(pass));
+    }
+  }
+
+  Loop worker() {
+    return worker;
+  }
+
+  /** Does the work on the worker, and gives the loop its result. */
+  <T> void call(Supplier<T> work, Consumer<T> result) {
+    worker.execute(
+        unlessClosed(
+            () -> {
+              T value = work.get();
+              loop.execute(unlessClosed(() -> result.accept(value)));
+            }));
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  void close() {
+    closed = true;
+    worker.execute(() -> compactor.indexes().forEach(IndexFile::close));
+  }
+
+  private void measure() {
+    freeBytes = disk.freeBytes();
+    worker.schedule(MEASURE_INTERVAL_MICROS, unlessClosed(this::measure));
+  }
+
+  private Runnable unlessClosed(Runnable task) {
+    return () -> {
+      if (!closed) {
+        task.run();
+      }
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package jigsaw.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
+import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.LogKind;
+import jigsaw.host.DiskFile;
+
+/**
+ * Writes one generation's segment: a sealed header with the times between which its evidence
+ * arrived, each agent's sealed blocks, and a checksum of the whole file for the scrub.
+ */
+final class SegmentWriter {
+  /** Version 1 is the same without {@link #COLUMNS}. */
+  static final int FORMAT = 2;
+
+  /** Stands in place of the log in a block of events that are packed. */
+  static final int COLUMNS = 2;
+
+  static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Checksums.BYTES;
+
+  /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
+  static final int PIECE_BYTES = 1 << 20;
+
+  private final DiskFile file;
+  private final long generation;
+  private final ByteWriter piece = new ByteWriter();
+  private final EventColumns columns = new EventColumns();
+  private final ByteWriter packed = new ByteWriter();
+  private final CRC32C whole = new CRC32C();
+  private long written;
+
+  SegmentWriter(DiskFile file, long generation, long arrivedFromMs, long arrivedThroughMs) {
+    this.file = file;
+    this.generation = generation;
+    file.truncate(0);
+    Checksums.seal(piece.u8(FORMAT).int64(arrivedFromMs).int64(arrivedThroughMs), 0);
+  }
+
+  StoredBlock add(int agent, OpenBlock block) {
+    if (piece.size() >= PIECE_BYTES) {
+      whole.update(piece.array(), 0, piece.size());
+      writePiece();
+    }
+    int start = piece.size();
+    boolean inColumns = block.log() == LogKind.EVENTS && packsSmaller(block.payload());
+    ByteWriter payload = inColumns ? packed : block.payload();
+    piece.varint(agent).u8(inColumns ? COLUMNS : block.log().ordinal());
+    piece.varint(block.first()).varint(payload.size());
+    Checksums.seal(piece.raw(payload.array(), 0, payload.size()), start);
+    return new StoredBlock(
+        block.log(),
+        block.first(),
+        block.last(),
+        block.minTimeMs(),
+        block.maxTimeMs(),
+        generation,
+        written + start,
+        piece.size() - start);
+  }
+
+  /** The file's content is durable on return. */
+  void finish() {
+    whole.update(piece.array(), 0, piece.size());
+    piece.int32((int) whole.getValue());
+    writePiece();
+  }
+
+  private boolean packsSmaller(ByteWriter rows) {
+    packed.clear();
+    columns.pack(rows.array(), rows.size(), packed);
+    return packed.size() < rows.size();
+  }
+
+  private void writePiece() {
+    file.write(written, ByteBuffer.wrap(piece.array(), 0, piece.size()));
+    file.sync();
+    written += piece.size();
+    piece.clear();
+  }
+}

@@ -1,9 +1,0 @@
-package jigsaw.swarm.generate;
-
-/**
- * A rule that the robots really broke at a place, whatever their logs say.
- *
- * @param fromMs the first instant at which it is broken, in true time
- * @param throughMs the last such instant
- */
-public record Breach(int rule, int place, long fromMs, long throughMs) {}

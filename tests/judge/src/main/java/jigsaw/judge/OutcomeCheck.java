@@ -1,0 +1,113 @@
+package jigsaw.judge;
+
+import java.util.BitSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Closeness;
+import jigsaw.judge.oracle.Loss;
+import jigsaw.judge.oracle.OracleBlockers;
+import org.jspecify.annotations.Nullable;
+
+/** Whether the final verdicts of one rule and place say all that the delivered evidence allows. */
+final class OutcomeCheck {
+  private final Case subject;
+  private final OracleBlockers blockers;
+  private final int place;
+
+  OutcomeCheck(Case subject) {
+    this.subject = subject;
+    blockers = subject.oracle().blockers(subject.rule());
+    place = subject.place();
+  }
+
+  /**
+   * @param explained the windows that a limits Violation names as contradicted
+   */
+  void check(@Nullable Verdict[] finals, BitSet broken, BitSet explained) {
+    long first = subject.firstWindow();
+    BitSet owed =
+        broken.isEmpty()
+            ? broken
+            : subject
+                .oracle()
+                .pieces(subject.rule())
+                .broken(
+                    place,
+                    first,
+                    first + finals.length - 1,
+                    subject.latest().heldAt(Arrivals.IN_THE_END));
+    for (int i = 0; i < finals.length; i++) {
+      Verdict verdict = finals[i];
+      long window = first + i;
+      boolean contradicted = verdict != null && verdict.contradicted();
+      if (contradicted != explained.get(i) || (contradicted && !broken.get(i))) {
+        subject.report(
+            Fault.WRONG_CONTRADICTION,
+            window,
+            "named by limits: " + explained.get(i) + "; " + verdict);
+      }
+      if (Case.answerOf(verdict) == Answer.CLEAR) {
+        if (broken.get(i)
+            && ((owed.get(i) && !contradicted)
+                || RecordCheck.brokenByHonestAgents(subject, window))) {
+          subject.report(Fault.FALSE_CLEAR, window, String.valueOf(verdict));
+        }
+      } else if (Case.answerOf(verdict) == Answer.UNKNOWN && owed.get(i)) {
+        subject.report(Fault.MISSED_VIOLATION, window, String.valueOf(verdict));
+      } else if (verdict == null) {
+        subject.report(Fault.STUCK, window, "there is no final record");
+      } else {
+        checkEvidence(verdict, window);
+      }
+    }
+  }
+
+  private void checkEvidence(Verdict verdict, long window) {
+    Set<Integer> mustAwait =
+        setOf(blockers.mustAwait(place, window, subject.earliest(), Arrivals.IN_THE_END));
+    Set<Integer> mayAwait =
+        setOf(blockers.mayAwait(place, window, subject.earliest(), subject.latest()));
+    Set<Integer> mustDoubt = setOf(blockers.mustDoubt(place, window).mapToInt(Loss::agent));
+    Set<Integer> mayDoubt = setOf(blockers.mayDoubt(place, window).mapToInt(Loss::agent));
+    Closeness closeness = subject.oracle().closeness(subject.rule());
+    mayDoubt.addAll(setOf(closeness.suspects(place, window)));
+    Evidence evidence = verdict.evidence();
+    if (evidence == Evidence.INCOMPLETE
+        ? mayAwait.isEmpty()
+        : evidence == Evidence.LOST && mayDoubt.isEmpty()) {
+      subject.report(Fault.STUCK, window, "nobody blocks " + verdict);
+      return;
+    }
+    Set<Integer> must = new TreeSet<>(mustAwait);
+    if (evidence != Evidence.INCOMPLETE) {
+      must.addAll(mustDoubt);
+    }
+    boolean right =
+        (evidence == Evidence.INCOMPLETE || mustAwait.isEmpty())
+            && (evidence != Evidence.COMPLETE || must.isEmpty());
+    if (verdict.toMs() == subject.oracle().mission().endOf(window)) {
+      Set<Integer> named = setOf(verdict.missing().stream().mapToInt(Missing::agent));
+      right &= named.containsAll(must) && named.isEmpty() == (evidence == Evidence.COMPLETE);
+      right &=
+          named.stream().allMatch(agent -> mayAwait.contains(agent) || mayDoubt.contains(agent));
+    }
+    if (!right) {
+      subject.report(
+          Fault.WRONG_BLOCKERS,
+          window,
+          "agents %s must be awaited and %s may; %s must be lost and %s may: %s"
+              .formatted(mustAwait, mayAwait, mustDoubt, mayDoubt, verdict));
+    }
+  }
+
+  private static Set<Integer> setOf(IntStream agents) {
+    return agents.boxed().collect(Collectors.toCollection(TreeSet::new));
+  }
+}

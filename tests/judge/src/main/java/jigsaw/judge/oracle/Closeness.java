@@ -1,0 +1,117 @@
+package jigsaw.judge.oracle;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.spec.Mission;
+
+/**
+ * Which windows a history within the tolerance could break. The contract allows rounding outwards,
+ * so a monitor must doubt where {@link #surely} holds, and may only where {@link #suspects} has
+ * any.
+ */
+public final class Closeness {
+  private record Windows(BitSet surely, BitSet possibly) {}
+
+  private final Oracle oracle;
+  private final Mission mission;
+  private final OracleRule rule;
+  private final OracleBlockers blockers;
+  private final Map<Integer, List<Leeway>> byPlace;
+  private final Map<Integer, Windows> windows = new ConcurrentHashMap<>();
+
+  Closeness(Oracle oracle, OracleRule rule, OracleBlockers blockers) {
+    this.oracle = oracle;
+    this.rule = rule;
+    this.blockers = blockers;
+    mission = oracle.mission();
+    byPlace =
+        IntStream.range(0, mission.tolerance().isNone() ? 0 : mission.agents().size())
+            .parallel()
+            .mapToObj(agent -> new Leeways(oracle.trace(), agent, rule).find())
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(Leeway::place));
+  }
+
+  /** Whether agents that kept their limits, and that any monitor awaited, could have broken it. */
+  public boolean surely(int place, long window) {
+    return surely(place, window, _ -> true);
+  }
+
+  /** The same for only some of the agents. */
+  public boolean surely(int place, long window, IntPredicate counted) {
+    int offset = (int) (window - mission.firstWindow());
+    IntPredicate awaited =
+        agent ->
+            counted.test(agent)
+                && blockers.alwaysReached(agent, window - 1, place, window)
+                && oracle.breaches(agent).isEmpty();
+    return windowsOf(place).surely.get(offset)
+        && reaching(
+                place,
+                during(place, window, 0).filter(one -> awaited.test(one.agent())),
+                Leeway::surely)
+            .get(offset);
+  }
+
+  /** The agents that a monitor may name as too close; none if the window must not be so. */
+  public IntStream suspects(int place, long window) {
+    if (!windowsOf(place).possibly.get((int) (window - mission.firstWindow()))) {
+      return IntStream.empty();
+    }
+    // A run of windows may be named by the pieces of its first.
+    long earlierMs =
+        rule.type() == OracleRule.Type.BUDGET
+            ? rule.spec().withinMs()
+                + 2 * mission.windowMs()
+                + 2 * mission.tolerance().clockMs()
+                + 2000
+            : 0;
+    return during(place, window, earlierMs).mapToInt(Leeway::agent);
+  }
+
+  private Stream<Leeway> during(int place, long window, long earlierMs) {
+    long fromMs = mission.startOf(window) - earlierMs;
+    return byPlace.getOrDefault(place, List.of()).stream()
+        .filter(
+            one ->
+                one.possibly().stream()
+                    .anyMatch(
+                        span -> span.fromMs() < mission.endOf(window) && span.toMs() > fromMs));
+  }
+
+  private Windows windowsOf(int place) {
+    List<Leeway> all = byPlace.getOrDefault(place, List.of());
+    return windows.computeIfAbsent(
+        place,
+        _ ->
+            new Windows(
+                reaching(place, all.stream(), Leeway::surely),
+                reaching(place, all.stream(), Leeway::possibly)));
+  }
+
+  private BitSet reaching(
+      int place, Stream<Leeway> agents, Function<Leeway, List<WeightedSpans.Span>> spans) {
+    WeightedSpans tally = new WeightedSpans();
+    agents
+        .flatMap(one -> spans.apply(one).stream())
+        .forEach(span -> tally.add(span.fromMs(), span.toMs(), span.key(), span.weight()));
+    BitSet found = new BitSet();
+    for (WeightedSpans.Span span : tally.reaching(rule.threshold(place))) {
+      long first = Math.max(0, mission.windowOf(span.fromMs()) - mission.firstWindow());
+      long end =
+          Math.min(
+              oracle.windowCount(), mission.windowOf(span.toMs() - 1) + 1 - mission.firstWindow());
+      if (first < end) {
+        found.set((int) first, (int) end);
+      }
+    }
+    return found;
+  }
+}

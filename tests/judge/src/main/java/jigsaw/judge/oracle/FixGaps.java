@@ -1,0 +1,71 @@
+package jigsaw.judge.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/** Finds where an agent that was not off gave no fix for longer than the tolerance allows. */
+final class FixGaps {
+  private FixGaps() {}
+
+  static List<Loss> of(Trace trace, int agent, OracleRule rule) {
+    Mission mission = trace.mission();
+    List<Loss> losses = new ArrayList<>();
+    if (mission.tolerance().isNone() || rule.type() != OracleRule.Type.OCCUPANCY) {
+      return losses;
+    }
+    OracleLog log = trace.log(agent);
+    Fix start = mission.agents().get(agent).start();
+    Fix last = start;
+    int lastSeq = 0;
+    boolean off = false;
+    for (int seq = 1; seq <= log.size(); seq++) {
+      Event event = log.event(seq);
+      boolean counts = event.timeMs() >= mission.startsMs();
+      if (counts && !off && (event.hasFix() || seq == lastSeq + 1)) {
+        add(mission, agent, lastSeq, last, event.timeMs(), event.hasFix(), losses);
+      }
+      if (event.hasFix()) {
+        off = event.type() == EventType.OFF;
+        lastSeq = seq;
+        last =
+            counts || start == null ? new Fix(event.timeMs(), event.latE7(), event.lonE7()) : start;
+      }
+    }
+    if (!off) {
+      add(mission, agent, lastSeq, last, Mission.NO_END, false, losses);
+    }
+    return losses;
+  }
+
+  private static void add(
+      Mission mission,
+      int agent,
+      int seq,
+      @Nullable Fix last,
+      long nextMs,
+      boolean fixed,
+      List<Loss> losses) {
+    long silenceMs = mission.tolerance().silenceMs();
+    long fromMs = mission.startsMs();
+    if (last != null) {
+      if (nextMs - last.timeMs() <= silenceMs) {
+        return;
+      }
+      // No window waits to see whether a silence that has begun in it will be too long.
+      long tooLongMs = mission.startOf(mission.windowOf(last.timeMs() + silenceMs));
+      fromMs = Math.max(fromMs, Math.max(last.timeMs(), tooLongMs));
+    } else if (fixed
+        && nextMs - fromMs <= silenceMs
+        && mission.windowOf(nextMs) == mission.firstWindow()) {
+      return;
+    }
+    if (fromMs < nextMs) {
+      losses.add(new Loss(agent, seq, fromMs, nextMs, nextMs, last));
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package jigsaw.judge.oracle;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+
+/** Applies the tolerance to each event of one agent, for one rule. */
+final class Leeways {
+  private static final double INWARD_M = 0.1;
+  private static final double OUTWARD_M = 0.5;
+
+  private record Tallies(WeightedSpans surely, WeightedSpans possibly) {}
+
+  private final Mission mission;
+  private final OracleLog log;
+  private final int agent;
+  private final AgentSpec spec;
+  private final OracleRule rule;
+  private final Tolerance tolerance;
+  private final long clockMs;
+  private final long endMs;
+  private final double metresPerMs;
+  private final Map<Integer, Tallies> byPlace = new HashMap<>();
+
+  Leeways(Trace trace, int agent, OracleRule rule) {
+    this.agent = agent;
+    this.rule = rule;
+    mission = trace.mission();
+    log = trace.log(agent);
+    spec = mission.agents().get(agent);
+    tolerance = mission.tolerance();
+    clockMs = tolerance.clockMs();
+    endMs = mission.endOf(mission.lastWindow());
+    metresPerMs = spec.maxSpeedMps() / 1000;
+  }
+
+  List<Leeway> find() {
+    if (rule.type() == OracleRule.Type.OCCUPANCY) {
+      addStart();
+    }
+    for (int seq = 1; seq <= log.size(); seq++) {
+      Event event = log.event(seq);
+      boolean counts = event.timeMs() >= mission.startsMs();
+      if (rule.type() == OracleRule.Type.OCCUPANCY && event.hasFix()) {
+        addPresence(event, seq < log.size() ? log.event(seq + 1) : null, counts);
+      } else if (counts
+          && rule.type() == OracleRule.Type.BUDGET
+          && event.type() == EventType.EMIT) {
+        addEmit(event);
+      } else if (counts && rule.type() == OracleRule.Type.COLLECTION) {
+        addCollect(event);
+      }
+    }
+    return byPlace.entrySet().stream()
+        .map(
+            e ->
+                new Leeway(
+                    e.getKey(), agent, e.getValue().surely.spans(), e.getValue().possibly.spans()))
+        .toList();
+  }
+
+  private void addCollect(Event event) {
+    int kind =
+        event.type() == EventType.COLLECT
+            ? Unicode.indexOf(rule.spec().kinds(), event.label())
+            : -1;
+    if (kind < 0) {
+      return;
+    }
+    long lastMs = event.timeMs() + clockMs + rule.spec().withinMs();
+    double rangeM = spec.sensorRangeM() + tolerance.fixM();
+    for (int site : rule.sitesOf(event, rangeM - INWARD_M)) {
+      of(site).surely.add(earliestMs(event), lastMs + 1, kind, 1);
+    }
+    for (int site : rule.sitesOf(event, rangeM * 1.001 + OUTWARD_M)) {
+      of(site).possibly.add(event.timeMs() - clockMs, lastMs + clockMs + 1, kind, 1);
+    }
+  }
+
+  private void addEmit(Event event) {
+    if (event.value() == 0 || !event.hasFix()) {
+      return;
+    }
+    long t = event.timeMs();
+    long withinMs = rule.spec().withinMs();
+    long roundedMs = (clockMs + 999) / 1000 * 1000;
+    for (int zone : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {
+      of(zone)
+          .possibly
+          .add(
+              second(t - clockMs),
+              second(t) + withinMs + 2 * roundedMs,
+              WeightedSpans.ADDS_UP,
+              event.value());
+      if (rule.shape(zone).holds(event.latE7(), event.lonE7())
+          || isWithin(tolerance.fixM() - INWARD_M, zone, event)) {
+        of(zone)
+            .surely
+            .add(
+                second(earliestMs(event)),
+                second(t + clockMs) + withinMs,
+                WeightedSpans.ADDS_UP,
+                event.value());
+      }
+    }
+  }
+
+  /** The roster's position, or any, holds until the first fix that counts. */
+  private void addStart() {
+    Event first = null;
+    for (int seq = 1; seq <= log.size() && first == null; seq++) {
+      first = log.timeMs(seq) >= mission.startsMs() ? log.event(seq) : null;
+    }
+    Fix start = spec.start();
+    if (start != null) {
+      addPresence(Event.position(start.timeMs(), start.latE7(), start.lonE7()), first, false);
+    } else if (first != null) {
+      long untilMs = first.timeMs() + 1;
+      IntStream.range(0, rule.spec().places().size())
+          .forEach(cell -> of(cell).possibly.add(mission.startsMs(), untilMs, agent, 1));
+    }
+  }
+
+  private void addPresence(Event event, @Nullable Event next, boolean counts) {
+    long t = event.timeMs();
+    long nextMs = next == null ? endMs : Math.max(t, next.timeMs());
+    boolean off = event.type() == EventType.OFF;
+    if (off) {
+      nextMs = Math.max(nextMs, event.value());
+    }
+    double travelM =
+        !off
+            ? metresPerMs * (double) Math.min(nextMs - t, tolerance.silenceMs())
+            : next != null && next.hasFix()
+                ? metres(event, next.latE7(), next.lonE7()) + metresPerMs
+                : 0;
+    double radiusM = tolerance.fixM() + metresPerMs * (double) clockMs + travelM;
+    for (int cell : placesWithin(radiusM * 1.001 + OUTWARD_M, event)) {
+      of(cell).possibly.add(t - clockMs, nextMs + clockMs + 1, agent, 1);
+      if (!counts) {
+        continue;
+      }
+      if (rule.shape(cell).holds(event.latE7(), event.lonE7())
+          || isWithin(tolerance.fixM() - INWARD_M, cell, event)) {
+        of(cell).surely.add(earliestMs(event), t + clockMs + 1, agent, 1);
+      }
+      if (!off && next != null && next.hasFix() && nextMs - t <= tolerance.silenceMs()) {
+        addDetour(event, next, cell);
+      }
+    }
+  }
+
+  /** The agent flies to the cell's nearest point, waits there, and flies on to its next fix. */
+  private void addDetour(Event from, Event to, int cell) {
+    Coordinate point = rule.shape(cell).nearest(from.latE7(), from.lonE7());
+    double outM = Math.max(0, metres(from, point.y, point.x) - tolerance.fixM() + INWARD_M);
+    double backM = Math.max(0, metres(to, point.y, point.x) - tolerance.fixM() + INWARD_M);
+    if (metresPerMs > 0) {
+      long arrivesMs = from.timeMs() - clockMs + (long) Math.ceil(outM / metresPerMs);
+      long leavesMs = to.timeMs() + clockMs - (long) Math.ceil(backM / metresPerMs);
+      of(cell)
+          .surely
+          .add(Math.max(from.timeMs(), arrivesMs), Math.min(to.timeMs(), leavesMs), agent, 1);
+    }
+  }
+
+  /** What it did to an earlier window than its own may show in its own. */
+  private long earliestMs(Event event) {
+    long windowMs = mission.startOf(mission.windowOf(event.timeMs()));
+    return Math.max(Math.max(windowMs, mission.startsMs()), event.timeMs() - clockMs);
+  }
+
+  private List<Integer> placesWithin(double metres, Event event) {
+    double riseE7 = metres / OracleShape.LEAST_METRES_PER_E7;
+    double cosine = Math.cos(Math.min(9e8, Math.abs(event.latE7()) + riseE7) * Spot.RADIANS_PER_E7);
+    double runE7 = riseE7 / Math.max(cosine, 1e-9);
+    runE7 = Math.abs(event.lonE7()) + runE7 >= 1.8e9 ? 4e9 : runE7;
+    Envelope around =
+        new Envelope(
+            event.lonE7() - runE7,
+            event.lonE7() + runE7,
+            event.latE7() - riseE7,
+            event.latE7() + riseE7);
+    List<Integer> places = rule.placesTouching(around);
+    places.removeIf(
+        place ->
+            !rule.shape(place).holds(event.latE7(), event.lonE7())
+                && !isWithin(metres, place, event));
+    return places;
+  }
+
+  private boolean isWithin(double metres, int place, Event event) {
+    return rule.shape(place).within(metres, event.latE7(), event.lonE7());
+  }
+
+  private static double metres(Event from, double latE7, double lonE7) {
+    return Spot.at(from.latE7(), from.lonE7()).metresTo(Spot.at(latE7, lonE7));
+  }
+
+  private static long second(long timeMs) {
+    return timeMs - Math.floorMod(timeMs, 1000);
+  }
+
+  private Tallies of(int place) {
+    return byPlace.computeIfAbsent(
+        place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans()));
+  }
+}

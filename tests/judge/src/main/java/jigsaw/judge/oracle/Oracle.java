@@ -1,0 +1,95 @@
+package jigsaw.judge.oracle;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contract, applied to a whole trace at once. It shares no rule or geometry code with the
+ * product. It is immutable, and any thread may ask it.
+ */
+public final class Oracle {
+  private final Trace trace;
+  private final Markers markers;
+  private final List<OracleRule> rules;
+  private final List<OracleShape> areas;
+  private final Map<Integer, List<Limits.Breach>> breaches = new ConcurrentHashMap<>();
+  private final List<Pieces> pieces;
+  private final List<OracleBlockers> blockers;
+  private final List<Closeness> closeness;
+
+  /** The trace must not grow afterwards. */
+  public Oracle(Trace trace) {
+    this.trace = trace;
+    markers = new Markers(trace);
+    rules = trace.mission().rules().stream().map(OracleRule::new).toList();
+    areas = trace.mission().areas().stream().map(area -> new OracleShape(area.shape())).toList();
+    pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
+    blockers = rules.stream().map(rule -> new OracleBlockers(this, rule)).toList();
+    closeness =
+        IntStream.range(0, rules.size())
+            .mapToObj(i -> new Closeness(this, rules.get(i), blockers.get(i)))
+            .toList();
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  public Mission mission() {
+    return trace.mission();
+  }
+
+  public Markers markers() {
+    return markers;
+  }
+
+  public int windowCount() {
+    return (int) (markers.lastWindow() - markers.firstWindow() + 1);
+  }
+
+  public OracleRule rule(int rule) {
+    return rules.get(rule);
+  }
+
+  public Pieces pieces(int rule) {
+    return pieces.get(rule);
+  }
+
+  public OracleBlockers blockers(int rule) {
+    return blockers.get(rule);
+  }
+
+  public Closeness closeness(int rule) {
+    return closeness.get(rule);
+  }
+
+  /** The windows that the whole trace proves broken. Bit 0 is the mission's first window. */
+  public BitSet broken(int rule, int place) {
+    return pieces(rule).broken(place, markers.firstWindow(), markers.lastWindow(), Held.EVERYTHING);
+  }
+
+  /**
+   * Every breach of the agent's limits in its whole log. Dense logs make it slow, so it is worked
+   * out when first asked for.
+   */
+  public List<Limits.Breach> breaches(int agent) {
+    return breaches.computeIfAbsent(agent, a -> breachesIn(a, trace.log(a).events()));
+  }
+
+  /** The breaches that some of an agent's events, in order, prove on their own. */
+  public List<Limits.Breach> breachesIn(int agent, List<Event> events) {
+    return new Limits(mission(), mission().agents().get(agent), rules, areaOf(agent)).check(events);
+  }
+
+  public @Nullable OracleShape areaOf(int agent) {
+    int area = mission().agents().get(agent).area();
+    return area == AgentSpec.NO_AREA ? null : areas.get(area);
+  }
+}

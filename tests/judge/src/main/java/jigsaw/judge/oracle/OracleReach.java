@@ -1,0 +1,110 @@
+package jigsaw.judge.oracle;
+
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Unicode;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+
+/**
+ * Whether an agent's limits let it affect a place. The contract allows rounding outwards, so a
+ * monitor must block where {@link #surely} holds and may block only where {@link #possibly} does.
+ */
+final class OracleReach {
+  private static final double ROUNDING_SHARE = 1.02;
+  private static final double ROUNDING_M = 10;
+  private static final double MEASURING_M = 0.05;
+
+  private final Oracle oracle;
+  private final OracleRule rule;
+  private final double errorM;
+
+  OracleReach(Oracle oracle, OracleRule rule) {
+    this.oracle = oracle;
+    this.rule = rule;
+    errorM = oracle.mission().positionErrorM();
+  }
+
+  boolean everywhere() {
+    return rule.spec().scope() == RuleSpec.Scope.FLEET;
+  }
+
+  /** Whether the agent can make a piece for this rule at all. */
+  boolean able(int agent) {
+    AgentSpec spec = oracle.mission().agents().get(agent);
+    return switch (rule.type()) {
+      case COLLECTION ->
+          spec.kinds().stream().anyMatch(kind -> Unicode.contains(rule.spec().kinds(), kind));
+      case BUDGET -> spec.maxEmit() > 0;
+      case OCCUPANCY -> true;
+    };
+  }
+
+  /**
+   * True only with a witness: a point of the disc and the area from which the place is in range.
+   */
+  boolean surely(int agent, @Nullable Fix anchor, long byMs, int place) {
+    if (everywhere() || !able(agent)) {
+      return everywhere();
+    }
+    OracleShape shape = rule.shape(place);
+    OracleShape area = oracle.areaOf(agent);
+    double rangeM = rangeM(agent);
+    if (anchor == null) {
+      return area == null || area.within(errorM + rangeM - MEASURING_M, shape);
+    }
+    double radiusM = (radiusM(agent, anchor, byMs) + rangeM) * 0.9999 - MEASURING_M;
+    if (!shape.within(radiusM, anchor.latE7(), anchor.lonE7())) {
+      return false;
+    }
+    if (area == null) {
+      return true;
+    }
+    Coordinate target = shape.nearest(anchor.latE7(), anchor.lonE7());
+    double metres = shape.metresFrom(anchor.latE7(), anchor.lonE7());
+    double share = metres <= rangeM ? 0 : 1 - rangeM / metres;
+    return area.within(
+        Math.max(0, errorM - MEASURING_M),
+        Math.round(anchor.latE7() + share * (target.y - anchor.latE7())),
+        Math.round(anchor.lonE7() + share * (target.x - anchor.lonE7())));
+  }
+
+  /** The place is within the rounded disc and, tested apart from that, the rounded area. */
+  boolean possibly(int agent, @Nullable Fix anchor, long byMs, int place) {
+    if (everywhere() || !able(agent)) {
+      return everywhere();
+    }
+    OracleShape shape = rule.shape(place);
+    OracleShape area = oracle.areaOf(agent);
+    double rangeM = rangeM(agent);
+    return (anchor == null
+            || shape.within(
+                rounded(radiusM(agent, anchor, byMs) + rangeM), anchor.latE7(), anchor.lonE7()))
+        && (area == null || area.within(rounded(errorM + rangeM), shape));
+  }
+
+  private double radiusM(int agent, Fix anchor, long byMs) {
+    double seconds = (double) Math.max(0, byMs - anchor.timeMs()) / 1000;
+    double speedMps = oracle.mission().agents().get(agent).maxSpeedMps();
+    return speedMps * seconds
+        + Math.max(errorM, toleratedM(oracle.mission().tolerance(), speedMps));
+  }
+
+  /** It replaces the position error in a reach, if it is more. */
+  static double toleratedM(Tolerance tolerance, double speedMps) {
+    double bothClocksS = (double) tolerance.clockMs() / 500;
+    return tolerance.fixM() + speedMps * bothClocksS;
+  }
+
+  private double rangeM(int agent) {
+    return rule.type() == OracleRule.Type.COLLECTION
+        ? oracle.mission().agents().get(agent).sensorRangeM()
+        : 0;
+  }
+
+  static double rounded(double metres) {
+    return metres * ROUNDING_SHARE + ROUNDING_M + MEASURING_M;
+  }
+}

@@ -1,0 +1,198 @@
+package jigsaw.judge.oracle;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Unicode;
+import org.locationtech.jts.geom.Envelope;
+
+/** Where each agent's events count under one rule, and what any part of them proves. */
+public final class Pieces {
+  /** Consecutive events of one agent, under one window's marker, that all count for a place. */
+  private record Visit(int agent, long window, int firstSeq, int lastSeq) {}
+
+  /** A visit can affect only the instants in {@code [fromMs, toMs)}. */
+  private record Bounded(int place, Visit visit, long fromMs, long toMs) {}
+
+  /** A place with more would keep one core busy long after all the others are judged. */
+  private static final int MANY_VISITS = 20_000;
+
+  private final Trace trace;
+  private final Mission mission;
+  private final Markers markers;
+  private final OracleRule rule;
+  private final Map<Integer, List<Bounded>> visitsByPlace;
+
+  Pieces(Trace trace, Markers markers, OracleRule rule) {
+    this.trace = trace;
+    this.markers = markers;
+    this.rule = rule;
+    mission = trace.mission();
+    visitsByPlace =
+        IntStream.range(0, mission.agents().size())
+            .parallel()
+            .mapToObj(this::visitsOf)
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(Bounded::place));
+  }
+
+  /** Bit {@code i} is set if the held evidence proves window {@code fromWindow + i} broken. */
+  public BitSet broken(int place, long fromWindow, long throughWindow, Held held) {
+    Stream<Visit> visits = near(place, fromWindow, throughWindow);
+    boolean huge = visitsByPlace.getOrDefault(place, List.of()).size() > MANY_VISITS;
+    WeightedSpans tally =
+        (huge ? visits.parallel() : visits)
+            .collect(
+                WeightedSpans::new, (own, visit) -> weigh(visit, held, own), WeightedSpans::addAll);
+    BitSet windows = new BitSet();
+    for (WeightedSpans.Span span : tally.reaching(rule.threshold(place))) {
+      long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
+      long last = Math.min(throughWindow, mission.windowOf(span.toMs() - 1));
+      if (first <= last) {
+        windows.set((int) (first - fromWindow), (int) (last - fromWindow + 1));
+      }
+    }
+    return windows;
+  }
+
+  /** The agents with an event that could count for this place and window. */
+  public IntStream contributors(int place, long window) {
+    return near(place, window, window).mapToInt(Visit::agent).distinct();
+  }
+
+  private Stream<Visit> near(int place, long fromWindow, long throughWindow) {
+    return visitsByPlace.getOrDefault(place, List.of()).stream()
+        .filter(
+            v -> v.fromMs < mission.endOf(throughWindow) && v.toMs > mission.startOf(fromWindow))
+        .map(Bounded::visit);
+  }
+
+  private List<Bounded> visitsOf(int agent) {
+    List<Bounded> visits = new ArrayList<>();
+    for (long window = markers.firstWindow(); window <= markers.lastWindow() + 1; window++) {
+      List<Event> events =
+          trace
+              .log(agent)
+              .events(markers.lastSeq(agent, window - 1) + 1, markers.lastSeq(agent, window));
+      if (rule.type() == OracleRule.Type.COLLECTION) {
+        addSightings(agent, window, events, visits);
+      } else {
+        addRunsInside(agent, window, events, visits);
+      }
+    }
+    return visits;
+  }
+
+  private void addSightings(int agent, long window, List<Event> events, List<Bounded> visits) {
+    for (Event event : events) {
+      if (event.type() == EventType.COLLECT
+          && Unicode.contains(rule.spec().kinds(), event.label())) {
+        Visit visit = new Visit(agent, window, (int) event.seq(), (int) event.seq());
+        for (int site : rule.sitesOf(event, mission.agents().get(agent).sensorRangeM())) {
+          addBounded(site, visit, visits);
+        }
+      }
+    }
+  }
+
+  private void addRunsInside(int agent, long window, List<Event> events, List<Bounded> visits) {
+    Envelope box = new Envelope();
+    for (Event event : events) {
+      if (event.hasFix()) {
+        box.expandToInclude(event.lonE7(), event.latE7());
+      }
+    }
+    for (int place : rule.placesTouching(box)) {
+      int start = 0;
+      for (int i = 0; i <= events.size(); i++) {
+        if (i == events.size() || !inside(place, events.get(i))) {
+          if (start < i) {
+            int firstSeq = (int) events.get(start).seq();
+            addBounded(place, new Visit(agent, window, firstSeq, firstSeq + i - 1 - start), visits);
+          }
+          start = i + 1;
+        }
+      }
+    }
+  }
+
+  private boolean inside(int place, Event event) {
+    return event.hasFix() && rule.shape(place).holds(event.latE7(), event.lonE7());
+  }
+
+  private void addBounded(int place, Visit visit, List<Bounded> visits) {
+    WeightedSpans alone = new WeightedSpans();
+    weigh(visit, Held.EVERYTHING, alone);
+    long fromMs = Long.MAX_VALUE;
+    long toMs = Long.MIN_VALUE;
+    for (WeightedSpans.Span span : alone.spans()) {
+      fromMs = Math.min(fromMs, span.fromMs());
+      toMs = Math.max(toMs, span.toMs());
+    }
+    if (fromMs < toMs) {
+      visits.add(new Bounded(place, visit, fromMs, toMs));
+    }
+  }
+
+  private void weigh(Visit visit, Held held, WeightedSpans tally) {
+    long withinMs = rule.spec().withinMs();
+    OracleLog log = trace.log(visit.agent);
+    for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
+      Event event = log.event(seq);
+      if ((rule.type() == OracleRule.Type.BUDGET && event.type() != EventType.EMIT)
+          || !held.event(visit.agent, seq)) {
+        continue;
+      }
+      long t = event.timeMs();
+      if (t < mission.startsMs()) {
+        long untilMs =
+            rule.type() == OracleRule.Type.OCCUPANCY ? stayedUntilMs(visit, event, held) : 0;
+        if (untilMs > mission.startsMs()) {
+          tally.add(mission.startsMs(), untilMs, visit.agent, 1);
+        }
+        continue;
+      }
+      switch (rule.type()) {
+        case COLLECTION ->
+            tally.add(t, t + withinMs + 1, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);
+        case BUDGET -> {
+          // The contract's whole second s stands here for the second that ends at s.
+          if (event.value() > 0) {
+            tally.add(t - t % 1000, t - t % 1000 + withinMs, WeightedSpans.ADDS_UP, event.value());
+          }
+        }
+        case OCCUPANCY -> tally.add(t, stayedUntilMs(visit, event, held), visit.agent, 1);
+      }
+    }
+  }
+
+  private long stayedUntilMs(Visit visit, Event event, Held held) {
+    int agent = visit.agent;
+    int seq = (int) event.seq();
+    long untilMs = event.timeMs() + 1;
+    if (Loss.names(event, "position")) {
+      return untilMs;
+    }
+    if (seq < trace.log(agent).size() && held.event(agent, seq + 1)) {
+      untilMs = Math.max(untilMs, trace.log(agent).timeMs(seq + 1));
+    }
+    for (long w = visit.window;
+        w <= markers.lastWindow() && markers.lastSeq(agent, w) == seq;
+        w++) {
+      if (held.marker(agent, w)) {
+        untilMs = Math.max(untilMs, mission.endOf(w));
+      }
+      if (event.type() == EventType.OFF && held.sealed(agent, w)) {
+        untilMs = Math.max(untilMs, event.value());
+      }
+    }
+    return untilMs;
+  }
+}

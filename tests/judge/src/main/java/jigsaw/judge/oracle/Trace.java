@@ -1,0 +1,48 @@
+package jigsaw.judge.oracle;
+
+import java.util.List;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+
+/** What the agents really recorded: the truth that a run is judged against. */
+public final class Trace {
+  private final Mission mission;
+  private final List<OracleLog> logs;
+
+  public Trace(Mission mission) {
+    this.mission = mission;
+    Contents contents = new Contents();
+    logs = mission.agents().stream().map(agent -> new OracleLog(contents)).toList();
+  }
+
+  /** Gives the event the agent's next number. Each agent may be added to by its own thread. */
+  public void add(int agent, Event event) {
+    logs.get(agent).add(event);
+  }
+
+  public Mission mission() {
+    return mission;
+  }
+
+  public OracleLog log(int agent) {
+    return logs.get(agent);
+  }
+
+  public long eventCount() {
+    return logs.stream().mapToLong(OracleLog::size).sum();
+  }
+
+  /** The last window with markers: the mission's last, or else that of the last event. */
+  public long lastWindow() {
+    if (mission.endsMs() != Mission.NO_END) {
+      return mission.lastWindow();
+    }
+    long lastMs = mission.startsMs();
+    for (OracleLog log : logs) {
+      for (int seq = 1; seq <= log.size(); seq++) {
+        lastMs = Math.max(lastMs, log.timeMs(seq));
+      }
+    }
+    return mission.windowOf(lastMs);
+  }
+}

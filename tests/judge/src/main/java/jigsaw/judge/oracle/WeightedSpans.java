@@ -1,0 +1,76 @@
+package jigsaw.judge.oracle;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the instants at which spans of time weigh enough together. Every rule has this form: a kind
+ * counts from its sighting for the lookback, an amount likewise, and an agent while it stays.
+ */
+final class WeightedSpans {
+  /** The key of spans that always add up. Spans that share any other key count once. */
+  static final int ADDS_UP = -1;
+
+  /** Weight over {@code [fromMs, toMs)}. */
+  record Span(long fromMs, long toMs, int key, long weight) {}
+
+  private record Step(long atMs, Span span, int direction) {}
+
+  private final List<Span> spans = new ArrayList<>();
+  private final Map<Long, Integer> addingUpByStart = new HashMap<>();
+
+  /** Joins the span with an earlier one where that changes nothing, which keeps the list short. */
+  void add(long fromMs, long toMs, int key, long weight) {
+    if (toMs <= fromMs) {
+      return;
+    }
+    Span last = spans.isEmpty() || spans.getLast().key != key ? null : spans.getLast();
+    int twin = key == ADDS_UP ? addingUpByStart.getOrDefault(fromMs, -1) : -1;
+    if (twin >= 0 && spans.get(twin).toMs == toMs) {
+      spans.set(twin, new Span(fromMs, toMs, key, Math.addExact(spans.get(twin).weight, weight)));
+    } else if (key == ADDS_UP) {
+      addingUpByStart.put(fromMs, spans.size());
+      spans.add(new Span(fromMs, toMs, key, weight));
+    } else if (last != null && last.fromMs <= fromMs && fromMs <= last.toMs) {
+      spans.set(spans.size() - 1, new Span(last.fromMs, Math.max(last.toMs, toMs), key, weight));
+    } else {
+      spans.add(new Span(fromMs, toMs, key, weight));
+    }
+  }
+
+  void addAll(WeightedSpans other) {
+    other.spans.forEach(span -> add(span.fromMs, span.toMs, span.key, span.weight));
+  }
+
+  List<Span> spans() {
+    return spans;
+  }
+
+  /** The stretches of time in which the total is at the threshold or above. */
+  List<Span> reaching(long threshold) {
+    List<Step> steps = new ArrayList<>();
+    for (Span span : spans) {
+      steps.add(new Step(span.fromMs, span, 1));
+      steps.add(new Step(span.toMs, span, -1));
+    }
+    steps.sort(Comparator.comparingLong(Step::atMs));
+    Map<Integer, Integer> openByKey = new HashMap<>();
+    List<Span> result = new ArrayList<>();
+    long total = 0;
+    for (int i = 0; i + 1 < steps.size(); i++) {
+      Step step = steps.get(i);
+      int open = openByKey.merge(step.span.key, step.direction, Integer::sum);
+      if (step.span.key == ADDS_UP || open == (step.direction > 0 ? 1 : 0)) {
+        total = Math.addExact(total, step.direction * step.span.weight);
+      }
+      long nextMs = steps.get(i + 1).atMs;
+      if (nextMs > step.atMs && total >= threshold) {
+        result.add(new Span(step.atMs, nextMs, ADDS_UP, total));
+      }
+    }
+    return result;
+  }
+}

@@ -1,0 +1,130 @@
+package jigsaw.judge.sample;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.oracle.Trace;
+
+/** One agent's random log. It favours shared instants, window edges and the edges of places. */
+public final class RandomLog {
+  private static final long[] STEPS_MS = {0, 1, 249, 250, 500, 500, 1000, 1000, 2500};
+
+  private final Mission mission;
+  private final AgentSpec spec;
+  private final Random random;
+  private final boolean honest;
+  private final boolean flaky;
+  private final Map<Long, Long> emittedByWindow = new HashMap<>();
+  private long nowMs;
+  private long latestMs;
+  private double eastM;
+  private double northM;
+
+  private RandomLog(Mission mission, AgentSpec spec, Random random, boolean honest) {
+    this.mission = mission;
+    this.spec = spec;
+    this.random = random;
+    this.honest = honest;
+    flaky = random.nextInt(4) == 0;
+    nowMs = mission.startsMs();
+    Fix start = spec.start();
+    eastM = start == null ? 20 : Field.eastM(start.lonE7());
+    northM = start == null ? 20 : Field.northM(start.latE7());
+  }
+
+  public static Trace trace(Mission mission, Random random, boolean allHonest) {
+    return trace(mission, random, allHonest, 1);
+  }
+
+  /** Every agent's log, with events {@code pace} times as close together as usual. */
+  public static Trace trace(Mission mission, Random random, boolean allHonest, int pace) {
+    Trace trace = new Trace(mission);
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      RandomLog log =
+          new RandomLog(
+              mission, mission.agents().get(agent), random, allHonest || random.nextBoolean());
+      for (log.move(pace); log.nowMs < mission.endsMs(); log.move(pace)) {
+        trace.add(agent, log.act());
+      }
+    }
+    return trace;
+  }
+
+  private void move(int pace) {
+    long nextMs = nowMs + STEPS_MS[random.nextInt(STEPS_MS.length)] / pace;
+    if (random.nextInt(3) == 0) {
+      nextMs = Math.max(nowMs, nextMs - nextMs % 1000 - random.nextInt(2));
+    }
+    double metres =
+        cheats()
+            ? random.nextInt(120)
+            : 0.999 * spec.maxSpeedMps() * (double) (nextMs - nowMs) / 1000;
+    double toEastM = (random.nextInt(5) == 0 ? 130 : 25) + random.nextGaussian() * 20 - eastM;
+    double toNorthM = 20 + random.nextGaussian() * 20 - northM;
+    double share = metres / Math.hypot(toEastM, toNorthM);
+    eastM += share * toEastM;
+    northM += share * toNorthM;
+    if (spec.area() != AgentSpec.NO_AREA && honest) {
+      eastM = Math.min(eastM, RandomMission.FENCE_M);
+    }
+    latestMs = Math.max(latestMs, nowMs);
+    // The monitor keeps only a few windows of state behind the markers, so clocks go back no
+    // further.
+    long backMs = Math.max(mission.startsMs(), latestMs - random.nextLong(2 * mission.windowMs()));
+    nowMs = cheats() ? backMs : nextMs;
+  }
+
+  private Event act() {
+    int lat = Field.lat(snapped(northM));
+    int lon = Field.lon(snapped(eastM));
+    boolean fix = !flaky || random.nextInt(6) > 0;
+    Event at = Event.position(nowMs, fix ? lat : 0, fix ? lon : 0);
+    int choice = random.nextInt(24);
+    if (choice < 7) {
+      return collect(at, lat, lon);
+    }
+    if (choice < 14) {
+      long room = spec.maxEmit() - emittedByWindow.getOrDefault(mission.windowOf(nowMs), 0L);
+      long amount = cheats() ? 90 : Math.clamp(room, 0, random.nextInt(20));
+      emittedByWindow.merge(mission.windowOf(nowMs), amount, Long::sum);
+      return Event.emit(nowMs, at.latE7(), at.lonE7(), amount);
+    }
+    long untilMs = nowMs + 500L * random.nextInt(12);
+    if (choice == 14) {
+      nowMs = honest || random.nextBoolean() ? untilMs : nowMs;
+      return Event.off(at.timeMs(), at.latE7(), at.lonE7(), untilMs);
+    }
+    return choice == 15 && flaky ? Event.blind(nowMs, at.latE7(), at.lonE7(), untilMs) : at;
+  }
+
+  private Event collect(Event at, int lat, int lon) {
+    String kind = RandomMission.KINDS.get(random.nextInt(3));
+    PlaceSpec site = mission.rules().getFirst().places().get(random.nextInt(3));
+    boolean inRange = new OracleShape(site.shape()).within(spec.sensorRangeM() - 1, lat, lon);
+    if (!spec.kinds().contains(kind) && !cheats()) {
+      return at;
+    }
+    String named =
+        (inRange && random.nextBoolean()) || cheats()
+            ? site.name()
+            : random.nextBoolean() ? "" : "elsewhere";
+    return Event.collect(nowMs, at.latE7(), at.lonE7(), kind, named);
+  }
+
+  /** Moves a coordinate onto the grid of the places' edges, within the position error. */
+  private static double snapped(double metres) {
+    double onGrid = 5 * Math.rint(metres / 5);
+    return Math.abs(onGrid - metres) < RandomMission.ERROR_M / 3 ? onGrid : metres;
+  }
+
+  private boolean cheats() {
+    return !honest && random.nextInt(25) == 0;
+  }
+}

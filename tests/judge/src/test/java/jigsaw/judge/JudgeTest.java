@@ -1,0 +1,400 @@
+package jigsaw.judge;
+
+import static jigsaw.core.sample.Field.START_MS;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.judge.oracle.Trace;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One right run, written out, and each way of corrupting it. Agents x and y complete the near site
+ * at 3 s. Agent z, by the far places, is jammed from 15 s to 33 s.
+ */
+class JudgeTest {
+  private static final List<EventRange> PROOF =
+      List.of(new EventRange(0, 1, 1), new EventRange(1, 1, 1));
+  private static final Verdict VIOLATION = violation(0, 0, 0, PROOF);
+  private static final Verdict LATE_CLEAR = Verdict.clear(about(2, 1, 1), false);
+
+  private final Trace trace =
+      new Trace(Field.mission(Field.agent("x", 30), Field.agent("y", -30), Field.agent("z", 4950)));
+  private final LinkHistory links = new LinkHistory(3);
+  private final List<Run.Seen> feed = new ArrayList<>();
+  private final List<Verdict> finals = new ArrayList<>();
+  private final List<Run.Poll> polls = new ArrayList<>();
+  private final List<List<Run.Seen>> feeds = new ArrayList<>(List.of(feed));
+  private final EvidenceAudit audit = new EvidenceAudit(trace, links.earliest());
+
+  private Lapses lapses = new Lapses(List.of());
+
+  @BeforeEach
+  void recordARightRun() {
+    trace.add(0, Event.collect(START_MS + 2000, lat(0), lon(30), "a", "near"));
+    trace.add(1, Event.collect(START_MS + 3000, lat(0), lon(-30), "b", "near"));
+    links.set(2, START_MS + 15_000, LinkHistory.State.JAM, 0);
+    links.set(2, START_MS + 33_000, LinkHistory.State.UP, 0);
+    for (int agent = 0; agent < 2; agent++) {
+      audit.acknowledged(agent, 1, 1, START_MS + 4000);
+      audit.stored(agent, trace.log(agent).event(1));
+    }
+    publish(3007, VIOLATION.over(START_MS, START_MS + 10_000, PROOF));
+    publish(10_001, violation(0, 0, 1, PROOF));
+    for (int window = 0; window < 4; window++) {
+      for (int rule = 0; rule < 3; rule++) {
+        for (int place = rule == 0 && window < 2 ? 1 : 0; place < 2; place++) {
+          boolean jammed = place == 1 && (window == 1 || window == 2);
+          publish(
+              jammed ? 33_250 : window * 10_000 + 10_500,
+              Verdict.clear(about(rule, place, window), false));
+        }
+      }
+    }
+  }
+
+  @Test
+  void passesTheRightRunAndTimesIt() {
+    Judgement judgement = judge();
+    assertThat(judgement.findings().lines()).isEmpty();
+    assertThat(judgement.answers()).isEqualTo(Map.of(Answer.VIOLATION, 2L, Answer.CLEAR, 22L));
+    assertThat(waits(judgement, Timing.Kind.LIVE)).containsExactly(7.0, 1.0);
+    assertThat(waits(judgement, Timing.Kind.LATE_CLEAR)).hasSize(6).containsOnly(250.0);
+    assertThat(judgement.timing().decidable()).isEqualTo(18);
+    assertThat(judgement.timing().decided()).isEqualTo(18);
+  }
+
+  @Test
+  void timesAMonitorOfViolationsAlikeAndCountsItsMistakes() {
+    feed.removeIf(seen -> seen.verdict().answer() != Answer.VIOLATION);
+    Run run = new Run(links.earliest(), links.latest(), START_MS, 5000, feeds, polls, List.of());
+    Oracle oracle = new Oracle(trace);
+    Judgement right = ViolationJudge.judge(oracle, run);
+    assertThat(right.findings().lines()).isEmpty();
+    assertThat(waits(right, Timing.Kind.LIVE)).containsExactly(7.0, 1.0);
+
+    feed.clear();
+    publish(2999, VIOLATION);
+    publish(25_000, violation(0, 0, 2, PROOF));
+    assertThat(ViolationJudge.judge(oracle, run).findings().faults())
+        .containsExactlyInAnyOrder(
+            Fault.EARLY_VIOLATION, Fault.MISSED_VIOLATION, Fault.FALSE_VIOLATION);
+  }
+
+  @Test
+  void aSlowClearLowersTheShareDecided() {
+    move(Verdict.clear(about(1, 0, 0), false), 12_001);
+    assertThat(judge().timing().decided()).isEqualTo(17);
+  }
+
+  @Test
+  void failsAnEmptyRun() {
+    Trace empty = new Trace(trace.mission());
+    Run run =
+        new Run(
+            links.earliest(), links.latest(), 0, 5000, List.of(List.of()), List.of(), List.of());
+    assertThat(
+            Judge.judge(new Oracle(empty), run, new EvidenceAudit(empty, links.earliest()))
+                .findings()
+                .faults())
+        .containsExactly(Fault.EMPTY_RUN);
+  }
+
+  @Test
+  void failsALostEvent() {
+    trace.add(0, Event.position(START_MS + 39_000, lat(0), lon(30)));
+    audit.acknowledged(0, 2, 2, START_MS + 39_500);
+    assertFaults(Fault.EVENT_LOST);
+  }
+
+  @Test
+  void failsADroppedEvent() {
+    trace.add(0, Event.position(START_MS + 39_000, lat(0), lon(30)));
+    assertFaults(Fault.EVENT_DROPPED);
+  }
+
+  @Test
+  void failsAnEventStoredTwice() {
+    audit.stored(0, trace.log(0).event(1));
+    assertFaults(Fault.EVENT_STORED_TWICE);
+  }
+
+  @Test
+  void failsAnAlteredEvent() {
+    audit.stored(0, trace.log(0).event(1).stamped(1, START_MS + 2001));
+    assertFaults(Fault.EVENT_ALTERED);
+  }
+
+  @Test
+  void failsAnAcknowledgementBeforeTheEvent() {
+    audit.acknowledged(0, 1, 1, START_MS + 1999);
+    assertFaults(Fault.FALSE_ACKNOWLEDGEMENT);
+  }
+
+  @Test
+  void failsARecordThatSplitsAWindow() {
+    publish(50_000, LATE_CLEAR.over(START_MS, START_MS + 5000, List.of()));
+    assertFaults(Fault.MALFORMED_RECORD);
+  }
+
+  @Test
+  void failsAFalseViolation() {
+    replace(Verdict.clear(about(0, 0, 2), false), violation(0, 0, 2, PROOF));
+    assertFaults(Fault.FALSE_VIOLATION);
+  }
+
+  @Test
+  void failsAFalseLimitsViolation() {
+    publish(50_000, Verdict.limits(0, START_MS, START_MS + 10_000, Limit.SPEED, PROOF, List.of()));
+    assertFaults(Fault.FALSE_VIOLATION);
+  }
+
+  @Test
+  void failsAMissedViolation() {
+    replace(VIOLATION, unknown(about(0, 0, 0), 0, true));
+    assertFaults(Fault.MISSED_VIOLATION);
+  }
+
+  @Test
+  void failsAMissedBreachOfLimits() {
+    record(0, Event.collect(START_MS + 39_000, lat(0), lon(30), "c", ""));
+    assertFaults(Fault.MISSED_VIOLATION);
+  }
+
+  @Test
+  void failsAViolationThatLacksAPiece() {
+    replace(VIOLATION, violation(0, 0, 0, PROOF.subList(0, 1)));
+    assertFaults(Fault.UNPROVED_VIOLATION);
+  }
+
+  @Test
+  void failsAViolationBeforeItsLastPiece() {
+    move(VIOLATION, 2999);
+    assertFaults(Fault.EARLY_VIOLATION);
+  }
+
+  @Test
+  void timesAViolationFromTheJamThatCaughtItsPieceThoughAnotherEndedSooner() {
+    links.set(0, START_MS + 2100, LinkHistory.State.JAM, 0);
+    links.set(0, START_MS + 3900, LinkHistory.State.UP, 0);
+    links.set(1, START_MS + 2900, LinkHistory.State.JAM, 0);
+    links.set(1, START_MS + 3200, LinkHistory.State.UP, 0);
+    move(VIOLATION, 3950);
+    assertThat(waits(judge(), Timing.Kind.LATE_VIOLATION)).containsExactly(50.0);
+  }
+
+  @Test
+  void failsAViolationAfterFiveSeconds() {
+    move(VIOLATION, 8001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aLapseStartsTheFiveSecondsAgain() {
+    lapseUntil(7000);
+    move(VIOLATION, 12_000);
+    assertFaults();
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aPieceThatALapseLeftWithAJammedAgentIsDueFiveSecondsAfterTheJam() {
+    lapseUntil(7000);
+    jamY(5000, 9000);
+    move(VIOLATION, 14_000);
+    assertFaults();
+    move(VIOLATION, 14_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNoPieceThatWasAcknowledgedDuringTheLapse() {
+    lapseUntil(7000);
+    jamY(5000, 9000);
+    lapses.acknowledged(1, 1, 1, START_MS + 4000);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNoPieceThatArrivedBeforeTheLapse() {
+    lapses = new Lapses(List.of(new Run.Lapse(START_MS + 4500, START_MS + 7000)));
+    jamY(5000, 9000);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  @Test
+  void aJamExcusesNothingUnlessItCoversTheLapsesEnd() {
+    lapseUntil(7000);
+    jamY(5000, 6900);
+    jamY(8500, 9900);
+    move(VIOLATION, 12_001);
+    assertFaults(Fault.LATE_VIOLATION);
+  }
+
+  private void lapseUntil(long afterMs) {
+    lapses = new Lapses(List.of(new Run.Lapse(START_MS + 2500, START_MS + afterMs)));
+  }
+
+  private void jamY(long fromMs, long toMs) {
+    links.set(1, START_MS + fromMs, LinkHistory.State.JAM, 0);
+    links.set(1, START_MS + toMs, LinkHistory.State.UP, 0);
+  }
+
+  @Test
+  void failsAFalseClear() {
+    replace(VIOLATION, Verdict.clear(about(0, 0, 0), false));
+    move(Verdict.clear(about(0, 0, 0), false), 10_500);
+    assertFaults(Fault.FALSE_CLEAR);
+  }
+
+  @Test
+  void failsATrueClearGivenWhileABlockerWasJammed() {
+    move(LATE_CLEAR, 32_999);
+    assertFaults(Fault.EARLY_CLEAR);
+  }
+
+  @Test
+  void failsAClearBeforeItsWindowEnds() {
+    move(Verdict.clear(about(1, 0, 0), false), 9999);
+    assertFaults(Fault.EARLY_CLEAR);
+  }
+
+  @Test
+  void failsAClearOverLostEvidence() {
+    record(2, Event.blind(START_MS + 38_000, lat(0), lon(4995), START_MS + 40_000));
+    assertFaults(Fault.EARLY_CLEAR);
+  }
+
+  @Test
+  void failsAContradictionThatNothingExplains() {
+    replace(LATE_CLEAR, Verdict.clear(LATE_CLEAR.subject(), true));
+    assertFaults(Fault.WRONG_CONTRADICTION);
+  }
+
+  @Test
+  void failsAnUnknownThatNobodyBlocks() {
+    replace(LATE_CLEAR, unknown(LATE_CLEAR.subject(), 2, true));
+    assertFaults(Fault.STUCK);
+  }
+
+  @Test
+  void failsAnUnknownThatNamesTheWrongAgent() {
+    links.set(2, START_MS + 36_000, LinkHistory.State.JAM, 0);
+    for (int rule = 0; rule < 3; rule++) {
+      replace(Verdict.clear(about(rule, 1, 3), false), unknown(about(rule, 1, 3), 2, true));
+    }
+    assertFaults();
+    replace(unknown(about(0, 1, 3), 2, true), unknown(about(0, 1, 3), 0, true));
+    assertFaults(Fault.WRONG_BLOCKERS);
+  }
+
+  @Test
+  void failsABrokenWindowThatWasCalledSafe() {
+    feed.addFirst(new Run.Seen(START_MS + 1000, unknown(about(0, 0, 0), 0, false)));
+    assertFaults(Fault.WRONG_AT_RISK);
+  }
+
+  @Test
+  void failsAFeedThatTakesAVerdictBack() {
+    feed.add(new Run.Seen(START_MS + 50_000, unknown(LATE_CLEAR.subject(), 2, true)));
+    feed.add(new Run.Seen(START_MS + 51_000, LATE_CLEAR));
+    assertFaults(Fault.NOT_FINAL);
+  }
+
+  @Test
+  void failsAPollThatIsOlderThanTheFeed() {
+    polls.add(new Run.Poll(START_MS + 3000, START_MS + 3010, (rule, place) -> true, List.of()));
+    assertFaults();
+    polls.add(new Run.Poll(START_MS + 3008, START_MS + 3010, (rule, place) -> true, List.of()));
+    assertFaults(Fault.NOT_FINAL);
+  }
+
+  @Test
+  void failsASecondReaderThatMissesARecord() {
+    feeds.add(feed.subList(1, feed.size()));
+    assertFaults(Fault.FEED_GAP);
+  }
+
+  private void assertFaults(Fault... expected) {
+    Findings findings = judge().findings();
+    assertThat(findings.faults()).as(findings.toString()).containsExactlyInAnyOrder(expected);
+  }
+
+  private Judgement judge() {
+    Run run =
+        new Run(
+            links.earliest(),
+            links.latest(),
+            START_MS,
+            Run.PROMISED_WAIT_MS,
+            feeds,
+            polls,
+            finals,
+            lapses);
+    return Judge.judge(new Oracle(trace), run, audit);
+  }
+
+  private void record(int agent, Event event) {
+    trace.add(agent, event);
+    int seq = trace.log(agent).size();
+    audit.acknowledged(agent, seq, seq, event.timeMs());
+    audit.stored(agent, trace.log(agent).event(seq));
+  }
+
+  private void publish(long afterMs, Verdict verdict) {
+    feed.add(new Run.Seen((double) (START_MS + afterMs), verdict));
+    finals.add(verdict);
+  }
+
+  private void move(Verdict verdict, long afterMs) {
+    feed.replaceAll(
+        seen ->
+            seen.verdict().equals(verdict)
+                ? new Run.Seen((double) (START_MS + afterMs), verdict)
+                : seen);
+  }
+
+  private void replace(Verdict old, Verdict wrong) {
+    UnaryOperator<Verdict> swap = verdict -> verdict.equals(old) ? wrong : verdict;
+    feed.replaceAll(seen -> new Run.Seen(seen.atMs(), swap.apply(seen.verdict())));
+    finals.replaceAll(swap);
+  }
+
+  private static List<Double> waits(Judgement judgement, Timing.Kind kind) {
+    return judgement.timing().waits().stream()
+        .filter(w -> w.kind() == kind)
+        .map(Timing.Wait::ms)
+        .toList();
+  }
+
+  private static Verdict.Subject about(int rule, int place, long window) {
+    return new Verdict.Subject(
+        rule, place, START_MS + window * 10_000, START_MS + window * 10_000 + 10_000);
+  }
+
+  private static Verdict violation(int rule, int place, int window, List<EventRange> events) {
+    return Verdict.violation(about(rule, place, window), Evidence.COMPLETE, events, List.of());
+  }
+
+  private static Verdict unknown(Verdict.Subject about, int agent, boolean atRisk) {
+    Missing missing = new Missing(agent, 1, Missing.OPEN, START_MS, Missing.Cause.SILENT);
+    return Verdict.unknown(about, Evidence.INCOMPLETE, List.of(missing), atRisk);
+  }
+}

@@ -1,0 +1,194 @@
+package jigsaw.judge.engine;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.oracle.Trace;
+import jigsaw.judge.sample.RandomMission;
+
+/** What agents really did, in steps of 10 ms, and the noisy logs that they wrote of it. */
+final class TrueMotion {
+  static final int STEP_MS = 10;
+
+  /** An event as it happened, and the stamp that it got. */
+  record Act(int agent, Event truth, long stampMs) {}
+
+  /** Where an agent heads next, in metres east and north. */
+  interface Goals {
+    double[] next(int agent);
+  }
+
+  private final Mission mission;
+  private final Tolerance tolerance;
+  private final Random random;
+  private final List<Act> acts = new ArrayList<>();
+  private final List<List<Fix>> paths = new ArrayList<>();
+  private final List<Map.Entry<Integer, Event>> lines = new ArrayList<>();
+
+  /** {@code lapses} allows lost fixes and silences that are too long. */
+  TrueMotion(Mission mission, Goals goals, boolean lapses, Random random) {
+    this.mission = mission;
+    this.tolerance = mission.tolerance();
+    this.random = random;
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      live(agent, goals, lapses && random.nextInt(4) == 0);
+    }
+  }
+
+  Trace trace() {
+    Trace trace = new Trace(mission);
+    lines.forEach(line -> trace.add(line.getKey(), line.getValue()));
+    return trace;
+  }
+
+  List<Verdict> check() {
+    List<Verdict> records = new ArrayList<>();
+    Checker checker = new Checker(mission, records::add);
+    lines.stream()
+        .sorted(Comparator.comparingLong(line -> line.getValue().timeMs()))
+        .forEach(line -> checker.accept(line.getKey(), line.getValue()));
+    checker.finish();
+    return records;
+  }
+
+  /**
+   * If the rule is really broken at that step, a time by which the breach must show: the step's, or
+   * the stamp of its last piece if that is later. Otherwise 0.
+   */
+  long showsByMs(RuleSpec rule, OracleShape place, long limit, long timeMs) {
+    if (rule.type().equals("occupancy")) {
+      int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
+      int[] inside =
+          IntStream.range(0, paths.size())
+              .filter(
+                  agent ->
+                      place.holds(
+                          paths.get(agent).get(step).latE7(), paths.get(agent).get(step).lonE7()))
+              .toArray();
+      return inside.length > limit
+          ? IntStream.of(inside)
+              .mapToLong(agent -> returnStampMs(agent, timeMs))
+              .reduce(timeMs, Math::max)
+          : 0;
+    }
+    boolean budget = rule.type().equals("budget");
+    if (budget && (timeMs + STEP_MS) % 1000 != 0) {
+      return 0;
+    }
+    long fromMs = timeMs - rule.withinMs() + (budget ? STEP_MS : 0);
+    List<Act> pieces =
+        acts.stream()
+            .filter(act -> fromMs <= act.truth.timeMs() && act.truth.timeMs() <= timeMs)
+            .filter(act -> act.truth.type() == (budget ? EventType.EMIT : EventType.COLLECT))
+            .filter(
+                act ->
+                    place.within(
+                        budget ? 0 : mission.agents().get(act.agent).sensorRangeM(),
+                        act.truth.latE7(),
+                        act.truth.lonE7()))
+            .toList();
+    boolean broken =
+        budget
+            ? pieces.stream().mapToLong(act -> act.truth.value()).sum() >= limit
+            : pieces.stream().map(act -> act.truth.label()).toList().containsAll(rule.kinds());
+    return broken ? pieces.stream().mapToLong(Act::stampMs).reduce(timeMs, Math::max) : 0;
+  }
+
+  /** The stamp of the agent's last return from {@code off} by then, before which none shows it. */
+  private long returnStampMs(int agent, long timeMs) {
+    long stampMs = 0;
+    boolean off = false;
+    for (Act act : acts) {
+      if (act.agent == agent && act.truth.timeMs() <= timeMs) {
+        stampMs = off ? act.stampMs : stampMs;
+        off = act.truth.type() == EventType.OFF;
+      }
+    }
+    return stampMs;
+  }
+
+  private void live(int agent, Goals goals, boolean lapses) {
+    AgentSpec spec = mission.agents().get(agent);
+    Fix start = spec.start();
+    double[] goal = goals.next(agent);
+    double[] at =
+        start == null
+            ? goal.clone()
+            : new double[] {Field.eastM(start.lonE7()), Field.northM(start.latE7())};
+    long clockMs = tolerance.clockMs();
+    long aheadMs = (random.nextInt(3) - 1) * clockMs;
+    long stampMs = mission.startsMs();
+    long nextMs = mission.startsMs();
+    long offUntilMs = 0;
+    List<Fix> path = new ArrayList<>();
+    for (long nowMs = mission.startsMs(); nowMs < mission.endsMs() + clockMs; nowMs += STEP_MS) {
+      Fix here = new Fix(nowMs, Field.lat(at[1]), Field.lon(at[0]));
+      path.add(here);
+      if (nowMs >= nextMs) {
+        aheadMs = random.nextInt(4) > 0 ? aheadMs : random.nextLong(-clockMs, clockMs + 1);
+        stampMs = Math.max(stampMs, nowMs + aheadMs);
+        long mostGapMs = lapses ? 2 * tolerance.silenceMs() : tolerance.silenceMs() - 2 * clockMs;
+        nextMs = nowMs + random.nextLong(Math.max(1, mostGapMs - STEP_MS));
+        Event truth = act(spec, here);
+        if (truth.type() == EventType.OFF) {
+          offUntilMs = nextMs += 2000;
+        }
+        acts.add(new Act(agent, truth, stampMs));
+        lines.add(Map.entry(agent, logged(truth, stampMs, at, lapses)));
+      }
+      double leftM = Math.hypot(goal[0] - at[0], goal[1] - at[1]);
+      double stepM = nowMs < offUntilMs ? 0 : 0.995 * spec.maxSpeedMps() * STEP_MS / 1000;
+      if (leftM > stepM) {
+        at[0] += (goal[0] - at[0]) * stepM / leftM;
+        at[1] += (goal[1] - at[1]) * stepM / leftM;
+      }
+      goal = random.nextInt(100) == 0 ? goals.next(agent) : goal;
+    }
+    paths.add(path);
+  }
+
+  private Event act(AgentSpec spec, Fix at) {
+    String kind = RandomMission.KINDS.get(random.nextInt(3));
+    int choice = random.nextInt(20);
+    if (choice < 6 && spec.kinds().contains(kind)) {
+      return Event.collect(at.timeMs(), at.latE7(), at.lonE7(), kind, "");
+    }
+    if (choice >= 6 && choice < 13) {
+      return Event.emit(at.timeMs(), at.latE7(), at.lonE7(), random.nextInt(20));
+    }
+    return choice == 13
+        ? Event.off(at.timeMs(), at.latE7(), at.lonE7(), Event.NO_UNTIL)
+        : Event.position(at.timeMs(), at.latE7(), at.lonE7());
+  }
+
+  /** Half of the fixes are as wrong as they may be. */
+  private Event logged(Event truth, long stampMs, double[] at, boolean lapses) {
+    double errorM = 0.995 * tolerance.fixM() * (random.nextBoolean() ? 1 : random.nextDouble());
+    double angle = random.nextDouble(2 * Math.PI);
+    boolean lost = lapses && random.nextInt(6) == 0;
+    return new Event(
+        0,
+        stampMs,
+        truth.type(),
+        lost ? 0 : Field.lat(at[1] + errorM * Math.sin(angle)),
+        lost ? 0 : Field.lon(at[0] + errorM * Math.cos(angle)),
+        truth.value(),
+        truth.label(),
+        "",
+        "");
+  }
+}

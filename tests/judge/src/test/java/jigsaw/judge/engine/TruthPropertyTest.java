@@ -1,0 +1,185 @@
+package jigsaw.judge.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.oracle.OracleShape;
+import jigsaw.judge.sample.RandomMission;
+import org.junit.jupiter.api.Test;
+
+/** The verdicts on noisy logs, against the continuous truth behind them. */
+class TruthPropertyTest {
+  @Test
+  void noBreachInTheTruthEndsAsClear() {
+    assertThat(EnginePropertyTest.forEachSeed(TruthPropertyTest::breachesAreNeverClear))
+        .contains("collection UNKNOWN", "budget UNKNOWN", "occupancy UNKNOWN")
+        .contains("collection VIOLATION", "budget VIOLATION", "occupancy VIOLATION")
+        .contains("shown in a later window");
+  }
+
+  @Test
+  void aFleetThatKeepsWellWithinTheRulesGetsClear() {
+    assertThat(EnginePropertyTest.forEachSeed(TruthPropertyTest::carefulFleet))
+        .containsExactly("CLEAR");
+  }
+
+  /** The shard has long since moved those windows' state to its archive. */
+  @Test
+  void anAgentThatIsJammedForMinutesChangesNoAnswer() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                EnginePropertyTest.SEEDS / 15, TruthPropertyTest::longJam))
+        .contains("0 TOO_CLOSE", "1 TOO_CLOSE", "2 TOO_CLOSE");
+  }
+
+  private static Stream<String> longJam(Random random) {
+    Mission drawn = RandomMission.of(random);
+    drawn = drawn.endingAt(Field.START_MS + 120 * drawn.windowMs());
+    Mission mission =
+        mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
+    TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
+    List<Verdict> late = LongJam.settledRecords(world.trace(), 0);
+    List<Verdict> inOrder = world.check();
+    assertThat(answers(mission, late)).hasSameSizeAs(answers(mission, inOrder));
+    assertThat(differing(mission, late, inOrder))
+        .as("in order these were %s", differing(mission, inOrder, late))
+        .isEmpty();
+    return late.stream()
+        .flatMap(record -> record.missing().stream().map(gap -> record.rule() + " " + gap.cause()));
+  }
+
+  /** The records of which some window has another answer among the others. */
+  private static List<Verdict> differing(
+      Mission mission, List<Verdict> records, List<Verdict> others) {
+    Set<Map.Entry<List<Long>, String>> known = answers(mission, others).entrySet();
+    return records.stream()
+        .filter(record -> !known.containsAll(answers(mission, List.of(record)).entrySet()))
+        .toList();
+  }
+
+  private static Map<List<Long>, String> answers(Mission mission, List<Verdict> records) {
+    Map<List<Long>, String> answers = new HashMap<>();
+    for (Verdict record : records) {
+      for (long ms = record.fromMs(); ms < record.toMs(); ms += mission.windowMs()) {
+        answers.put(
+            List.of((long) record.rule(), (long) record.place(), ms),
+            record.answer() + " " + record.evidence());
+      }
+    }
+    return answers;
+  }
+
+  private static TrueMotion.Goals roaming(Random random) {
+    return _ -> new double[] {35 + 35 * random.nextGaussian(), 20 + 25 * random.nextGaussian()};
+  }
+
+  private static Stream<String> breachesAreNeverClear(Random random) {
+    Mission drawn = RandomMission.of(random);
+    Mission mission =
+        mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
+    TrueMotion world = new TrueMotion(mission, roaming(random), true, random);
+    List<Verdict> records = world.check();
+    assertThat(records).noneMatch(record -> record.rule() == Verdict.LIMITS);
+    Set<String> seen = new HashSet<>();
+    for (Verdict record : records) {
+      RuleSpec rule = mission.rules().get(record.rule());
+      PlaceSpec place = rule.places().get(record.place());
+      OracleShape shape = new OracleShape(place.shape());
+      for (long ms = Math.max(record.fromMs(), mission.startsMs());
+          ms < record.toMs();
+          ms += TrueMotion.STEP_MS) {
+        long byMs = world.showsByMs(rule, shape, place.limit(), ms);
+        if (byMs > 0 && record.answer() != Answer.CLEAR) {
+          seen.add(rule.type() + " " + record.answer());
+          break;
+        }
+        if (byMs > 0 && byMs < mission.endsMs()) {
+          assertThat(records)
+              .as("%s is broken at %d, and must show by %d", record, ms, byMs)
+              .anyMatch(
+                  later ->
+                      later.rule() == record.rule()
+                          && later.place() == record.place()
+                          && later.answer() != Answer.CLEAR
+                          && later.fromMs() >= record.toMs()
+                          && later.fromMs() <= byMs);
+          seen.add("shown in a later window");
+        }
+      }
+    }
+    return seen.stream();
+  }
+
+  /** Two agents fill a cell and one flies 60 m from it. All emit, and collect all kinds but one. */
+  private static Stream<String> carefulFleet(Random random) {
+    List<AgentSpec> agents = new ArrayList<>();
+    for (int agent = 0; agent < 3; agent++) {
+      Fix start = new Fix(Field.START_MS, Field.lat(20), Field.lon(agent < 2 ? 20 : 110));
+      agents.add(
+          new AgentSpec(
+              "a" + agent, "s" + agent, "r", start, 20, List.of("a", "b"), 50, 0, -1, ""));
+    }
+    RuleSpec.Scope scope = RuleSpec.Scope.REACH;
+    List<RuleSpec> rules =
+        List.of(
+            new RuleSpec("jigsaw", "collection", scope, places(0), 5000, RandomMission.KINDS),
+            new RuleSpec("radio", "budget", scope, places(400), 2000, List.of()),
+            new RuleSpec("crowding", "occupancy", scope, places(2), 0, List.of()));
+    Mission mission = mission(RandomMission.of(random), agents, rules, new Tolerance(250, 5, 1500));
+    TrueMotion.Goals goals =
+        agent -> new double[] {(agent < 2 ? 0 : 100) + random.nextInt(40), random.nextInt(40)};
+    return new TrueMotion(mission, goals, false, random)
+        .check().stream().map(v -> v.answer().name());
+  }
+
+  private static List<PlaceSpec> places(long limit) {
+    return List.of(new PlaceSpec("yard", Field.square(0, 0, 40), limit));
+  }
+
+  /** Its limits allow for all the noise, so that every agent keeps them. */
+  private static Mission mission(
+      Mission times, List<AgentSpec> agents, List<RuleSpec> rules, Tolerance tolerance) {
+    long startsMs =
+        agents.stream()
+            .flatMap(a -> Stream.ofNullable(a.start()))
+            .mapToLong(Fix::timeMs)
+            .findAny()
+            .orElse(times.startsMs());
+    List<AgentSpec> free =
+        agents.stream()
+            .map(
+                a ->
+                    new AgentSpec(
+                        a.name(),
+                        a.squad(),
+                        a.region(),
+                        a.start(),
+                        a.maxSpeedMps(),
+                        a.kinds(),
+                        a.sensorRangeM(),
+                        AgentSpec.UNLIMITED,
+                        AgentSpec.NO_AREA,
+                        ""))
+            .toList();
+    double errorM = 2 * tolerance.fixM() + 20 * 2 * (double) tolerance.clockMs() / 1000 + 1;
+    return new Mission(
+            "world", 1, startsMs, times.endsMs(), times.windowMs(), errorM, free, List.of(), rules)
+        .withTolerance(tolerance);
+  }
+}

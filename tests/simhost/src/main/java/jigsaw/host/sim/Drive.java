@@ -1,0 +1,171 @@
+package jigsaw.host.sim;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A machine's disk, and the faults that a test can put into it. */
+public final class Drive {
+  /** A copy of all files, as from a backup. */
+  public static final class Image {
+    private final Map<String, Map<String, SparseBytes>> folders = new TreeMap<>();
+
+    private Image() {}
+  }
+
+  private static final long ROOMY_BYTES = 1L << 40;
+
+  private final World world;
+  private final Machine machine;
+  private final SplittableRandom random;
+  private final Map<String, SimFolder> folders = new TreeMap<>();
+  private long capacityBytes = ROOMY_BYTES;
+  private int minSyncMicros = 200;
+  private int maxSyncMicros = 400;
+  private long heldUntilMicros;
+  private long changesUntilCrash;
+  private boolean failNextSync;
+  private long syncs;
+
+  Drive(World world, Machine machine, SplittableRandom random) {
+    this.world = world;
+    this.machine = machine;
+    this.random = random;
+  }
+
+  public void syncTime(int minMicros, int maxMicros) {
+    minSyncMicros = minMicros;
+    maxSyncMicros = maxMicros;
+  }
+
+  /** Syncs that begin in the next {@code forMs} return only once that time is over. */
+  public void holdSyncs(long forMs) {
+    heldUntilMicros = world.nowMicros() + forMs * 1000;
+  }
+
+  /** The next sync throws. As on Linux, a later one succeeds without storing what it missed. */
+  public void failNextSync() {
+    failNextSync = true;
+  }
+
+  /** Cuts the power in mid-task, just before the given change or sync from now; 1 is the next. */
+  public void crashAtOperation(long count) {
+    changesUntilCrash = count;
+  }
+
+  /** Leaves this much room. A write that needs more throws. */
+  public void leaveFree(long bytes) {
+    capacityBytes = usedBytes() + bytes;
+  }
+
+  /** Ends a shortage of room, a hold, and any crash or failure that is still to come. */
+  public void mend() {
+    capacityBytes = ROOMY_BYTES;
+    heldUntilMicros = 0;
+    changesUntilCrash = 0;
+    failNextSync = false;
+  }
+
+  /** Flips one bit of a file that has content, if there is one, and returns whether it did. */
+  public boolean flipBit() {
+    List<Inode> files = files().filter(file -> file.content().size() > 0).toList();
+    if (files.isEmpty()) {
+      return false;
+    }
+    Inode file = files.get(random.nextInt(files.size()));
+    file.flipBit(random.nextLong(Math.max(1, file.content().writtenBytes())), random.nextInt(8));
+    return true;
+  }
+
+  public void flipBit(String folder, String name, long offset) {
+    Objects.requireNonNull(folder(folder).files().get(name), name).flipBit(offset, 0);
+  }
+
+  /** All files as they are now, synced or not. */
+  public Image image() {
+    Image image = new Image();
+    folders.forEach(
+        (name, folder) -> {
+          Map<String, SparseBytes> copies = new TreeMap<>();
+          folder.files().forEach((file, inode) -> copies.put(file, inode.content().copy()));
+          image.folders.put(name, copies);
+        });
+    return image;
+  }
+
+  /** Crashes the machine and gives it an old disk. */
+  public void restore(Image image) {
+    machine.crash();
+    folders.clear();
+    image.folders.forEach((name, files) -> folder(name).load(files));
+  }
+
+  /** Crashes the machine and gives it an empty disk. */
+  public void wipe() {
+    restore(new Image());
+  }
+
+  public List<String> folderNames() {
+    return List.copyOf(folders.keySet());
+  }
+
+  public long usedBytes() {
+    return files().mapToLong(file -> file.content().size()).sum();
+  }
+
+  /** How many syncs of files and folders have begun. */
+  public long syncs() {
+    return syncs;
+  }
+
+  SimFolder folder(String name) {
+    return folders.computeIfAbsent(name, _ -> new SimFolder(world));
+  }
+
+  long freeBytes() {
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  void reserve(long moreBytes) {
+    if (capacityBytes != ROOMY_BYTES && moreBytes > freeBytes()) {
+      throw new DiskFault("No space left on device");
+    }
+  }
+
+  /** Comes before every change and sync. */
+  void operate(SimHost host) {
+    if (host.alive() && changesUntilCrash > 0 && --changesUntilCrash == 0) {
+      machine.crash();
+    }
+    if (!host.alive()) {
+      throw new DiskFault("the machine has stopped");
+    }
+  }
+
+  void sync(Unsynced<?> changes) {
+    syncs++;
+    long startMicros = Math.max(world.nowMicros(), heldUntilMicros);
+    world.blockUntil(startMicros + random.nextInt(minSyncMicros, maxSyncMicros + 1));
+    if (failNextSync) {
+      failNextSync = false;
+      changes.forget();
+      throw new DiskFault("Input/output error");
+    }
+    changes.synced();
+  }
+
+  void losePower() {
+    folders.values().forEach(folder -> folder.losePower(random));
+  }
+
+  void loseProcess() {
+    folders.values().forEach(SimFolder::loseProcess);
+  }
+
+  private Stream<Inode> files() {
+    return folders.values().stream().flatMap(folder -> folder.files().values().stream());
+  }
+}

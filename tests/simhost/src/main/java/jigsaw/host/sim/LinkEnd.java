@@ -1,0 +1,115 @@
+package jigsaw.host.sim;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+
+/** One end of a {@link SimConnection}. It hands what arrives to its loop, in order. */
+final class LinkEnd implements Link {
+  private final Network network;
+  private final SimHost host;
+  private final SimConnection.Direction outgoing;
+  private final byte[] binding;
+  private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
+  private Loop loop;
+  private Consumer<byte[]> onFrame = frame -> {};
+  private Runnable onClose = () -> {};
+  private boolean closed;
+
+  LinkEnd(
+      Network network, SimHost host, Loop loop, SimConnection.Direction outgoing, byte[] binding) {
+    this.network = network;
+    this.host = host;
+    this.loop = loop;
+    this.outgoing = outgoing;
+    this.binding = binding;
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(frame.length + " bytes are too many for a frame");
+    }
+    if (!closed) {
+      outgoing.sendFrame(frame);
+    }
+  }
+
+  @Override
+  public long queuedBytes() {
+    return outgoing.queuedBytes();
+  }
+
+  @Override
+  public byte[] binding() {
+    return binding.clone();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      outgoing.close();
+    }
+  }
+
+  SimHost host() {
+    return host;
+  }
+
+  void hear(Handler handler) {
+    onFrame = handler::onFrame;
+    onClose = handler::onClose;
+  }
+
+  void acceptWith(SimHost.Acceptor acceptor) {
+    Function<byte[], Loop> loopFor = acceptor.loopFor();
+    if (loopFor == null) {
+      whileOpen(() -> hear(acceptor.accept().apply(this, new byte[0])));
+      return;
+    }
+    onFrame =
+        first -> {
+          loop = loopFor.apply(first);
+          inbox.addFirst(() -> hear(acceptor.accept().apply(this, first)));
+        };
+  }
+
+  void receive(byte[] frame) {
+    whileOpen(() -> onFrame.accept(frame));
+  }
+
+  /** Closes the link and tells the handler. */
+  void fail() {
+    if (!closed) {
+      close();
+      onClose.run();
+    }
+  }
+
+  /** Runs the step on this end's loop, after earlier ones, unless the link is closed by then. */
+  void whileOpen(Runnable step) {
+    inbox.add(step);
+    if (inbox.size() == 1) {
+      loop.execute(this::step);
+    }
+  }
+
+  private void step() {
+    Runnable next = inbox.remove();
+    try {
+      if (!closed) {
+        next.run();
+      }
+    } catch (MalformedException malformed) {
+      network.refused(malformed);
+      fail();
+    }
+    if (!inbox.isEmpty()) {
+      loop.execute(this::step);
+    }
+  }
+}

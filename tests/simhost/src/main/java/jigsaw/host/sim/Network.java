@@ -1,0 +1,167 @@
+package jigsaw.host.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import jigsaw.core.bytes.MalformedException;
+
+/** Carries messages between nodes, and agents' links. Without faults it is fast and in order. */
+public final class Network {
+  /**
+   * What happens to each message between nodes. The last three are probabilities.
+   *
+   * @param straggle a straggler takes up to half a second longer, so later messages pass it
+   */
+  public record Weather(
+      int delayMicros, int jitterMicros, double loss, double duplicate, double straggle) {
+    public static final Weather CALM = new Weather(100, 100, 0, 0, 0);
+    public static final Weather STORMY = new Weather(200, 5_000, 0.05, 0.05, 0.05);
+  }
+
+  /** Sees each message between nodes as it is sent. */
+  public interface Filter {
+    boolean matches(int from, int to, String topic, byte[] message);
+  }
+
+  private static final int MAX_STRAGGLE_MICROS = 500_000;
+
+  private static final class Route {
+    boolean cut;
+    long lastArrivalMicros;
+  }
+
+  private final World world;
+  private final SplittableRandom random;
+  private final List<List<Route>> routes = new ArrayList<>();
+  private final Set<SimConnection> connections = new LinkedHashSet<>();
+  private final List<MalformedException> malformed = new ArrayList<>();
+  private Weather weather = Weather.CALM;
+  private Filter dropped = (from, to, topic, message) -> false;
+
+  Network(World world, SplittableRandom random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  public void weather(Weather newWeather) {
+    weather = newWeather;
+  }
+
+  /** Drops the messages that match, in place of any earlier filter. */
+  public void dropIf(Filter filter) {
+    dropped = filter;
+  }
+
+  /** Silently loses what one machine sends to the other, and holds up links that way. */
+  public void cut(int from, int to) {
+    route(from, to).cut = true;
+  }
+
+  /** Cuts a machine from all others, both ways. */
+  public void isolate(int node) {
+    for (int other = 0; other < world.machines().size(); other++) {
+      if (other != node) {
+        cut(node, other);
+        cut(other, node);
+      }
+    }
+  }
+
+  public void heal(int from, int to) {
+    route(from, to).cut = false;
+    resumeLinks();
+  }
+
+  /** Ends all cuts. The weather, the filter and the radios stay as they are. */
+  public void heal() {
+    routes.forEach(from -> from.forEach(route -> route.cut = false));
+    resumeLinks();
+  }
+
+  /** A radio of its own, for {@link SimHost#dialer(Radio)}. */
+  public Radio newRadio() {
+    return new Radio(this, random.split());
+  }
+
+  /** What receivers have refused as malformed. Nothing alters messages here, so expect none. */
+  public List<MalformedException> malformed() {
+    return Collections.unmodifiableList(malformed);
+  }
+
+  boolean send(SimHost sender, int to, String topic, byte[] message) {
+    int from = sender.machine().node();
+    world.trace(Arrays.hashCode(message));
+    if (to >= world.machines().size() || !world.machine(to).up()) {
+      return false;
+    }
+    if (dropped.matches(from, to, topic, message)) {
+      return true;
+    }
+    Weather now = from == to ? Weather.CALM : weather;
+    Route route = route(from, to);
+    long sentMicros = world.nowMicros();
+    Runnable arrive =
+        () -> {
+          if (sender.reached(sentMicros) && !route.cut) {
+            world.machine(to).host().simPeers().deliver(sender.simPeers(), topic, message);
+          }
+        };
+    int copies = happens(now.loss) ? 0 : happens(now.duplicate) ? 2 : 1;
+    for (int copy = 0; copy < copies; copy++) {
+      if (happens(now.straggle)) {
+        world.at(sentMicros + now.delayMicros + random.nextInt(MAX_STRAGGLE_MICROS), arrive);
+      } else if (sentMicros == world.stepMicros()) {
+        sendInOrder(route, now, arrive);
+      } else {
+        // Sent after a sync, so it must not hold up what other loops send in the meantime.
+        world.at(sentMicros, () -> sendInOrder(route, now, arrive));
+      }
+    }
+    return true;
+  }
+
+  private void sendInOrder(Route route, Weather now, Runnable arrive) {
+    long dueMicros = world.nowMicros() + now.delayMicros + random.nextInt(now.jitterMicros + 1);
+    route.lastArrivalMicros = Math.max(dueMicros, route.lastArrivalMicros);
+    world.at(route.lastArrivalMicros, arrive);
+  }
+
+  boolean isCut(int from, int to) {
+    return route(from, to).cut;
+  }
+
+  void refused(MalformedException cause) {
+    malformed.add(cause);
+  }
+
+  Set<SimConnection> connections() {
+    return connections;
+  }
+
+  void resumeLinks() {
+    List.copyOf(connections).forEach(SimConnection::resume);
+  }
+
+  void closeLinksOf(SimHost host) {
+    List.copyOf(connections).forEach(connection -> connection.closeEndsOf(host));
+  }
+
+  private boolean happens(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private Route route(int from, int to) {
+    while (routes.size() <= from) {
+      routes.add(new ArrayList<>());
+    }
+    List<Route> outgoing = routes.get(from);
+    while (outgoing.size() <= to) {
+      outgoing.add(new Route());
+    }
+    return outgoing.get(to);
+  }
+}

@@ -1,0 +1,58 @@
+package jigsaw.simulation;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.query.ShardNeeds;
+import jigsaw.server.Node;
+
+/**
+ * When every shard had heard that an agent's service ends. Until then one could rightly take the
+ * agent's {@code off} for proof of its stay.
+ */
+final class Departures {
+  private static final long LOOK_EVERY_MS = 300;
+
+  private final Stage stage;
+  private final SimNodes cluster;
+  private final Map<Integer, Long> heardMs = new HashMap<>();
+
+  Departures(Stage stage, SimNodes cluster) {
+    this.stage = stage;
+    this.cluster = cluster;
+    stage.world().after(LOOK_EVERY_MS, this::look);
+  }
+
+  /** The end of the last window that had begun by then. */
+  long heardByMs(int agent) {
+    return heardMs.getOrDefault(agent, Mission.NO_END);
+  }
+
+  private void look() {
+    Node node = cluster.anyNode();
+    if (node != null) {
+      Configuration known = node.administration().current();
+      Mission mission = known.mission();
+      List<Integer> leaving =
+          IntStream.range(0, mission.agents().size())
+              .filter(agent -> mission.service(agent).leaves() && !heardMs.containsKey(agent))
+              .boxed()
+              .toList();
+      if (!leaving.isEmpty()) {
+        cluster.whenDone(node.missionTier().needs(), shards -> note(known, leaving, shards));
+      }
+    }
+    stage.world().after(LOOK_EVERY_MS, this::look);
+  }
+
+  private void note(Configuration known, List<Integer> leaving, List<ShardNeeds> shards) {
+    if (shards.stream().allMatch(shard -> shard.revision() >= known.revision())) {
+      long nowMs = shards.stream().mapToLong(ShardNeeds::timeMs).max().orElseThrow();
+      long endMs = known.mission().endOf(known.mission().windowOf(nowMs));
+      leaving.forEach(agent -> heardMs.putIfAbsent(agent, endMs));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.judge.Run;
+import jigsaw.mission.query.Feed;
+import jigsaw.server.Node;
+import jigsaw.wire.Cursor;
+
+/** Follows the feed, and resumes from its cursor on another node when that does not answer. */
+final class FeedReader {
+  private static final long PATIENCE_MS = 1100;
+
+  private final Stage stage;
+  private final SimNodes cluster;
+  private final Shown shown;
+  private final boolean restless;
+  private final List<Run.Seen> seen = new ArrayList<>();
+  private Cursor cursor;
+  private int node;
+  private int requests;
+
+  /** A restless reader also changes nodes for no reason, and now and then starts again. */
+  FeedReader(Stage stage, SimNodes cluster, Shown shown, boolean restless) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.shown = shown;
+    this.restless = restless;
+    cursor = start();
+    node = stage.random().nextInt(cluster.size());
+    moveOn();
+  }
+
+  List<Run.Seen> seen() {
+    return seen;
+  }
+
+  boolean hasReached(Cursor end) {
+    return cursor.covers(end);
+  }
+
+  private Cursor start() {
+    return Cursor.start(SimNodes.ID, stage.setup().placement().shardCount());
+  }
+
+  private void moveOn() {
+    node = (node + 1) % cluster.size();
+    Node next = cluster.node(node);
+    if (next == null) {
+      requests++;
+      stage.world().after(50, this::moveOn);
+      return;
+    }
+    if (restless && stage.random().nextInt(8) == 0) {
+      cursor = start();
+      seen.clear();
+    }
+    pull(next.missionTier().queries().feed(cursor));
+  }
+
+  private void pull(Feed feed) {
+    int request = ++requests;
+    cluster.whenDone(
+        feed.next(),
+        page -> {
+          if (request == requests) {
+            take(feed, page);
+          }
+        });
+    stage
+        .world()
+        .after(
+            PATIENCE_MS,
+            () -> {
+              if (request == requests) {
+                moveOn();
+              }
+            });
+  }
+
+  private void take(Feed feed, Feed.Page page) {
+    for (Feed.Item item : page.items()) {
+      shown.fed(cursor, item);
+      cursor = item.cursor();
+      seen.add(new Run.Seen((double) stage.world().wallMs(), item.verdict()));
+    }
+    if (!page.unavailableShards().isEmpty() || (restless && stage.random().nextInt(4) == 0)) {
+      moveOn();
+    } else {
+      pull(feed);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package jigsaw.simulation;
+
+import java.util.List;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Roster;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.store.EvidenceStore;
+import jigsaw.wire.Placement;
+
+/** Adds a node, and drains one or rebalances, while the storm lasts. */
+final class NodeOrders {
+  private final Stage stage;
+  private final SimNodes cluster;
+  private final OrderSender orders;
+
+  NodeOrders(Stage stage, SimNodes cluster, OrderSender orders) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.orders = orders;
+  }
+
+  void begin() {
+    orders.after(
+        stage.random().nextInt(8000),
+        stage.random().nextInt(3) > 0 ? this::addAndMove : this::move);
+  }
+
+  /** Waits until a drained node holds nothing, and returns it, as it may then be switched off. */
+  List<Integer> awaitDrained(long patienceMs) {
+    stage.await(Invariant.REDUNDANCY_RETURNS, patienceMs, this::awaited);
+    stage.await(Invariant.EVIDENCE_EXPIRES, patienceMs, this::leftBehind);
+    return NodeChanges.drained(cluster.configuration());
+  }
+
+  void addAndMove() {
+    Placement.Node spare = new Placement.Node("n" + cluster.size(), "site", "other host", 1, 2, 3);
+    orders.give(
+        "add",
+        NodeChanges.add(spare),
+        committed -> {
+          if (committed) {
+            stage.invariantChecker().note("node added", spare.name());
+            cluster.startSpare();
+            orders.after(stage.random().nextInt(3000), this::move);
+          }
+        });
+  }
+
+  private void move() {
+    switch (stage.random().nextInt(4)) {
+      case 0 -> rebalance();
+      case 1 -> {
+        rebalance();
+        orders.after(stage.random().nextInt(3000), this::drain);
+      }
+      default -> drain();
+    }
+  }
+
+  private void rebalance() {
+    orders.give("rebalance", NodeChanges.rebalance(), _ -> {});
+  }
+
+  /** Names evidence that is still on a node from which its squad has moved. */
+  private String leftBehind() {
+    Configuration known = cluster.configuration();
+    Roster roster = new Roster(known.mission());
+    for (int squad : known.placement().memberships().keySet()) {
+      for (int node = 0; node < cluster.size(); node++) {
+        if (known.placement().membership(squad).releases(node)
+            && !known.placement().nodes().get(node).isRevoked()) {
+          EvidenceStore store =
+              JournalTap.storeOf(cluster.machine(node), known.placement().stripeOf(squad));
+          for (int agent : roster.members(squad)) {
+            RangeSet left = store.heldEvents(agent).minus(store.expiry().events(agent));
+            if (!left.isEmpty()) {
+              return "node %d still has %s of agent %d".formatted(node, left, agent);
+            }
+          }
+        }
+      }
+    }
+    return "";
+  }
+
+  private void drain() {
+    String name = "n" + stage.random().nextInt(stage.setup().nodeCount());
+    orders.give("drain " + name, NodeChanges.drain(name), _ -> {});
+  }
+
+  private String awaited() {
+    Configuration known = cluster.configuration();
+    if (NodeChanges.hasPlannedMoves(known) || known.placement().hasMoves()) {
+      return "moves go on in " + known.placement();
+    }
+    return cluster.awaited();
+  }
+}

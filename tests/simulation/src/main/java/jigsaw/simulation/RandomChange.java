@@ -1,0 +1,106 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import jigsaw.core.change.StatedMission;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.judge.sample.RandomMission;
+
+/** What an operator might state next: other limits, places, rules, squads and agents. */
+final class RandomChange {
+  private RandomChange() {}
+
+  /** The mission may come to end sooner or later, but no later than {@code lastEndMs}. */
+  static Mission of(Mission current, long lastEndMs, Random random) {
+    List<RuleSpec> rules = new ArrayList<>();
+    for (RuleSpec rule : StatedMission.rulesAt(current, Event.MAX_TIME_MS)) {
+      // Agents name the first sites, and a name means something else once its site has gone.
+      if (rule.type().equals("collection") || random.nextInt(8) > 0) {
+        rules.add(changed(rule, random));
+      }
+    }
+    if (random.nextInt(3) == 0) {
+      RuleSpec drawn = RandomMission.of(random).rules().get(random.nextInt(1, 3));
+      rules.add(
+          new RuleSpec(
+              "rule-" + random.nextInt(1 << 20),
+              drawn.type(),
+              drawn.scope(),
+              drawn.places(),
+              drawn.withinMs(),
+              drawn.kinds()));
+    }
+    List<AgentSpec> agents = new ArrayList<>();
+    Set<String> listed = new HashSet<>();
+    current.agents().stream()
+        .filter(agent -> listed.add(agent.name()))
+        .forEach(agent -> agents.add(changed(agent, agent.name(), random)));
+    if (random.nextBoolean()) {
+      // Two open orders may add the same name, and the check's oracle knows one sensor for each.
+      long robotSeed = 31L * Objects.hashCode(current.agents().getFirst().start()) + agents.size();
+      AgentSpec drawn = RandomMission.of(new Random(robotSeed)).agents().getFirst();
+      agents.add(
+          changed(drawn, "agent-" + agents.size(), random)
+              .withKey(Setup.key(agents.size()).publicBase64()));
+    }
+    return new Mission(
+            current.name(),
+            1,
+            current.startsMs(),
+            random.nextInt(3) == 0 ? lastEndMs - 500L * random.nextInt(12) : current.endsMs(),
+            current.windowMs(),
+            current.positionErrorM(),
+            agents,
+            current.areas(),
+            rules)
+        .withTolerance(current.tolerance());
+  }
+
+  private static RuleSpec changed(RuleSpec rule, Random random) {
+    boolean sites = rule.type().equals("collection");
+    List<PlaceSpec> places = new ArrayList<>();
+    for (PlaceSpec place : rule.places()) {
+      switch (sites ? 2 : random.nextInt(6)) {
+        case 0 -> {}
+        case 1 -> places.add(new PlaceSpec(place.name(), place.shape(), 1 + place.limit() / 2));
+        default -> places.add(place);
+      }
+    }
+    int eastM = 5 * random.nextInt(8);
+    places.add(
+        new PlaceSpec(
+            "added-" + random.nextInt(1 << 20),
+            sites ? Field.point(eastM, 25) : Field.square(eastM, 5, 30),
+            rule.places().getFirst().limit()));
+    long withinMs =
+        rule.withinMs()
+            + (rule.withinMs() > 0 && random.nextInt(4) == 0 ? 1000L * random.nextInt(1, 9) : 0);
+    return new RuleSpec(rule.name(), rule.type(), rule.scope(), places, withinMs, rule.kinds());
+  }
+
+  private static AgentSpec changed(AgentSpec agent, String name, Random random) {
+    int tightened = random.nextInt(12);
+    return new AgentSpec(
+        name,
+        random.nextInt(3) == 0 ? "squad-" + random.nextInt(5) : agent.squad(),
+        agent.region(),
+        agent.start(),
+        tightened < 2
+            ? agent.maxSpeedMps() * tightened / 2
+            : agent.maxSpeedMps() + (random.nextInt(4) == 0 ? 1 : 0),
+        tightened == 2 ? List.of() : agent.kinds(),
+        agent.sensorRangeM(),
+        tightened == 3 ? 0 : agent.maxEmit(),
+        agent.area(),
+        agent.key());
+  }
+}

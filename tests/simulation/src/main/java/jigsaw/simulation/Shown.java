@@ -1,0 +1,169 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.Rollup;
+import jigsaw.wire.Cursor;
+import org.jspecify.annotations.Nullable;
+
+/** All that any reader has been shown, against which each further answer is held. */
+final class Shown {
+  private record Cell(int rule, int place, long window) {}
+
+  private record Position(int shard, long position) {}
+
+  /** What was decided when a query was asked. */
+  static final class Floor {
+    private final Map<Cell, Verdict> decided;
+
+    private Floor(Map<Cell, Verdict> decided) {
+      this.decided = decided;
+    }
+  }
+
+  private final Stage stage;
+  private final Map<Cell, Verdict> decided = new LinkedHashMap<>();
+  private final Map<Position, Verdict> feed = new HashMap<>();
+
+  Shown(Stage stage) {
+    this.stage = stage;
+  }
+
+  Floor floor() {
+    return new Floor(new LinkedHashMap<>(decided));
+  }
+
+  /** One record of a reader's feed, which was at {@code before}. */
+  void fed(Cursor before, Feed.Item item) {
+    Verdict verdict = item.verdict();
+    int shard =
+        IntStream.range(0, before.positions().size())
+            .filter(i -> !before.positions().get(i).equals(item.cursor().positions().get(i)))
+            .findFirst()
+            .orElse(0);
+    long position = before.positions().get(shard);
+    Verdict first = feed.putIfAbsent(new Position(shard, position), verdict);
+    if (first == null) {
+      stage.invariantChecker().note("record", verdict);
+    }
+    if (!item.cursor().equals(before.with(shard, position + 1))
+        || (first != null && !first.equals(verdict))) {
+      stage
+          .invariantChecker()
+          .broken(Invariant.FEED_IS_WRITTEN_ONCE, "%s after %s, which had %s", item, before, first);
+    }
+    remember(verdict);
+  }
+
+  /**
+   * A whole answer to a query for all verdicts.
+   *
+   * @param known the node's version, if the answer says that there may be a later one
+   */
+  void polled(
+      Floor floor,
+      @Nullable Mission known,
+      List<Verdict> verdicts,
+      List<Verdict.Subject> unavailable) {
+    Map<Cell, Verdict> owed = new LinkedHashMap<>(floor.decided);
+    // Such a run ends at the asked node's own time, which may be wrong.
+    for (Verdict.Subject run : unavailable) {
+      cells(new Verdict.Subject(run.rule(), run.place(), run.fromMs(), Mission.NO_END))
+          .forEach(owed::remove);
+    }
+    if (known != null) {
+      owed.keySet().removeIf(cell -> lacks(known, cell));
+    }
+    for (Verdict verdict : verdicts) {
+      for (Cell cell : cells(verdict.subject())) {
+        Verdict before = owed.remove(cell);
+        if (before != null && isOlder(verdict, before)) {
+          stage
+              .invariantChecker()
+              .broken(Invariant.VERDICT_IS_FINAL, "%s after %s", verdict, before);
+        }
+      }
+      remember(verdict);
+    }
+    if (!owed.isEmpty()) {
+      stage
+          .invariantChecker()
+          .broken(Invariant.UNAVAILABLE_IS_NOT_ABSENT, "a query omits %s", owed);
+    }
+  }
+
+  /** Holds a rule's roll-up against what was shown before it was asked for. */
+  void rolledUp(Floor floor, int rule, Rollup rollup) {
+    floor.decided.forEach(
+        (cell, before) -> {
+          long startMs = stage.mission().startOf(cell.window);
+          if (cell.rule == rule
+              && startMs >= rollup.fromMs()
+              && startMs < rollup.toMs()
+              && before.answer() == Answer.VIOLATION
+              && rollup.answer() != Answer.VIOLATION
+              && !rollup.unavailable()) {
+            stage
+                .invariantChecker()
+                .broken(Invariant.VERDICT_IS_FINAL, "%s after %s", rollup, before);
+          }
+        });
+  }
+
+  /** At the end: whether every place of the rule became Clear throughout the roll-up's run. */
+  boolean allClear(int rule, Rollup rollup) {
+    return IntStream.range(0, stage.mission().rules().get(rule).places().size())
+        .mapToObj(place -> new Verdict.Subject(rule, place, rollup.fromMs(), rollup.toMs()))
+        .flatMap(subject -> cells(subject).stream())
+        .map(decided::get)
+        .allMatch(verdict -> verdict != null && verdict.answer() == Answer.CLEAR);
+  }
+
+  private static boolean lacks(Mission known, Cell cell) {
+    return cell.rule == Verdict.LIMITS
+        ? cell.place >= known.agents().size()
+        : cell.rule >= known.rules().size()
+            || cell.place >= known.rules().get(cell.rule).places().size();
+  }
+
+  private void remember(Verdict verdict) {
+    if (verdict.answer() == Answer.UNKNOWN) {
+      return;
+    }
+    for (Cell cell : cells(verdict.subject())) {
+      Verdict before = decided.get(cell);
+      if (before != null && before.answer() != verdict.answer()) {
+        stage.invariantChecker().broken(Invariant.VERDICT_IS_FINAL, "%s and %s", before, verdict);
+      } else if (before == null || isOlder(before, verdict)) {
+        decided.put(cell, verdict);
+      }
+    }
+  }
+
+  private static boolean isOlder(Verdict verdict, Verdict other) {
+    return verdict.answer() != other.answer()
+        || (other.contradicted() && !verdict.contradicted())
+        || (verdict.isAllClear() && !other.isAllClear())
+        || (other.settled() && !verdict.settled());
+  }
+
+  private List<Cell> cells(Verdict.Subject subject) {
+    Mission mission = stage.mission();
+    long endMs = Math.min(subject.toMs(), mission.endOf(mission.lastWindow()));
+    List<Cell> cells = new ArrayList<>();
+    for (long window = mission.windowOf(subject.fromMs());
+        mission.startOf(window) < endMs;
+        window++) {
+      cells.add(new Cell(subject.rule(), subject.place(), window));
+    }
+    return cells;
+  }
+}

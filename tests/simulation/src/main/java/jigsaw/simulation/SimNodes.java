@@ -1,0 +1,205 @@
+package jigsaw.simulation;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.SimHost;
+import jigsaw.mission.control.Configuration;
+import jigsaw.server.Node;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes: the production assembly on simulated machines. */
+final class SimNodes {
+  static final long ID = 0x51;
+  static final int MOST_SPARES = 1;
+
+  private final Stage stage;
+  private final @Nullable Node[] nodes;
+  private final Set<Integer> off = new HashSet<>();
+  private int size;
+
+  SimNodes(Stage stage) {
+    this(stage, 0);
+  }
+
+  /** The spares' machines run nothing until {@link #startSpare}. */
+  SimNodes(Stage stage, int spares) {
+    this.stage = stage;
+    size = stage.setup().nodeCount();
+    nodes = new Node[size + spares];
+    for (int index = 0; index < nodes.length; index++) {
+      JournalTap tap = new JournalTap(stage, index);
+      stage.world().addMachine().boot(host -> boot(host, tap));
+    }
+    stage.world().checkAlways(new RaftLeaders(stage, this)::look);
+  }
+
+  int size() {
+    return size;
+  }
+
+  void startSpare() {
+    machine(size++).restart();
+  }
+
+  /** Its machine runs nothing from now on, and nothing is awaited of it. */
+  void switchOff(int index) {
+    if (off.add(index)) {
+      machine(index).restart();
+    }
+  }
+
+  Machine machine(int index) {
+    return stage.world().machine(index);
+  }
+
+  /** The node's process, or null if it is down. */
+  @Nullable Node node(int index) {
+    return machine(index).up() && !off.contains(index) ? nodes[index] : null;
+  }
+
+  /** A node that is running, for an operator who is refused by the others at once. */
+  @Nullable Node anyNode() {
+    int first = stage.random().nextInt(size);
+    return IntStream.range(0, size)
+        .mapToObj(i -> node((first + i) % size))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The latest configuration that any node has known. */
+  Configuration configuration() {
+    return Arrays.stream(nodes)
+        .filter(Objects::nonNull)
+        .map(node -> node.control().current())
+        .max(Comparator.comparingLong(Configuration::revision))
+        .orElseThrow();
+  }
+
+  void noteAudit() {
+    configuration()
+        .audit()
+        .forEach(entry -> stage.invariantChecker().note("audit: " + entry.order().action(), entry));
+  }
+
+  /** How often a move has gone on without a disk that it could have needed. */
+  long disksGivenUp() {
+    return configuration().audit().stream()
+        .filter(entry -> entry.order().action().equals("move-give-up"))
+        .count();
+  }
+
+  /** The latest that any node has known. */
+  Placement placement() {
+    return Arrays.stream(nodes)
+        .filter(Objects::nonNull)
+        .map(node -> node.control().current().placement())
+        .max(Comparator.comparingLong(Placement::version))
+        .orElse(stage.setup().placement());
+  }
+
+  /**
+   * What keeps a node from serving, or a group from having its placed members; empty if nothing.
+   */
+  String awaited() {
+    Placement placement = placement();
+    for (int index = 0; index < size; index++) {
+      String awaited = off.contains(index) ? "" : awaitedAt(index, placement);
+      if (!awaited.isEmpty()) {
+        return "node " + index + " " + awaited;
+      }
+    }
+    return "";
+  }
+
+  /** Runs the task if every node serves and every replica has caught up with its peers. */
+  void ifWhole(Runnable task) {
+    if (!awaited().isEmpty()) {
+      return;
+    }
+    CompletableFuture<Boolean> reconciled = CompletableFuture.completedFuture(true);
+    for (int index : IntStream.range(0, size).filter(node -> !off.contains(node)).toArray()) {
+      reconciled =
+          reconciled.thenCombine(
+              Objects.requireNonNull(node(index)).squads().status(),
+              (others, own) -> others && own.squads().stream().allMatch(s -> s.reconciled()));
+    }
+    whenDone(
+        reconciled,
+        all -> {
+          if (all) {
+            task.run();
+          }
+        });
+  }
+
+  /** Gives a node's answer to the reader in a step of its own, where a throw ends the run. */
+  <T> void whenDone(CompletableFuture<T> answer, Consumer<T> reader) {
+    var _ = answer.thenAccept(value -> stage.world().after(0, () -> reader.accept(value)));
+  }
+
+  private String awaitedAt(int index, Placement placement) {
+    Node node = node(index);
+    if (node == null || machine(index).paused()) {
+      return "is not running";
+    }
+    if (node.control().current().placement().version() != placement.version()) {
+      return "has an old placement";
+    }
+    Map<String, List<Integer>> placed =
+        new TreeMap<>(Map.of("control", placement.controlMembers()));
+    for (int shard = 0; shard < placement.shardCount(); shard++) {
+      placed.put("shard-" + shard, placement.shardMembers().get(shard));
+    }
+    placed.values().removeIf(members -> !members.contains(index));
+    Stream.concat(node.missionTier().groups().stream(), node.control().member().stream())
+        .map(Group::status)
+        .filter(status -> status.serving() && status.leader() != Group.NO_LEADER)
+        .forEach(
+            status ->
+                placed.computeIfPresent(
+                    status.name(),
+                    (_, members) ->
+                        Set.copyOf(members).equals(Set.copyOf(status.voters())) ? null : members));
+    return placed.isEmpty()
+        ? String.join("; ", node.awaited())
+        : "is not settled in " + placed + ": " + groupsOf(node);
+  }
+
+  private static List<GroupStatus> groupsOf(Node node) {
+    return Stream.concat(node.missionTier().groups().stream(), node.control().member().stream())
+        .map(Group::status)
+        .toList();
+  }
+
+  private void boot(SimHost host, JournalTap tap) {
+    if (host.machine().node() >= size || off.contains(host.machine().node())) {
+      return;
+    }
+    Setup setup = stage.setup();
+    Node node =
+        new Node(
+            tap.around(host),
+            host.peers(),
+            ID,
+            new Configuration(setup.mission(), setup.placement()),
+            setup.control(),
+            setup.store());
+    host.acceptByFirstFrame(node.squads()::loopFor, node.squads()::accept);
+    nodes[host.machine().node()] = node;
+  }
+}

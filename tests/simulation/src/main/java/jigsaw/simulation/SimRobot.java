@@ -1,0 +1,218 @@
+package jigsaw.simulation;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import jigsaw.agent.Agent;
+import jigsaw.agent.AgentGroup;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.GroupListener;
+import jigsaw.agent.Member;
+import jigsaw.agent.Trouble;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.Dialer;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.SimHost;
+import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that acts by its own clock, and records that through the agent library when it can. */
+final class SimRobot implements GroupListener {
+  private static final long ALIVE_EVERY_MS = 250;
+  private static final String PADDING = "{\"note\":\"" + "x".repeat(3000) + "\"}";
+  private static final AgentSettings SMALL_SPOOL =
+      new AgentSettings(2 * AgentSettings.MIN_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
+
+  private final Stage stage;
+  private final int index;
+  private final Machine machine;
+  private final Deque<Event> toDo;
+
+  /** Each action as the library stamped it, or without a number if it never reached the library. */
+  private final List<Event> done = new ArrayList<>();
+
+  private @Nullable Agent agent;
+  private SigningKey key;
+  private boolean keyMayBeRevoked;
+  private boolean scrapped;
+  private boolean endMayMove;
+  private boolean wasSentAway;
+  private boolean clockWentBack;
+
+  /** Its events are large and its spool is small, so it runs out of credit and of room. */
+  private final boolean bulky;
+
+  SimRobot(Stage stage, int index) {
+    this.stage = stage;
+    this.index = index;
+    key = stage.setup().keyOf(index);
+    bulky = stage.random().nextInt(16) == 0;
+    toDo = new ArrayDeque<>(stage.setup().actions().log(index).events());
+    machine = stage.world().addMachine();
+    machine.boot(this::boot);
+  }
+
+  int index() {
+    return index;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  /** Until it has another key. */
+  void expectRejections() {
+    keyMayBeRevoked = true;
+  }
+
+  void expectAnotherEnd() {
+    endMayMove = true;
+  }
+
+  void restartWith(SigningKey next) {
+    key = next;
+    keyMayBeRevoked = false;
+    machine.kill();
+  }
+
+  /** It stops for good, and its spool is gone. */
+  void scrap() {
+    scrapped = true;
+    machine.kill();
+  }
+
+  void stepClock(long byMs) {
+    clockWentBack |= byMs < 0;
+    machine.stepClock(byMs);
+  }
+
+  /** Whether it has marked the mission's end, and all that it has made is acknowledged. */
+  boolean finished() {
+    return finished(stage.mission().endsMs());
+  }
+
+  /** The same, if a change has moved the end. What it sent after that may never be acknowledged. */
+  boolean finished(long endsMs) {
+    Mission mission = stage.mission().endingAt(Math.min(endsMs, stage.mission().endsMs()));
+    SentLog log = stage.logs().get(index);
+    // The end may have moved to before its first window.
+    boolean hasNoWindow = mission.windowOf(mission.joinsMs(index)) > mission.lastWindow();
+    return scrapped
+        || (machine.up()
+            && agent != null
+            && toDo.isEmpty()
+            && (hasNoWindow || log.markers().ceilingKey(mission.lastWindow()) != null)
+            && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0
+                || (wasSentAway && isAcknowledgedBefore(mission.endsMs()))));
+  }
+
+  private boolean isAcknowledgedBefore(long endsMs) {
+    SentLog log = stage.logs().get(index);
+    return log.events().values().stream()
+        .allMatch(event -> event.timeMs() >= endsMs || log.acknowledged().contains(event.seq()));
+  }
+
+  @Override
+  public void trouble(Trouble trouble) {
+    stage.invariantChecker().note("agent " + trouble.kind(), trouble.message());
+    if (trouble.kind() == Trouble.Kind.FAILED) {
+      machine.kill();
+    } else if (endMayMove && trouble.message().contains("outside the cluster's mission")) {
+      wasSentAway = true;
+    } else if (trouble.kind() == Trouble.Kind.REJECTED && !keyMayBeRevoked) {
+      stage.invariantChecker().broken(Invariant.NOTHING_IS_DROPPED, "%s", trouble.message());
+    }
+  }
+
+  /**
+   * Once the whole log is sent. A clock that goes back over a crash hides from the agent how long
+   * it was down, and an action during an off breaks a promise that the agent rightly relies on.
+   */
+  void checkActions() {
+    Map<Long, Event> sent = stage.logs().get(index).events();
+    for (Event action : done) {
+      if (!clockWentBack
+          && !action.equals(sent.get(action.seq()))
+          && action.timeMs() < stage.mission().endsMs()
+          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs()))) {
+        stage
+            .invariantChecker()
+            .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, action);
+      }
+    }
+  }
+
+  private static boolean spans(Event event, long timeMs) {
+    return (event.type() == EventType.BLIND || event.type() == EventType.OFF)
+        && event.timeMs() <= timeMs
+        && timeMs <= event.value();
+  }
+
+  /** A dishonest script dates some actions back, but they happen in order. */
+  private Event unrecorded(Event action) {
+    return action.stamped(
+        0, Math.max(action.timeMs(), done.isEmpty() ? 0 : done.getLast().timeMs()));
+  }
+
+  private static Event padded(Event e) {
+    return new Event(
+        e.seq(),
+        e.timeMs(),
+        e.type(),
+        e.latE7(),
+        e.lonE7(),
+        e.value(),
+        e.label(),
+        e.site(),
+        PADDING);
+  }
+
+  private void boot(SimHost host) {
+    agent = null;
+    if (scrapped) {
+      return;
+    }
+    Setup setup = stage.setup();
+    Loop loop = host.newLoop("robot");
+    Dialer dialer = stage.logs().get(index).tap(host.dialer());
+    AgentGroup group =
+        new AgentGroup(
+            host,
+            loop,
+            "spool",
+            new AgentGroup.Setup(
+                setup.rulebook(),
+                setup.placement(),
+                bulky ? SMALL_SPOOL : AgentSettings.DEFAULT,
+                loop::wallMs,
+                setup.mission().endsMs()),
+            List.of(new Member(index, key, dialer)),
+            this);
+    while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
+      done.add(unrecorded(toDo.removeFirst()));
+    }
+    Agent started = group.agents().getFirst();
+    loop.execute(
+        () -> {
+          group.start(0);
+          agent = started;
+          act(loop, started);
+        });
+  }
+
+  private void act(Loop loop, Agent recorder) {
+    while (!toDo.isEmpty() && toDo.getFirst().timeMs() <= loop.wallMs()) {
+      Event action = bulky ? padded(toDo.removeFirst()) : toDo.removeFirst();
+      done.add(Objects.requireNonNullElse(recorder.record(action), unrecorded(action)));
+    }
+    recorder.alive();
+    long dueInMs = toDo.isEmpty() ? ALIVE_EVERY_MS : toDo.getFirst().timeMs() - loop.wallMs();
+    loop.schedule(Math.min(dueInMs, ALIVE_EVERY_MS) * 1000, () -> act(loop, recorder));
+  }
+}

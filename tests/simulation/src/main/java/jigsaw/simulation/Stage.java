@@ -1,0 +1,62 @@
+package jigsaw.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.World;
+
+/** What the actors and the checks of one run share. */
+record Stage(
+    World world,
+    Setup setup,
+    InvariantChecker invariantChecker,
+    Copies copies,
+    List<SentLog> logs) {
+  private static final long LOOK_EVERY_MS = 100;
+
+  static Stage of(long seed) {
+
+    World world = new World(seed);
+    return of(world, Setup.draw(new Random(world.random().nextLong())).forSeed(seed));
+  }
+
+  static Stage of(World world, Setup setup) {
+    world.onlyRecordFailures();
+    InvariantChecker invariantChecker = new InvariantChecker(world);
+    Copies copies = new Copies(setup.mission(), setup.nodeCount() + SimNodes.MOST_SPARES);
+    List<SentLog> logs =
+        IntStream.range(0, setup.agentCount())
+            .mapToObj(agent -> new SentLog(agent, setup.mission(), world, invariantChecker, copies))
+            .collect(Collectors.toCollection(ArrayList::new));
+    return new Stage(world, setup, invariantChecker, copies, logs);
+  }
+
+  RandomGenerator random() {
+    return world.random();
+  }
+
+  Mission mission() {
+    return setup.mission();
+  }
+
+  /** Runs until nothing is awaited, and breaks the invariant if that takes too long. */
+  void await(Invariant invariant, long patienceMs, Supplier<String> awaited) {
+    long deadlineMs = elapsedMs() + patienceMs;
+    for (String what = awaited.get(); !what.isEmpty(); what = awaited.get()) {
+      if (elapsedMs() > deadlineMs) {
+        invariantChecker.broken(invariant, "after %d ms, %s", patienceMs, what);
+      }
+      world.runFor(LOOK_EVERY_MS);
+    }
+  }
+
+  /** The time since the run began. */
+  long elapsedMs() {
+    return world.nowMicros() / 1000;
+  }
+}

@@ -1,0 +1,203 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import jigsaw.agent.Agent;
+import jigsaw.agent.AgentGroup;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.GroupListener;
+import jigsaw.agent.Member;
+import jigsaw.agent.Trouble;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.core.log.Event;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.SimHost;
+import jigsaw.host.sim.World;
+import jigsaw.judge.oracle.Trace;
+import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.PlacementPlanner;
+import jigsaw.mission.query.Feed;
+import jigsaw.server.Node;
+import jigsaw.squad.query.EvidencePage;
+import jigsaw.wire.Cursor;
+import jigsaw.wire.Placement;
+
+/**
+ * Three nodes, and six robots, one for each order of the replicas. Each marches through a row of
+ * forbidden cells, so every few steps are a new Violation, whose live wait is timed.
+ */
+final class March implements GroupListener {
+  static final int NODES = 3;
+  static final int ROBOTS = 6;
+
+  private static final int CELLS_IN_A_ROW = 20;
+  private static final int CELL_M = 10;
+  private static final int STEP_MS = 50;
+  private static final int STEPS_IN_A_CELL = 17;
+  private static final long FIRST_STEP_MS = World.START_MS + 8000;
+
+  final World world;
+
+  private final Setup setup = setup();
+  private final SimNodes cluster;
+  private final Map<Integer, Long> enteredMs = new HashMap<>();
+  private final Map<Integer, Long> shownMs = new HashMap<>();
+
+  /** Returns once the robots have their links and have begun to march. */
+  March(long seed) {
+    world = new World(seed);
+    Stage stage = Stage.of(world, setup);
+    cluster = new SimNodes(stage);
+    for (int robot = 0; robot < ROBOTS; robot++) {
+      int index = robot;
+      world.addMachine().boot(host -> boot(host, stage.logs().get(index), index));
+    }
+    world.runFor(FIRST_STEP_MS - world.wallMs());
+    assertThat(cluster.awaited()).isEmpty();
+    for (int node = 0; node < NODES; node++) {
+      follow(node(node).missionTier().queries().feed(Cursor.start(SimNodes.ID, 1)));
+    }
+  }
+
+  Machine robot(int index) {
+    return world.machine(NODES + index);
+  }
+
+  int leader() {
+    return node(0).missionTier().groups().getFirst().leader();
+  }
+
+  /** Runs on, and returns the longest wait for a cell that is entered in the given time. */
+  long worstWaitMs(long forMs) {
+    long fromMs = world.wallMs();
+    world.runFor(forMs + 3000);
+    return enteredMs.entrySet().stream()
+        .filter(cell -> cell.getValue() >= fromMs && cell.getValue() < fromMs + forMs)
+        .mapToLong(cell -> shownMs.getOrDefault(cell.getKey(), world.wallMs()) - cell.getValue())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Runs on until every robot is past its row, and records only routine events. */
+  void leaveTheCells() {
+    world.runFor((CELLS_IN_A_ROW + 6) * STEP_MS * STEPS_IN_A_CELL);
+  }
+
+  /** The time of the robot's last event that the node holds as durable. */
+  long durableThroughMs(int node, int robot) {
+    CompletableFuture<EvidencePage> page = node(node).squads().evidence(robot, 1);
+    world.runUntil(page::isDone, 20);
+    return ((EvidencePage.Events) page.resultNow()).events().getLast().timeMs();
+  }
+
+  @Override
+  public void trouble(Trouble trouble) {}
+
+  private Node node(int index) {
+    return Objects.requireNonNull(cluster.node(index));
+  }
+
+  /** The operator's client also follows three nodes, and takes whichever is first. */
+  private void follow(Feed feed) {
+    cluster.whenDone(
+        feed.next(),
+        page -> {
+          for (Feed.Item item : page.items()) {
+            Verdict verdict = item.verdict();
+            if (verdict.rule() == 0 && verdict.answer() == Answer.VIOLATION) {
+              shownMs.putIfAbsent(verdict.place(), world.wallMs());
+            }
+          }
+          follow(feed);
+        });
+  }
+
+  private void boot(SimHost host, SentLog sent, int robot) {
+    Loop loop = host.newLoop("robot");
+    AgentGroup group =
+        new AgentGroup(
+            host,
+            loop,
+            "spool",
+            new AgentGroup.Setup(
+                setup.rulebook(), setup.placement(), AgentSettings.DEFAULT, loop::wallMs),
+            List.of(new Member(robot, Setup.key(robot), sent.tap(host.dialer()))),
+            this);
+    long startMs = FIRST_STEP_MS + world.random().nextInt(STEP_MS * STEPS_IN_A_CELL);
+    loop.execute(
+        () -> {
+          group.start(0);
+          step(loop, group.agents().getFirst(), robot, startMs);
+        });
+  }
+
+  private void step(Loop loop, Agent agent, int robot, long startMs) {
+    long nowMs = loop.wallMs();
+    int column = Math.clamp(Math.floorDiv(nowMs - startMs, STEP_MS * STEPS_IN_A_CELL), -1, 99);
+    agent.record(
+        Event.position(
+            nowMs, Field.lat(2 * CELL_M * robot + 5), Field.lon(CELL_M * column + CELL_M / 2)));
+    if (column >= 0 && column < CELLS_IN_A_ROW) {
+      enteredMs.putIfAbsent(robot * CELLS_IN_A_ROW + column, nowMs);
+    }
+    loop.schedule(STEP_MS * 1000, () -> step(loop, agent, robot, startMs));
+  }
+
+  private static Setup setup() {
+    List<AgentSpec> robots = IntStream.range(0, ROBOTS).mapToObj(March::robotSpec).toList();
+    List<PlaceSpec> cells =
+        IntStream.range(0, ROBOTS * CELLS_IN_A_ROW).mapToObj(March::cell).toList();
+    RuleSpec rule =
+        new RuleSpec("keep-out", "occupancy", RuleSpec.Scope.REACH, cells, 0, List.of());
+    Mission mission =
+        new Mission(
+            "march",
+            1,
+            World.START_MS,
+            World.START_MS + 60_000,
+            10_000,
+            30,
+            robots,
+            List.of(),
+            List.of(rule));
+    List<Placement.Node> nodes =
+        IntStream.range(0, NODES)
+            .mapToObj(n -> new Placement.Node("n" + n, "s", "h", 1, 2, 3))
+            .toList();
+    return new Setup(
+        new Rulebook(mission),
+        new Trace(mission),
+        PlacementPlanner.plan(mission, nodes, 1),
+        new ControlSettings(60_000, GroupSettings.DEFAULT),
+        Setup.draw(new Random(1)).store(),
+        Setup.Severity.ONE_MACHINE);
+  }
+
+  private static AgentSpec robotSpec(int index) {
+    String key = Setup.key(index).publicBase64();
+    return new AgentSpec(
+        "r" + index, "s", "r", null, 20, List.of(), 0, AgentSpec.UNLIMITED, AgentSpec.NO_AREA, key);
+  }
+
+  private static PlaceSpec cell(int index) {
+    int eastM = CELL_M * (index % CELLS_IN_A_ROW);
+    int northM = 2 * CELL_M * (index / CELLS_IN_A_ROW);
+    return new PlaceSpec("cell-" + index, Field.square(eastM, northM, CELL_M), 0);
+  }
+}

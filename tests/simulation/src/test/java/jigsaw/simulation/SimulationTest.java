@@ -1,0 +1,97 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.wire.Membership;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The seeds that CI runs. {@code tests/simulation/sweep} runs more, and tells one seed's story. */
+class SimulationTest {
+  @Test
+  void aFixedSetOfSeedsKeepsEveryInvariantAndReachesEveryFault() throws InterruptedException {
+    Sweep sweep = new Sweep(1, 60, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("power loss", "power loss in mid-write", "kill", "pause", "blackout")
+        .contains("empty disk", "old disk", "flipped bits", "full disk", "failed sync")
+        .contains("cut", "bad network", "jam", "deaf radio", "node clock step", "clock drift")
+        .contains("replacement", "second account", "progress under faults")
+        .contains("ends clear complete", "ends violation complete", "ends unknown lost");
+  }
+
+  @Test
+  void missionsThatChangeDuringAStormAreJudgedRight() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::run, 1, 32, 3);
+    sweep.run(2);
+
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("change", "change refused", "agent joins", "declared lost")
+        .contains("node added", "node drained", "key rotated", "thief refused", "retires")
+        .contains("added place ends clear", "added place ends violation");
+  }
+
+  @Test
+  void evidenceExpiresDuringAStormAndNothingNeededGoes() throws InterruptedException {
+    Sweep sweep = new Sweep(ChangeRun::runExpiring, 1, 6, 3);
+    sweep.run(2);
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("event expires", "events are kept", "evidence read as expired", "empty disk");
+  }
+
+  @Test
+  void movesLoseNothingWhateverFailsAtAnyStep() throws InterruptedException {
+    Sweep sweep = new Sweep(MoveRun::run, 1, 30, 3);
+    sweep.run(2);
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.reached())
+        .contains("node drained", "audit: rebalanced", "audit: move-retreat");
+    for (Membership.State state : Membership.State.values()) {
+      assertThat(sweep.reached())
+          .contains(state + ": cut of survivor", state + ": lost disk of survivor");
+    }
+  }
+
+  @Test
+  void theSameHoldsUnderATolerance() throws InterruptedException {
+    Sweep plain = new Sweep(Setup.TOLERANT_FROM_SEED, 8, 3);
+    Sweep changing = new Sweep(ChangeRun::run, Setup.TOLERANT_FROM_SEED, 3, 3);
+    plain.run(2);
+    changing.run(2);
+
+    assertThat(plain.failures()).isEmpty();
+    assertThat(changing.failures()).isEmpty();
+    assertThat(plain.reached()).contains("ends clear complete", "ends unknown lost");
+  }
+
+  @Test
+  void aSeedRepeatsExactly() {
+    Simulation.Result first = Simulation.run(7);
+
+    assertThat(Simulation.run(7)).isEqualTo(first);
+    assertThat(Simulation.run(8).fingerprint()).isNotEqualTo(first.fingerprint());
+  }
+
+  /** See journal/bugs-found-by-simulation.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 161, 294, 429, 531, 1478, 7700, 2072809, 2001985, 2059539})
+  void aSeedThatFoundABugPasses(long seed) {
+    Simulation.run(seed);
+  }
+
+  @Test
+  void aLostAgentStaysInDoubtForAsLongAsItsClockMayBeOff() {
+    ChangeRun.run(1_000_000_010);
+  }
+
+  /** The asked node's clock is a day behind, and an unreachable shard has added places. */
+  @Test
+  void anAddedPlaceIsNamedAsUnavailableWhateverTheClockSays() {
+    ChangeRun.run(2103664);
+  }
+}

@@ -1,0 +1,138 @@
+package jigsaw.system;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import jigsaw.agent.RobotAgent;
+import org.junit.jupiter.api.Test;
+
+/** The design's boundaries, checked on the compiled product. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("jigsaw");
+
+  /** Each module, and all that it may use. Maven alone would allow whatever those use in turn. */
+  private static final Map<String, List<String>> MAY_USE =
+      """
+      core:
+      host:      core
+      wire:      core
+      files:     core
+      judge:     core
+      net:       core host wire
+      store:     core host
+      consensus: core host
+      squad:     core host wire store
+      mission:   core host wire consensus
+      agent:     core host wire net files
+      client:    core host wire net files consensus mission
+      operator:  core host wire files mission client
+      robot:     core host wire net files agent client
+      server:    core host wire net files store squad consensus mission client operator
+      swarm:     core host wire net files agent mission client judge
+      cli:       core host wire net files agent mission client operator robot server swarm
+      """
+          .lines()
+          .map(line -> List.of(line.split("[: ]+", 0)))
+          .collect(Collectors.toMap(List::getFirst, modules -> modules));
+
+  /** What must repeat from a seed. {@code RobotAgent} wraps the agent for a real machine. */
+  private static final DescribedPredicate<JavaClass> LOGIC =
+      resideInAnyPackage(packagesOf("core wire store squad consensus mission agent"))
+          .and(JavaClass.Predicates.belongToAnyOf(RobotAgent.class).negate());
+
+  private static final Pattern THE_WORLD =
+      Pattern.compile(
+          """
+          java.lang.System.(currentTimeMillis|nanoTime|identityHashCode|getenv|out|err).*
+          | java.time.\\w+.(now|system).*
+          | java.lang.(Thread|Runtime|Process).?(Builder)?\\..*
+          | java.util.(Timer|IdentityHashMap|Date)\\..*
+          | java.util.concurrent.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|locks)\\..*
+          | java.util.concurrent.(Completable)?Future.(join|get|\\w+Timeout)\\(.*
+          | java.util.concurrent.CompletableFuture.\\w+Async\\((?!.*Executor).*
+          | java.util..*\\.parallel(Stream)?\\(.*
+          | java.util.(Splittable)?Random.<init>\\(\\)
+          | java.util.(concurrent.ThreadLocalRandom|UUID.randomUUID).*
+          | java.util.random.RandomGenerator.(of|getDefault)\\(.*
+          | java.lang.(Strict)?Math.random\\(\\)
+          | java.security.SecureRandom.(<init>|getInstance).*
+          | java.(net|nio.file|nio.channels)\\..* | java.io.(RandomAccess)?File.*
+          | io.netty\\..* | jigsaw.net\\..*
+          """,
+          Pattern.COMMENTS);
+
+  @Test
+  void eachModuleUsesOnlyWhatItMay() {
+    assertThat(MAY_USE.keySet())
+        .containsAll(PRODUCT.stream().map(ArchitectureTest::moduleOf).toList());
+    assertThat(
+            PRODUCT.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> use.getTargetClass().getPackageName().startsWith("jigsaw."))
+                .filter(use -> !mayUse(use.getOriginClass(), use.getTargetClass())))
+        .isEmpty();
+  }
+
+  @Test
+  void logicGetsClocksThreadsRandomnessAndFilesOnlyFromItsHost() {
+    noClasses()
+        .that(LOGIC)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "is the real world",
+                access -> THE_WORLD.matcher(access.getTarget().getFullName()).matches()))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theJudgeSharesOnlyDataWithTheEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage("jigsaw.judge..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("jigsaw.core..")
+                .and(
+                    resideInAnyPackage(packagesOf("core.log core.spec core.verdict core.sample"))
+                        .negate()))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void thePackagesOfCoreFormNoCycle() {
+    slices().matching("jigsaw.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void noRuleTypeKnowsAnother() {
+    slices().matching("jigsaw.core.rule.(*)").should().notDependOnEachOther().check(PRODUCT);
+  }
+
+  private static boolean mayUse(JavaClass user, JavaClass used) {
+    return MAY_USE.getOrDefault(moduleOf(user), List.of()).contains(moduleOf(used));
+  }
+
+  private static String moduleOf(JavaClass type) {
+    return type.getPackageName().split("\\.", -1)[1];
+  }
+
+  private static String[] packagesOf(String names) {
+    return names.replaceAll("\\S+", "jigsaw.$0..").split(" ", -1);
+  }
+}

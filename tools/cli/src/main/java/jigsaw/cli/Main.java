@@ -1,0 +1,148 @@
+package jigsaw.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import jigsaw.cli.agent.AgentCommand;
+import jigsaw.cli.agent.KeyCommand;
+import jigsaw.cli.cluster.ClusterCommand;
+import jigsaw.cli.cluster.NodeCommand;
+import jigsaw.cli.cluster.RetentionCommand;
+import jigsaw.cli.io.Output;
+import jigsaw.cli.load.BenchCommand;
+import jigsaw.cli.load.DemoCommand;
+import jigsaw.cli.load.GenerateCommand;
+import jigsaw.cli.load.SwarmCommand;
+import jigsaw.cli.mission.CheckCommand;
+import jigsaw.cli.mission.ImportCommand;
+import jigsaw.cli.mission.InitCommand;
+import jigsaw.cli.mission.MissionCommand;
+import jigsaw.cli.shift.AcknowledgeCommand;
+import jigsaw.cli.shift.AlertsCommand;
+import jigsaw.cli.shift.AuditCommand;
+import jigsaw.cli.shift.EvidenceCommand;
+import jigsaw.cli.shift.ExplainCommand;
+import jigsaw.cli.shift.IncidentsCommand;
+import jigsaw.cli.shift.ProveCommand;
+import jigsaw.cli.shift.ReportCommand;
+import jigsaw.cli.shift.StatusCommand;
+import jigsaw.cli.shift.VerdictsCommand;
+import jigsaw.cli.shift.VerifyCommand;
+import jigsaw.cli.shift.WatchCommand;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.files.text.InputException;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code jigsaw} command. Data goes to standard output, all else to standard error. */
+@Command(
+    name = "jigsaw",
+    description = "Finds rules that a fleet breaks together, though no agent breaks them alone.",
+    version = "jigsaw 0.3.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** In the order that help lists them. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          InitCommand.class,
+          ImportCommand.class,
+          CheckCommand.class,
+          GenerateCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          BenchCommand.class,
+          SwarmCommand.class,
+          WatchCommand.class,
+          VerdictsCommand.class,
+          EvidenceCommand.class,
+          StatusCommand.class,
+          ExplainCommand.class,
+          ReportCommand.class,
+          IncidentsCommand.class,
+          AcknowledgeCommand.class,
+          AlertsCommand.class,
+          ProveCommand.class,
+          VerifyCommand.class,
+          MissionCommand.class,
+          AgentCommand.class,
+          KeyCommand.class,
+          AuditCommand.class,
+          RetentionCommand.class);
+
+  /** These describe the others. */
+  private static final List<Class<?>> GUIDES =
+      List.of(AutoComplete.GenerateCompletion.class, CommandLine.HelpCommand.class);
+
+  private static final int BAD_INPUT = 2;
+  private static final int UNREACHABLE = 4;
+
+  /** Apart from 1 and 3, which are answers of {@code check}. */
+  private static final int INTERNAL_ERROR = 70;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    // Java has already put this in place of each byte that the locale could not decode.
+    if (Stream.of(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+      System.err.println(
+          "jigsaw: an argument is not text in this locale's encoding, "
+              + System.getProperty("native.encoding")
+              + "; set LC_ALL to an installed UTF-8 locale, such as C.UTF-8");
+      System.exit(BAD_INPUT);
+    }
+    System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
+  }
+
+  /** Building every command is slow, so one that is named is built alone. */
+  private static CommandLine commandLine(String firstArgument) {
+    CommandLine command = new CommandLine(new Main());
+    COMMANDS.stream()
+        .filter(one -> one.getAnnotation(Command.class).name().equals(firstArgument))
+        .findFirst()
+        .map(Stream::<Class<?>>of)
+        .orElseGet(() -> Stream.concat(COMMANDS.stream(), GUIDES.stream()))
+        .forEach(command::addSubcommand);
+    // Their TIME may be -1h.
+    Stream.of("explain", "prove")
+        .map(command.getSubcommands()::get)
+        .filter(Objects::nonNull)
+        .forEach(timed -> timed.setUnmatchedOptionsArePositionalParams(true));
+    return command
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Main::report);
+  }
+
+  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    return switch (failure) {
+      case Output.ClosedException _ -> 0;
+      case InputException _, RefusedException _ -> {
+        command.getErr().println(failure.getMessage());
+        yield BAD_INPUT;
+      }
+      case UnreachableException _ -> {
+        command.getErr().println(failure.getMessage());
+        yield UNREACHABLE;
+      }
+      case IOException _, UncheckedIOException _ -> {
+        command
+            .getErr()
+            .println("jigsaw: " + Objects.requireNonNullElse(failure.getMessage(), failure));
+        yield BAD_INPUT;
+      }
+      default -> {
+        command.getErr().println("jigsaw: internal error; please report what follows");
+        failure.printStackTrace(command.getErr());
+        yield INTERNAL_ERROR;
+      }
+    };
+  }
+}

@@ -1,0 +1,113 @@
+package jigsaw.cli.agent;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.agent.RobotAgent;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.UnreachableException;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
+import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "import", description = "Delivers what a lost or retired agent's spool holds.")
+final class AgentImportCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  @Mixin private OrderOptions order = new OrderOptions();
+
+  @Parameters(index = "0", paramLabel = "AGENT")
+  private String name = "";
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FOLDER",
+      description = "The folder that the robot gave its agent library. It is written to.")
+  private Path folder = Path.of("");
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "Holds the agent's private key, if the cluster's folder does not.")
+  private @Nullable Path keyFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFolder cluster = order.folder();
+    ClusterClient client = ClusterClient.connect(cluster);
+    int agent = endedLog(client.mission());
+    if (!Files.isDirectory(folder.resolve(RobotAgent.SPOOL))) {
+      throw new InputException(folder.toString(), 0, "holds no " + RobotAgent.SPOOL + "/");
+    }
+    ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", name);
+    if (order.dryRun()) {
+      order.send("agent-import", fields);
+      return 0;
+    }
+    CompletableFuture<String> trouble = new CompletableFuture<>();
+    try (RobotAgent robot =
+        RobotAgent.recovered(
+            new RobotAgent.Enrolment(
+                client.keys().withNewestKeys(client.mission()),
+                client.placement(),
+                cluster.trust(),
+                name,
+                key(cluster, client, agent)),
+            agent,
+            folder,
+            found -> trouble.complete(found.message()))) {
+      order.send("agent-import", fields);
+      for (long left = PATIENCE.toSeconds();
+          !robot.awaitAcknowledged(Duration.ofSeconds(1));
+          left--) {
+        if (trouble.isDone()) {
+          throw new InputException(folder.toString(), 0, trouble.join());
+        } else if (left == 0) {
+          throw new UnreachableException("the cluster has not taken all of it; run this again");
+        }
+      }
+    } catch (MalformedException | IllegalArgumentException e) {
+      throw new InputException(folder.toString(), 0, String.valueOf(e.getMessage()));
+    }
+    System.err.println("All that the spool held is durable.");
+    return 0;
+  }
+
+  private SigningKey key(ClusterFolder cluster, ClusterClient client, int agent)
+      throws IOException {
+    return SigningKey.fromBase64(
+        keyFile != null
+            ? Files.readString(keyFile).strip()
+            : cluster
+                .agentSecrets(
+                    List.of(client.keys().withNewestKeys(client.mission()).agents().get(agent)))
+                .getFirst());
+  }
+
+  /** The latest log of that name whose service has ended. */
+  private int endedLog(Mission mission) {
+    int agent = new Roster(mission).agentNamed(name);
+    while (agent >= 0 && !mission.service(agent).leaves()) {
+      agent = mission.service(agent).earlierLog();
+    }
+    if (agent < 0) {
+      throw new InputException(name, 0, "no lost or retired agent has that name");
+    }
+    return agent;
+  }
+}

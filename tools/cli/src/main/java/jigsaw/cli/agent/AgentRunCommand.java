@@ -1,0 +1,306 @@
+package jigsaw.cli.agent;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.RobotAgent;
+import jigsaw.agent.Trouble;
+import jigsaw.cli.cluster.NodeCommand;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.Output;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.RefusedException;
+import jigsaw.client.UnreachableException;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Spelling;
+import jigsaw.robot.LineFeed;
+import jigsaw.robot.LocalSocket;
+import jigsaw.robot.MavlinkFeed;
+import jigsaw.robot.mavlink.LiveVehicle;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description =
+        "Runs one agent beside a robot's software. By default it records JSON lines from standard input.")
+final class AgentRunCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final String LOOPBACK = "127.0.0.1";
+
+  /** One feed only, because a second would hide the silence of the first. */
+  static final class Feed {
+    @Option(
+        names = "--socket",
+        paramLabel = "PATH",
+        description = "Takes JSON lines on a Unix socket.")
+    private @Nullable Path socket;
+
+    @Option(
+        names = "--udp",
+        paramLabel = "[ADDRESS:]PORT",
+        description = "Takes MAVLink, such as on 14550. The address is 127.0.0.1 unless given.")
+    private @Nullable String udp;
+
+    @Option(
+        names = "--tlog",
+        paramLabel = "FILE",
+        description = "Plays a MAVLink log as if it happened now.")
+    private @Nullable Path tlog;
+  }
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @ArgGroup private Feed feed = new Feed();
+
+  @Parameters(paramLabel = "AGENT", description = "Its name on the roster.")
+  private String name = "";
+
+  @Option(
+      names = "--spool",
+      paramLabel = "DIR",
+      description = "Keeps its log between runs. By default robots/AGENT in the cluster's folder.")
+  private @Nullable Path spool;
+
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "Holds the agent's private key, if the cluster's folder does not.")
+  private @Nullable Path keyFile;
+
+  @Option(
+      names = "--system",
+      paramLabel = "ID",
+      description = "The MAVLink system to follow. By default, the first heard.")
+  private int system = MavlinkFeed.ANY_SYSTEM;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "What a camera capture collects. Default: imagery.")
+  private @Nullable String kind;
+
+  @Option(
+      names = "--camera",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "The MAVLink components that report captures. By default, the autopilot and each camera heard, and one camera must be. Say 1 if it is wired to the autopilot.")
+  private Set<Integer> cameras = new HashSet<>();
+
+  @Option(
+      names = "--speed",
+      paramLabel = "X",
+      description = "Plays the log this many times faster, and so moves the vehicle faster too.")
+  private double speed = 1;
+
+  @Override
+  public Integer call() throws Exception {
+    if (!(speed > 0)) {
+      throw new InputException("--speed", 0, "it must be above 0");
+    }
+    ClusterFolder folder = cluster.folder();
+    RobotAgent.Enrolment enrolment = enrolment(folder);
+    Path home =
+        spool != null
+            ? spool
+            : folder
+                .path()
+                .resolve("robots")
+                .resolve(URLEncoder.encode(enrolment.name(), StandardCharsets.UTF_8));
+    CompletableFuture<Boolean> healthy = new CompletableFuture<>();
+    try (RobotAgent agent = open(enrolment, home, healthy)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
+      // A feed may block in a read for ever, so a failed disk must not have to wait for it.
+      Thread.ofPlatform().daemon().start(() -> deliver(agent, enrolment.mission(), home, healthy));
+      if (!healthy.get()) {
+        say("Stopping, because it can record nothing more until it is started again.");
+        return NodeCommand.TRY_AGAIN;
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof Exception cause ? cause : e;
+    }
+    say("All is acknowledged.");
+    return 0;
+  }
+
+  private void deliver(
+      RobotAgent agent, Mission mission, Path home, CompletableFuture<Boolean> healthy) {
+    try {
+      follow(agent, mission);
+      if (!agent.awaitAcknowledged(PATIENCE)) {
+        throw new UnreachableException(
+            "not all is acknowledged; " + home + " keeps the rest for the next run");
+      }
+      healthy.complete(true);
+    } catch (Throwable e) {
+      healthy.completeExceptionally(e);
+    }
+  }
+
+  private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
+    MavlinkFeed mavlink =
+        new MavlinkFeed(
+            agent::recordSteady, agent::steadyMs, system, cameras(mission), AgentRunCommand::say);
+    LineFeed lines = new LineFeed(mission, spec(mission), agent::tell);
+    if (feed.tlog != null) {
+      mavlink.play(feed.tlog, speed);
+    } else if (feed.udp != null) {
+      try {
+        mavlink.listen(address(feed.udp));
+      } catch (BindException e) {
+        throw InputException.of("--udp " + feed.udp, e);
+      }
+    } else if (feed.socket != null) {
+      LocalSocket.serve(feed.socket, lines, AgentRunCommand::say);
+    } else {
+      lines.serve(System.in, System.out);
+    }
+  }
+
+  private LiveVehicle.Cameras cameras(Mission mission) {
+    Set<String> known = Names.kindsOf(mission);
+    if (kind != null && !known.contains(kind)) {
+      throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
+    }
+    LiveVehicle.Cameras carried =
+        new LiveVehicle.Cameras(
+            Objects.requireNonNullElse(kind, "imagery"),
+            Set.copyOf(spec(mission).kinds()),
+            cameras);
+    if ((feed.udp != null || feed.tlog != null) && !carried.unreported().isEmpty()) {
+      say(
+          "MAVLink tells only of %s (see --kind), so what the roster also lets %s collect stays in doubt: %s"
+              .formatted(carried.kind(), name, String.join(", ", carried.unreported())));
+    }
+    return carried;
+  }
+
+  /** The robot must not wait for the cluster, so that is asked only if the folder cannot do. */
+  private RobotAgent.Enrolment enrolment(ClusterFolder folder) throws IOException {
+    Mission known = folder.latestMission();
+    int index = new Roster(known).agentNamed(name);
+    if (index >= 0 && known.service(index).leavesMs() == Mission.NO_END) {
+      RobotAgent.Enrolment local = enrolment(folder, Optional.empty());
+      if (known.agents().get(index).key().equals(local.key().publicBase64())) {
+        return local;
+      }
+    }
+    return enrolment(folder, answeringCluster(folder));
+  }
+
+  private RobotAgent.Enrolment enrolment(ClusterFolder folder, Optional<ClusterClient> client)
+      throws IOException {
+    Mission mission =
+        client
+            .map(known -> known.keys().withNewestKeys(known.mission()))
+            .orElseGet(folder::latestMission);
+    Placement placement = client.map(ClusterClient::placement).orElseGet(folder::latestPlacement);
+    AgentSpec agent = spec(mission);
+    String secret =
+        keyFile != null
+            ? Files.readString(keyFile).strip()
+            : folder.agentSecrets(List.of(agent)).getFirst();
+    try {
+      return new RobotAgent.Enrolment(
+          mission, placement, folder.trust(), agent.name(), SigningKey.fromBase64(secret));
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw new InputException(name, 0, "its private key cannot be read: " + e.getMessage());
+    }
+  }
+
+  /** A robot may start out of range, and usually has no token with which to ask for changes. */
+  private static Optional<ClusterClient> answeringCluster(ClusterFolder folder) {
+    try {
+      return Optional.of(ClusterClient.connect(folder));
+    } catch (UnreachableException | RefusedException | InputException _) {
+      say("Using the mission as " + folder.path() + " holds it.");
+      return Optional.empty();
+    }
+  }
+
+  private AgentSpec spec(Mission mission) {
+    int agent = new Roster(mission).agentNamed(name);
+    if (agent < 0) {
+      throw new InputException(
+          "the roster",
+          0,
+          Spelling.unknown("agent", name, mission.agents().stream().map(AgentSpec::name).toList()));
+    }
+    return mission.agents().get(agent);
+  }
+
+  private static RobotAgent open(
+      RobotAgent.Enrolment enrolment, Path home, CompletableFuture<Boolean> healthy)
+      throws IOException {
+    try {
+      return new RobotAgent(
+          enrolment,
+          home,
+          AgentSettings.DEFAULT,
+          trouble -> {
+            say(trouble.message());
+            if (trouble.kind() == Trouble.Kind.FAILED) {
+              healthy.complete(false);
+            }
+          });
+    } catch (MalformedException | IllegalArgumentException e) {
+      throw new InputException(home.toString(), 0, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static InetSocketAddress address(String text) {
+    int colon = text.lastIndexOf(':');
+    try {
+      InetSocketAddress address =
+          new InetSocketAddress(
+              colon <= 0 ? LOOPBACK : text.substring(0, colon),
+              Integer.parseInt(text.substring(colon + 1)));
+      if (address.isUnresolved()) {
+        throw new InputException("--udp", 0, "no address is known for " + address.getHostString());
+      }
+      return address;
+    } catch (IllegalArgumentException _) {
+      throw new InputException(
+          "--udp", 0, "'" + text + "' is not a port, or an address and a port");
+    }
+  }
+
+  private static void stop(RobotAgent agent) {
+    try {
+      agent.close();
+    } catch (IOException e) {
+      say(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void say(String message) {
+    System.err.println(Output.printable(message));
+  }
+}

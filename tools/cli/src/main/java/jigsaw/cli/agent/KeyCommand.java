@@ -1,0 +1,225 @@
+package jigsaw.cli.agent;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
+import jigsaw.cli.io.TimeOption;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.NodeFolder;
+import jigsaw.client.OperatorTokens;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.change.KeyTheft;
+import jigsaw.core.spec.Roster;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.files.verdict.VerdictText;
+import jigsaw.net.Authority;
+import jigsaw.operator.proof.DependentClears;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "key",
+    description = "Replaces keys, tokens and certificates while the cluster runs.",
+    subcommands = {
+      KeyCommand.Rotate.class,
+      KeyCommand.Revoke.class,
+      KeyCommand.Clears.class,
+      KeyCommand.RenewTokens.class,
+      KeyCommand.RenewCertificate.class
+    })
+public final class KeyCommand {
+  private KeyCommand() {}
+
+  private static ClusterClient clientAt(ClusterFolder folder, ObjectNode entry) {
+    return ClusterClient.connect(folder, entry.path("revision").asLong());
+  }
+
+  private static void listClears(ClusterClient client, String name, long sinceMs, boolean json) {
+    int agent = new Roster(client.mission()).agentNamed(name);
+    if (agent < 0) {
+      throw new InputException(name, 0, "the roster has no agent of that name");
+    }
+    VerdictJson names = new VerdictJson(client.mission());
+    VerdictText text = new VerdictText(client.mission());
+    List<DependentClears> logs =
+        new KeyTheft(agent, sinceMs)
+            .logsIn(client.mission()).stream()
+                .map(log -> new DependentClears(client.mission(), log))
+                .toList();
+    List<String> lines = new ArrayList<>();
+    if (!client.verdictsByThisVersion(
+        new VerdictQuery("", "", Long.toString(sinceMs), "", ""), lines::add)) {
+      throw new UnreachableException("a shard cannot be reached; ask again with 'key clears'");
+    }
+    List<Verdict> clears =
+        lines.stream()
+            .map(line -> names.read(line).verdict())
+            .flatMap(run -> logs.stream().flatMap(log -> log.of(run, sinceMs).stream()).limit(1))
+            .toList();
+    System.err.printf("%,d runs of Clear windows rest on the key of %s.%n", clears.size(), name);
+    try (Output out = new Output()) {
+      for (Verdict clear : clears) {
+        if (json) {
+          out.data(names.write(clear, null));
+        } else {
+          out.text(text.describe(clear));
+        }
+      }
+    }
+  }
+
+  @Command(name = "rotate", description = "Gives agents new keys. Their old markers stay valid.")
+  static final class Rotate implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "AGENT", description = "A key pair is made for each, in the folder.")
+    private List<String> agents = new ArrayList<>();
+
+    @Option(
+        names = "--keys",
+        paramLabel = "FILE",
+        description = "A line 'PUBLIC_KEY AGENT' for each agent that made its own.")
+    private @Nullable Path file;
+
+    @Option(
+        names = "--grace",
+        paramLabel = "SECONDS",
+        description = "How long the old keys still open links. Default: a day.")
+    private @Nullable Long graceS;
+
+    @Override
+    public Integer call() throws IOException {
+      ObjectNode fields = Json.MAPPER.createObjectNode();
+      ObjectNode keys = fields.putObject("keys");
+      List<String> lines = file == null ? List.of() : Files.readAllLines(file);
+      for (int i = 0; i < lines.size(); i++) {
+        String[] pair = lines.get(i).strip().split(" ", 2);
+        if (pair.length == 2) {
+          keys.put(pair[1], pair[0]);
+        } else if (!lines.get(i).isBlank()) {
+          throw new InputException(String.valueOf(file), i + 1, "expected 'PUBLIC_KEY AGENT'");
+        }
+      }
+      order.newKeys(agents).forEach(keys::put);
+      order.sendAndKeep("key-rotate", graceS == null ? fields : fields.put("grace_s", graceS));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Replaces a stolen key, and lists the Clears that rested on it.")
+  static final class Revoke implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "AGENT")
+    private String agent = "";
+
+    @Option(
+        names = "--stolen",
+        paramLabel = "T",
+        required = true,
+        description = "The earliest time at which another may have had it.")
+    private String stolen = "";
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Its new public key in base64. By default a pair is made in the folder.")
+    private @Nullable String key;
+
+    @Override
+    public Integer call() {
+      String since = order.time("--stolen", stolen);
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("agent", agent).put("stolen", since);
+      fields.put("key", key != null ? key : order.newKeys(List.of(agent)).get(agent));
+      ObjectNode entry = order.sendAndKeep("key-revoke", fields);
+      listClears(clientAt(order.folder(), entry), agent, Times.parse(since), order.json());
+      return 0;
+    }
+  }
+
+  @Command(name = "clears", description = "Lists the Clears that rest on an agent's signature.")
+  static final class Clears implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Parameters(paramLabel = "AGENT")
+    private String agent = "";
+
+    @Option(names = "--from", paramLabel = "T", required = true, description = "Since when.")
+    private String from = "";
+
+    @Option(names = "--json", description = "Print verdict records.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+      ClusterClient client = ClusterClient.connect(cluster.folder());
+      listClears(client, agent, TimeOption.parse("--from", from, client::nowMs), json);
+      return 0;
+    }
+  }
+
+  @Command(name = "renew-tokens", description = "Replaces both tokens, at once and on every node.")
+  static final class RenewTokens implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      List<Placement.Node> nodes = order.folder().latestPlacement().nodes();
+      String admin = OperatorTokens.newToken(nodes);
+      String read = OperatorTokens.newToken(nodes);
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("read", read);
+      fields.put("admin_sha256", OperatorTokens.sha256(admin));
+      if (order.dryRun()) {
+        order.send("tokens-renew", fields);
+      } else {
+        order.folder().replaceTokens(admin, read, () -> order.send("tokens-renew", fields));
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "renew-certificate",
+      description = "Writes a new key and certificate into a node's folder.")
+  static final class RenewCertificate implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NODE")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      ClusterFolder folder = order.folder();
+      int index = folder.latestPlacement().indexOf(name);
+      if (index < 0) {
+        throw new InputException(name, 0, "the cluster has no node of that name");
+      }
+      NodeFolder node = folder.node(index);
+      Authority authority = folder.authority();
+      order.send("certificate-renew", Json.MAPPER.createObjectNode().put("name", name));
+      if (!order.dryRun()) {
+        node.renewIdentity(authority, folder.latestPlacement());
+      }
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package jigsaw.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "cluster",
+    description = "Makes, starts, stops, changes and backs up a cluster.",
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterDownCommand.class,
+      ClusterInitCommand.class,
+      OverrideGateCommand.class,
+      ClusterNodeCommands.Add.class,
+      ClusterNodeCommands.Drain.class,
+      ClusterNodeCommands.Revoke.class,
+      ClusterNodeCommands.Rebalance.class,
+      ClusterNodeCommands.Ready.class,
+      ClusterNodeCommands.Restart.class,
+      ClusterNodeCommands.Backup.class,
+      ClusterNodeCommands.Restore.class
+    })
+public final class ClusterCommand {}

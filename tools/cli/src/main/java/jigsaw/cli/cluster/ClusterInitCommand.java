@@ -1,0 +1,74 @@
+package jigsaw.cli.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.Layout;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.InputException;
+import jigsaw.wire.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "init",
+    description = "Writes the folder of a cluster for real machines, and starts nothing.")
+final class ClusterInitCommand implements Callable<Integer> {
+  private static final Pattern MACHINE = Pattern.compile("([A-Za-z0-9][A-Za-z0-9.-]*)(?:@(\\S+))?");
+
+  @Parameters(paramLabel = "DIR", description = "The folder to make.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--mission",
+      paramLabel = "MISSION",
+      required = true,
+      description = "The mission file.")
+  private Path missionFile = Path.of("");
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST[@SITE]",
+      split = ",",
+      required = true,
+      description = "Each node's host name or IPv4 address. Copies go to different sites.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "Agents use P, peers P+1 and operators P+2. Default: ${DEFAULT-VALUE}.")
+  private int basePort = 7400;
+
+  @Mixin private StripesOption stripes = new StripesOption();
+
+  @Override
+  public Integer call() {
+    List<Layout.Machine> machines = hosts.stream().map(ClusterInitCommand::machine).toList();
+    Mission mission = MissionFiles.read(missionFile, System.err::println);
+    Placement placement = Layout.of(mission, machines, basePort, stripes.count());
+    ClusterFolder.create(dir, mission, placement);
+    System.err.println("Copy each node's folder to its machine, and there run:");
+    for (Placement.Node node : placement.nodes()) {
+      System.err.printf(
+          "  %s: jigsaw node %s%n", node.host(), dir.resolve("nodes").resolve(node.name()));
+    }
+    return 0;
+  }
+
+  private static Layout.Machine machine(String text) {
+    Matcher parts = MACHINE.matcher(text);
+    if (!parts.matches()) {
+      throw new InputException("--hosts", 0, "'" + text + "' is not HOST or HOST@SITE");
+    }
+    return new Layout.Machine(parts.group(1), Objects.requireNonNullElse(parts.group(2), "main"));
+  }
+}

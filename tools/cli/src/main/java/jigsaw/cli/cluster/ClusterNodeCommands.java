@@ -1,0 +1,242 @@
+package jigsaw.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.shift.AuditCommand;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.LocalCluster;
+import jigsaw.client.NodeBackup;
+import jigsaw.client.NodeFolder;
+import jigsaw.client.Settling;
+import jigsaw.client.StrandedAgents;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
+import jigsaw.net.Authority;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The commands that change which nodes a running cluster has. */
+final class ClusterNodeCommands {
+  private ClusterNodeCommands() {}
+
+  private static void revoke(OrderOptions order, String name) {
+    order.shun(name);
+    order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
+  }
+
+  @Command(name = "add", description = "Adds a spare node, and writes its folder.")
+  static final class Add implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME", description = "A name that no node has had, such as n4.")
+    private String name = "";
+
+    @Option(names = "--host", paramLabel = "HOST", required = true, description = "Its address.")
+    private String host = "";
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Default: a site of its own.")
+    private @Nullable String site;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "P",
+        description = "The first of its three ports. Default: 7400.")
+    private int port = 7400;
+
+    @Override
+    public Integer call() {
+      ClusterFolder folder = order.folder();
+      // Read first, so that no node is added whose folder cannot be written.
+      Authority authority = folder.authority();
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name).put("host", host);
+      ObjectNode entry =
+          order.send("node-add", fields.put("port", port).put("site", site == null ? host : site));
+      if (!order.dryRun()) {
+        System.err.printf(
+            "Its folder is %s. Start it with 'jigsaw node', or here with 'jigsaw cluster up'.%n",
+            folder.addNode(name, entry.path("revision").asLong(), authority).path());
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all that a node holds to others, and then revokes it.")
+  static final class Drain implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Parameters(paramLabel = "NAME", description = "The node, which may be dead.")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      order.send("node-drain", Json.MAPPER.createObjectNode().put("name", name));
+      if (!order.dryRun()) {
+        Placement placement = Settling.await(order.folder(), patience.length(), List.of(name));
+        order.folder().remember(placement);
+        if (!placement.nodes().get(placement.indexOf(name)).isRevoked()) {
+          StrandedAgents.requireNoneWithout(order.folder(), name);
+          revoke(order, name);
+        }
+        System.err.println(name + " holds nothing, and its successors have caught up.");
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Shuts a stolen node out at once. Its work then moves as if it had died.")
+  static final class Revoke implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "NAME")
+    private String name = "";
+
+    @Override
+    public Integer call() {
+      revoke(order, name);
+      System.err.println("Its folder holds the operators' tokens: run 'jigsaw key renew-tokens'.");
+      return 0;
+    }
+  }
+
+  @Command(name = "rebalance", description = "Moves squads until the nodes have like shares.")
+  static final class Rebalance implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Override
+    public Integer call() {
+      long revision =
+          order.send("rebalance", Json.MAPPER.createObjectNode()).path("revision").asLong(0);
+      if (!order.dryRun()) {
+        ClusterFolder folder = order.folder();
+        System.err.println(
+            AuditCommand.describe(Settling.awaitRebalanced(folder, patience.length(), revision)));
+        folder.remember(Settling.await(folder, patience.length(), List.of()));
+      }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "ready",
+      description = "Waits until any one node may be stopped, and brings the folder up to date.")
+  static final class Ready implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+    @Mixin private Patience patience = new Patience();
+
+    @Override
+    public Integer call() {
+      cluster.folder().remember(Settling.await(cluster.folder(), patience.length(), List.of()));
+      cluster.folder().catchUp(1);
+      System.err.println("Every node has caught up.");
+      return 0;
+    }
+  }
+
+  @Command(name = "restart", description = "Restarts this machine's nodes, one at a time.")
+  static final class Restart implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+    @Mixin private Patience patience = new Patience();
+
+    @Override
+    public Integer call() {
+      ClusterFolder folder = order.folder();
+      order.send("restart", Json.MAPPER.createObjectNode());
+      if (order.dryRun()) {
+        return 0;
+      }
+      folder.remember(Settling.await(folder, patience.length(), List.of()));
+      LocalCluster local = new LocalCluster(folder);
+      for (int node : local.running()) {
+        NodeFolder own = folder.node(node);
+        local.kill(node);
+        local.start(node);
+        Settling.await(folder, patience.length(), List.of());
+        System.err.println(own.name() + " is back.");
+      }
+      return 0;
+    }
+  }
+
+  @Command(name = "backup", description = "Copies running nodes' data to this machine.")
+  static final class Backup implements Callable<Integer> {
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Parameters(paramLabel = "BACKUP", description = "A new folder, for one folder a node.")
+    private Path backup = Path.of("");
+
+    @Option(
+        names = "--node",
+        paramLabel = "NAME",
+        description = "May be repeated. Default: every node that holds something.")
+    private List<String> names = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+      NodeBackup.requireNew(backup);
+      Placement placement = ClusterClient.connect(order.folder()).placement();
+      for (int node : chosen(placement)) {
+        Path copy = backup.resolve(placement.nodes().get(node).name());
+        order.backUp(node, copy);
+        System.err.println((order.dryRun() ? "Would write " : "Wrote ") + copy);
+      }
+      return 0;
+    }
+
+    private int[] chosen(Placement placement) {
+      for (String name : names) {
+        if (placement.indexOf(name) < 0) {
+          throw new InputException(name, 0, "the cluster has no node of that name");
+        }
+      }
+      return names.isEmpty()
+          ? IntStream.range(0, placement.nodes().size()).filter(placement::holdsAnything).toArray()
+          : names.stream().distinct().mapToInt(placement::indexOf).toArray();
+    }
+  }
+
+  @Command(name = "restore", description = "Checks a backup, and makes it a stopped node's data.")
+  static final class Restore implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "BACKUP")
+    private Path backup = Path.of("");
+
+    @Parameters(index = "1", paramLabel = "NODE_DIR", description = "It must have no data/.")
+    private Path node = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      NodeBackup.restore(backup, NodeFolder.open(node));
+      return 0;
+    }
+  }
+
+  static final class Patience {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        description = "How long to wait for nodes to catch up. Default: 600.")
+    private int seconds = 600;
+
+    Duration length() {
+      return Duration.ofSeconds(seconds);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package jigsaw.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import jigsaw.client.NodeFolder;
+import jigsaw.server.JsonLogs;
+import jigsaw.server.NodeProcess;
+import jigsaw.swarm.bench.FaultyClock;
+import jigsaw.swarm.bench.FaultyHost;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "node", description = "Runs one node in the foreground, until it is signalled.")
+public final class NodeCommand implements Callable<Integer> {
+  /** EX_TEMPFAIL. Unlike 2, it lets a supervisor start the node again. */
+  public static final int TRY_AGAIN = 75;
+
+  @Parameters(
+      paramLabel = "NODE_DIR",
+      description = "The node's folder, such as DIR/nodes/n1, as 'cluster init' wrote it.")
+  private Path dir = Path.of("");
+
+  @Option(names = "--log-json", description = "Log one JSON object a line.")
+  private boolean logJson;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (logJson) {
+      JsonLogs.select();
+    }
+    try {
+      NodeProcess.run(NodeFolder.open(dir), FaultyClock.ifAskedFor(), FaultyHost::ifAskedFor);
+      return 0;
+    } catch (IOException | RuntimeException e) {
+      if (!mayPass(e)) {
+        throw e;
+      }
+      System.err.println("jigsaw: the node cannot start now: " + e.getMessage());
+      return TRY_AGAIN;
+    }
+  }
+
+  /** A busy port or a full disk may pass by itself. A wrong folder does not. */
+  private static boolean mayPass(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException _, AccessDeniedException _ -> false;
+      case IOException _ -> true;
+      default -> failure.getCause() != null && mayPass(failure.getCause());
+    };
+  }
+}

@@ -1,0 +1,113 @@
+package jigsaw.cli.io;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import jigsaw.cli.shift.AuditCommand;
+import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
+import jigsaw.wire.keys.SigningKey;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+/** What every command that changes a cluster takes, and how it is sent. */
+public final class OrderOptions {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "Why, for the audit log. Needed unless this is a dry run.")
+  private String reason = "";
+
+  @Option(names = "--who", paramLabel = "NAME", description = "Who; by default, your user name.")
+  private String who = System.getProperty("user.name");
+
+  @Option(names = "--dry-run", description = "Show what would change, and change nothing.")
+  private boolean dryRun;
+
+  @Option(names = "--json", description = "Print the audit entry as JSON.")
+  private boolean json;
+
+  private String shunned = "";
+
+  public ClusterFolder folder() {
+    if (!dryRun && reason.isBlank()) {
+      throw new InputException("--reason", 0, "say why, for the audit log");
+    }
+    return cluster.folder();
+  }
+
+  /** Orders go to other nodes than this one from now on. */
+  public void shun(String node) {
+    shunned = node;
+  }
+
+  /** A time for an order, fixed now so that a second try means the same. */
+  public String time(String option, String text) {
+    return Times.format(
+        TimeOption.parse(option, text, () -> ClusterClient.connect(folder()).nowMs()));
+  }
+
+  public boolean json() {
+    return json;
+  }
+
+  public boolean dryRun() {
+    return dryRun;
+  }
+
+  /**
+   * Makes a key pair for each agent and returns the public keys. The folder keeps the private ones.
+   */
+  public Map<String, String> newKeys(List<String> agents) {
+    SecureRandom random = new SecureRandom();
+    Map<String, SigningKey> keys = new LinkedHashMap<>();
+    agents.forEach(agent -> keys.put(agent, SigningKey.generate(random)));
+    if (!dryRun && !keys.isEmpty()) {
+      // Before the order, since a key that the cluster expects must never be one that nobody has.
+      folder().keepAgentKeys(keys);
+    }
+    return keys.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, key -> key.getValue().publicBase64()));
+  }
+
+  public void backUp(int node, Path backup) {
+    if (!dryRun) {
+      new AdminClient(folder()).backUp(node, backup, who, reason);
+    }
+  }
+
+  /** Sends the order, prints what it changed, and returns that. */
+  public ObjectNode send(String action, ObjectNode fields) {
+    AdminClient client = new AdminClient(folder(), shunned);
+    ObjectNode answer =
+        dryRun ? client.dryRun(action, fields) : client.commit(action, fields, who, reason);
+    try (Output out = new Output()) {
+      if (json) {
+        out.data(answer.toString());
+      } else if (dryRun) {
+        out.text("A dry run: nothing has been changed." + AuditCommand.changesOf(answer));
+      } else {
+        out.text(AuditCommand.describe(answer));
+      }
+    }
+    return answer;
+  }
+
+  /** The same for an order that changes the mission, keys or nodes, which the folder keeps. */
+  public ObjectNode sendAndKeep(String action, ObjectNode fields) {
+    ObjectNode entry = send(action, fields);
+    if (!dryRun) {
+      folder().catchUp(entry.path("revision").asLong());
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,24 @@
+package jigsaw.cli.io;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.client.ClusterClient;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads a paged list of the API to its end. */
+public final class PagedList {
+  private PagedList() {}
+
+  /** The parameters are names and values in turn. */
+  public static void forEach(
+      ClusterClient client, String path, List<String> parameters, Consumer<ObjectNode> pages) {
+    for (long offset = 0; offset >= 0; ) {
+      List<String> all = new ArrayList<>(parameters);
+      all.addAll(List.of("offset", Long.toString(offset), "limit", "20000"));
+      ObjectNode page = client.document(path, all.toArray(String[]::new));
+      pages.accept(page);
+      offset = page.hasNonNull("next_offset") ? page.path("next_offset").asLong() : -1;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What several commands share: options, standard output and notes to the user. */
+package jigsaw.cli.io;

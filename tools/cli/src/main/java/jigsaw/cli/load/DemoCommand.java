@@ -1,0 +1,42 @@
+package jigsaw.cli.load;
+
+import java.io.Console;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.Output;
+import jigsaw.swarm.demo.Demo;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = {
+      "Starts a local cluster and a jammed, attacked fleet, and shows the verdicts.",
+      "At a terminal, the cluster and its console then stay up until Ctrl-C."
+    })
+public final class DemoCommand implements Callable<Integer> {
+  @Option(names = "--seed", paramLabel = "N", description = "The fleet's seed (default: 1).")
+  private long seed = 1;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description = "The first port (default: free ones).")
+  private int basePort;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Output out = new Output();
+    Demo.run(
+        seed,
+        basePort,
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent(),
+        text -> {
+          out.text(text);
+          out.flush();
+        },
+        System.err::println);
+    return 0;
+  }
+}

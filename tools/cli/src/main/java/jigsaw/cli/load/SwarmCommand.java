@@ -1,0 +1,68 @@
+package jigsaw.cli.load;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.client.ClusterFolder;
+import jigsaw.files.text.InputException;
+import jigsaw.files.trace.TraceReader;
+import jigsaw.swarm.play.PlayReport;
+import jigsaw.swarm.play.Swarm;
+import jigsaw.swarm.play.SwarmOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "swarm",
+    description = "Plays a trace into a cluster, through real agents behind the fault proxy.")
+public final class SwarmCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Parameters(paramLabel = "TRACE", description = "JSON Lines in time order, plain or gzipped.")
+  private Path trace = Path.of("");
+
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description = "How many processes host the agents, up to 1000. Default: one for each 750.")
+  private @Nullable Integer processes;
+
+  @Option(
+      names = "--acks",
+      paramLabel = "FILE",
+      description = "Gets a JSON line for each acknowledgement, as it comes.")
+  private @Nullable Path acks;
+
+  @Override
+  public Integer call() {
+    if (processes != null && (processes < 1 || processes > SwarmOptions.MAX_PROCESSES)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--processes is " + processes + ", not 1 to " + SwarmOptions.MAX_PROCESSES);
+    }
+    PrintWriter err = spec.commandLine().getErr();
+    ClusterFolder folder = cluster.folder();
+    SwarmOptions options = new SwarmOptions(processes == null ? 0 : processes, acks, err::println);
+    PlayReport report;
+    try (TraceReader lines = TraceReader.open(trace, folder.mission(), err::println)) {
+      report = Swarm.play(folder, lines, options);
+    }
+    err.println(report.describe());
+    if (!report.problems().isEmpty()) {
+      throw new InputException(
+          trace.toString(),
+          0,
+          "the cluster did not take all of it; " + report.problems().getFirst());
+    }
+    return 0;
+  }
+}

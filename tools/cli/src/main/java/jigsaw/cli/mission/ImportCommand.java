@@ -1,0 +1,164 @@
+package jigsaw.cli.mission;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.Notes;
+import jigsaw.cli.io.ProgressLine;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.files.text.Compression;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Times;
+import jigsaw.files.trace.TrackCsv;
+import jigsaw.files.trace.TrackTimes;
+import jigsaw.robot.importing.Silences;
+import jigsaw.robot.importing.StartingMission;
+import jigsaw.robot.importing.StartingTolerance;
+import jigsaw.robot.importing.Tracks;
+import jigsaw.robot.mavlink.Tlog;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Turns CSV tracks or .tlog files into a trace, a roster and a mission.")
+public final class ImportCommand implements Callable<Integer> {
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "CSV files or .tlog files.")
+  private List<Path> files = new ArrayList<>();
+
+  @Option(
+      names = {"-o", "--out"},
+      paramLabel = "DIR",
+      required = true,
+      description = "The folder to write.")
+  private Path folder = Path.of("");
+
+  @Option(
+      names = "--zones",
+      paramLabel = "FILE",
+      description = "GeoJSON, ED-318 or ED-269 places. By default, a grid over the tracks.")
+  private @Nullable Path zones;
+
+  @Option(
+      names = "--at-most",
+      paramLabel = "N",
+      description = "Agents allowed in one place. By default 0 in zones, and 3 in the grid.")
+  private @Nullable Integer atMost;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "For times that state none: UTC, Europe/London, +01:00.")
+  private @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "For dates such as 03/04/2027.")
+  private TrackTimes.@Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--column",
+      paramLabel = "ROLE=HEADING",
+      description =
+          "Names the column for agent, time, lat, lon or fix; fix=none takes every row as a fix.")
+  private Map<String, String> headings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--max-gap",
+      paramLabel = "LENGTH|none",
+      description =
+          "A longer silence is blind. By default 3s for .tlog files; for CSV it asks, if a track"
+              + " has an unusual one.")
+  private @Nullable String maxGap;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KIND",
+      description = "What a camera capture collects. Default: imagery.")
+  private String kind = "imagery";
+
+  @Option(
+      names = "--live",
+      description = "Moves the tracks to now and gives the mission no end, for a cluster.")
+  private boolean live;
+
+  @Override
+  public Integer call() throws IOException {
+    Notes notes = new Notes();
+    Tracks tracks = new Tracks();
+    PrintWriter err = new PrintWriter(System.err, true, Charset.defaultCharset());
+    ProgressLine read = new ProgressLine(err, "records read");
+    TrackCsv csv = new TrackCsv(headings, timeZone, dateOrder);
+    for (Path file : files) {
+      Map<String, List<Event>> found =
+          isTlog(file) ? Tlog.tracks(file, kind, notes, read) : csv.read(file, notes, read);
+      if (found.values().stream().allMatch(List::isEmpty)) {
+        throw new InputException(file.toString(), 0, "it holds no positions");
+      }
+      tracks.addAll(found);
+    }
+    OptionalLong maxGapMs = maxGapMs(tracks);
+    Tolerance tolerance =
+        "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);
+    maxGapMs.ifPresent(tracks::doubtSilences);
+    if (live) {
+      tracks.beginAt(InstantSource.system().millis());
+    }
+    new StartingMission(
+            zones, Objects.requireNonNullElse(atMost, zones == null ? 3 : 0), live, tolerance)
+        .write(tracks, folder, notes, new ProgressLine(err, "events written"));
+    System.err.printf(
+        Locale.ROOT,
+        """
+        Agents: %,d. Events: %,d, from %s to %s.
+        The limits in roster.csv are guessed from the tracks; replace them with the true ones.
+        Clear also rests on the tolerance in mission.yaml.
+        Next: jigsaw check %s %s
+        """,
+        tracks.byAgent().size(),
+        tracks.events().count(),
+        Times.format(tracks.firstMs()),
+        Times.format(tracks.lastMs()),
+        folder.resolve(StartingMission.MISSION),
+        folder.resolve(StartingMission.TRACE));
+    return 0;
+  }
+
+  private OptionalLong maxGapMs(Tracks tracks) {
+    if (maxGap == null) {
+      if (files.stream().anyMatch(ImportCommand::isTlog)) {
+        return OptionalLong.of(Tolerance.DEFAULT.silenceMs());
+      }
+      Silences.askAboutUnusual(tracks);
+      return OptionalLong.empty();
+    }
+    if (maxGap.equals("none")) {
+      return OptionalLong.empty();
+    }
+    try {
+      return OptionalLong.of(Durations.parse(maxGap));
+    } catch (IllegalArgumentException e) {
+      throw new InputException("--max-gap", 0, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static boolean isTlog(Path file) {
+    return Compression.unpackedName(file).toLowerCase(Locale.ROOT).endsWith(".tlog");
+  }
+}

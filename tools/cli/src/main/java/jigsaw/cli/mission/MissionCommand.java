@@ -1,0 +1,15 @@
+package jigsaw.cli.mission;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "mission",
+    description = "Checks and tests a mission, or changes that of a running cluster.",
+    subcommands = {
+      MissionCheckCommand.class,
+      MissionTestCommand.class,
+      MissionExportCommand.class,
+      MissionApplyCommand.class,
+      MissionFingerprintCommand.class
+    })
+public final class MissionCommand {}

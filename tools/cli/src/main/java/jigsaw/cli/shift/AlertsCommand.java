@@ -1,0 +1,113 @@
+package jigsaw.cli.shift;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.OrderOptions;
+import jigsaw.cli.io.Output;
+import jigsaw.client.ClusterClient;
+import jigsaw.files.text.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "alerts",
+    description = "Sets where alerts go.",
+    subcommands = {AlertsCommand.Add.class, AlertsCommand.Remove.class, AlertsCommand.Routes.class})
+public final class AlertsCommand {
+  @Command(name = "add", description = "Adds a route, or replaces the one with that name.")
+  static final class Add implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The route's name.")
+    private String name = "";
+
+    @Parameters(
+        index = "1",
+        paramLabel = "URL",
+        description = "The webhook, or Alertmanager's base address.")
+    private String url = "";
+
+    @Option(
+        names = "--format",
+        paramLabel = "F",
+        description = "webhook (the default) or alertmanager.")
+    private String format = "webhook";
+
+    @Option(names = "--rule", paramLabel = "R", description = "Only this rule; may be repeated.")
+    private List<String> rules = new ArrayList<>();
+
+    @Option(
+        names = "--region",
+        paramLabel = "R",
+        description = "Only this region's agents; may be repeated.")
+    private List<String> regions = new ArrayList<>();
+
+    @Option(
+        names = "--unknown-after",
+        paramLabel = "TIME",
+        description = "The age at which an Unknown at risk alerts (default: 60s).")
+    private String unknownAfter = "60s";
+
+    @Option(
+        names = "--heartbeat",
+        paramLabel = "TIME",
+        description = "The time between heartbeats (default: 60s).")
+    private String heartbeat = "60s";
+
+    @Option(
+        names = "--hold",
+        paramLabel = "TIME",
+        description = "How long an alert fires at least (default: 6m for alertmanager, else 0s).")
+    private @Nullable String hold;
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      ObjectNode route =
+          Json.MAPPER.createObjectNode().put("name", name).put("url", url).put("format", format);
+      rules.forEach(route.putArray("rules")::add);
+      regions.forEach(route.putArray("regions")::add);
+      if (hold != null) {
+        route.put("hold", hold);
+      }
+      order.send(
+          "alerts-add", route.put("unknown_after", unknownAfter).put("heartbeat", heartbeat));
+      return 0;
+    }
+  }
+
+  @Command(name = "remove", description = "Removes a route.")
+  static final class Remove implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME", description = "The route's name.")
+    private String name = "";
+
+    @Mixin private OrderOptions order = new OrderOptions();
+
+    @Override
+    public Integer call() {
+      order.send("alerts-remove", Json.MAPPER.createObjectNode().put("name", name));
+      return 0;
+    }
+  }
+
+  @Command(name = "list", description = "Prints each route as a line of JSON.")
+  static final class Routes implements Callable<Integer> {
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public Integer call() {
+      try (Output out = new Output()) {
+        ClusterClient.connect(cluster.folder())
+            .document("alerts")
+            .path("routes")
+            .forEach(route -> out.data(route.toString()));
+      }
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package jigsaw.cli.shift;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.Output;
+import jigsaw.cli.io.PagedList;
+import jigsaw.client.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "explain",
+    description = "Shows a Violation's events, an Unknown's blockers, or what a Clear rests on.")
+public final class ExplainCommand implements Callable<Integer> {
+  @Mixin private VerdictAddress address = new VerdictAddress();
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print each page as one line of JSON.")
+  private boolean json;
+
+  @Option(
+      names = "--all",
+      description = "List every event in a Violation's ranges, and every sealed agent of a Clear.")
+  private boolean all;
+
+  @Override
+  public Integer call() {
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    String at = Long.toString(address.timeMs(client));
+    try (Output out = new Output()) {
+      if (json) {
+        List<String> query = ExplanationText.query(address.rule, address.place, at, all);
+        PagedList.forEach(client, "explain", query, page -> out.data(page.toString()));
+      } else {
+        new ExplanationText(client, all, out).print(address.rule, address.place, at);
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,81 @@
+package jigsaw.cli.shift;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.InputException;
+import jigsaw.files.text.Spelling;
+import jigsaw.files.verdict.VerdictJson;
+import picocli.CommandLine.Option;
+
+/** Which of the feed's records {@code watch} prints. */
+final class FeedFilter {
+  @Option(names = "--rule", paramLabel = "R", description = "Only this rule, which may be limits.")
+  private String rule = "";
+
+  @Option(names = "--place", paramLabel = "P", description = "Only this place; in limits, agent.")
+  private String place = "";
+
+  @Option(
+      names = "--answer",
+      paramLabel = "ANSWER",
+      split = ",",
+      description = "Some of violation, unknown and clear. A contradicted Clear always passes.")
+  private List<Answer> answers = new ArrayList<>();
+
+  @Option(names = "--agent", paramLabel = "A", description = "Only records that name this agent.")
+  private String agent = "";
+
+  @Option(names = "--region", paramLabel = "R", description = "Only records that name its agents.")
+  private String region = "";
+
+  /** A misspelt name would pass for calm. */
+  void check(Mission mission) {
+    Stream<String> rules = mission.rules().stream().map(RuleSpec::name);
+    require("rule", rule, Stream.concat(rules, Stream.of(Names.LIMITS)));
+    Stream<String> places =
+        mission.rules().stream()
+            .filter(one -> rule.isEmpty() || one.name().equals(rule))
+            .flatMap(one -> one.places().stream().map(PlaceSpec::name));
+    Stream<String> agents =
+        mission.agents().stream()
+            .map(AgentSpec::name)
+            .filter(_ -> rule.isEmpty() || rule.equals(Names.LIMITS));
+    require("place", place, Stream.concat(places, agents));
+    require("agent", agent, mission.agents().stream().map(AgentSpec::name));
+    require("region", region, mission.agents().stream().map(AgentSpec::region));
+  }
+
+  boolean passes(Verdict verdict, VerdictJson names) {
+    return (rule.isEmpty() || rule.equals(names.ruleName(verdict.rule())))
+        && (place.isEmpty() || place.equals(names.placeName(verdict.rule(), verdict.place())))
+        && (answers.isEmpty() || answers.contains(verdict.answer()) || verdict.contradicted())
+        && (agent.isEmpty() || named(verdict, names).anyMatch(one -> one.name().equals(agent)))
+        && (region.isEmpty() || named(verdict, names).anyMatch(one -> one.region().equals(region)));
+  }
+
+  private static Stream<AgentSpec> named(Verdict verdict, VerdictJson names) {
+    return Stream.of(
+            verdict.rule() == Verdict.LIMITS ? Stream.of(verdict.place()) : Stream.<Integer>empty(),
+            verdict.events().stream().map(EventRange::agent),
+            verdict.missing().stream().map(Missing::agent))
+        .flatMap(some -> some)
+        .map(names.mission().agents()::get);
+  }
+
+  private static void require(String what, String name, Stream<String> existing) {
+    List<String> all = existing.distinct().toList();
+    if (!name.isEmpty() && !all.contains(name)) {
+      throw new InputException("--" + what, 0, Spelling.unknown(what, name, all));
+    }
+  }
+}

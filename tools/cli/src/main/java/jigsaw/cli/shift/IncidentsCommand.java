@@ -1,0 +1,134 @@
+package jigsaw.cli.shift;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.Output;
+import jigsaw.cli.io.PagedList;
+import jigsaw.client.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "incidents", description = "Lists incidents, newest first.")
+public final class IncidentsCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "Only this one, with its evidence.")
+  private String id = "";
+
+  @Option(names = "--json", description = "Print one JSON record a line.")
+  private boolean json;
+
+  @Option(names = "--open", description = "Only those that evidence or an operator has yet to end.")
+  private boolean open;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "KINDS",
+      description =
+          "Some of breach, limits, contradiction, blocked, lost and too_close, with commas.")
+  private String kinds = "";
+
+  @Option(names = "--rule", paramLabel = "R", description = "Only this rule's.")
+  private String rule = "";
+
+  @Option(names = "--place", paramLabel = "P", description = "Only this place's or squad's.")
+  private String place = "";
+
+  @Option(names = "--agent", paramLabel = "A", description = "Only those that name this agent.")
+  private String agent = "";
+
+  @Option(names = "--region", paramLabel = "R", description = "Only this region's.")
+  private String region = "";
+
+  @Override
+  public Integer call() {
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    List<String> filter =
+        List.of(
+            "id",
+            id,
+            "open",
+            open ? "true" : "",
+            "kind",
+            kinds,
+            "rule",
+            rule,
+            "place",
+            place,
+            "agent",
+            agent,
+            "region",
+            region);
+    // New incidents push older ones onto later pages while these are read.
+    Map<String, JsonNode> found = new LinkedHashMap<>();
+    PagedList.forEach(
+        client,
+        "incidents",
+        filter,
+        page ->
+            page.path("incidents")
+                .forEach(one -> found.putIfAbsent(one.path("id").asString(), one)));
+    try (Output out = new Output()) {
+      for (JsonNode incident : found.values()) {
+        if (json) {
+          out.data(incident.toString());
+        } else {
+          out.text(describe(incident));
+        }
+        if (!id.isEmpty() && !json && incident.has("explain")) {
+          JsonNode at = incident.path("explain");
+          new ExplanationText(client, false, out)
+              .print(
+                  at.path("rule").asString(),
+                  at.path("place").asString(),
+                  at.path("at").asString());
+        }
+      }
+      if (found.isEmpty() && !json) {
+        out.text(open ? "No such incident is open." : "No such incident is on record.");
+      }
+    }
+    return 0;
+  }
+
+  private static String describe(JsonNode incident) {
+    String state =
+        incident.path("open").asBoolean()
+            ? "OPEN"
+            : incident.hasNonNull("resolved") ? "resolved" : "closed";
+    StringBuilder text =
+        new StringBuilder(
+            "%s  %-8s  %s"
+                .formatted(
+                    incident.path("id").asString(), state, incident.path("summary").asString()));
+    if (incident.path("kind").asString().equals("lost")) {
+      for (JsonNode gap : incident.path("missing")) {
+        text.append(
+            "%s%s: %s from %s; verdicts are in doubt until %s"
+                .formatted(
+                    Output.DETAIL,
+                    gap.path("agent").asString(),
+                    gap.path("cause").asString().replace('_', ' '),
+                    gap.path("since").asString(),
+                    incident.path("to").asString()));
+      }
+    }
+    for (JsonNode note : incident.path("notes")) {
+      text.append(
+          "%sacknowledged by %s at %s: %s"
+              .formatted(
+                  Output.DETAIL,
+                  note.path("who").asString(),
+                  note.path("at").asString(),
+                  note.path("note").asString()));
+    }
+
+    return text.toString();
+  }
+}

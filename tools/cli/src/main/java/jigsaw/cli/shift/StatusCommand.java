@@ -1,0 +1,38 @@
+package jigsaw.cli.shift;
+
+import java.util.concurrent.Callable;
+import jigsaw.cli.io.ClusterOption;
+import jigsaw.cli.io.Output;
+import jigsaw.client.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "status",
+    description =
+        "Prints each rule's state now, what is open, whom to chase, and the nodes' health.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Print one JSON object, with every list in full.")
+  private boolean json;
+
+  @Option(names = "--region", paramLabel = "R", description = "Narrow the state now to a region.")
+  private String region = "";
+
+  @Override
+  public Integer call() {
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    ObjectNode status = client.status(region);
+    try (Output out = new Output()) {
+      if (json) {
+        out.data(status.toString());
+      } else {
+        new StatusText(client.mission()).lines(status).forEach(out::data);
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,267 @@
+package jigsaw.cli.shift;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import jigsaw.cli.io.Output;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.Json;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.files.verdict.VerdictText;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The status document, for a person. */
+public final class StatusText {
+  private static final int MAX_LISTED = 10;
+  private static final List<String> COUNTS =
+      List.of("violation", "contradicted", "unavailable", "unknown", "clear");
+
+  private final VerdictJson json;
+  private final VerdictText text;
+
+  StatusText(Mission mission) {
+    json = new VerdictJson(mission);
+    text = new VerdictText(mission);
+  }
+
+  List<String> lines(JsonNode status) {
+    List<String> lines = new ArrayList<>();
+    addNow(lines, status.path("mission").asString(), status.path("now"));
+    // A shard may answer for its health and then fail to give its verdicts.
+    boolean whole =
+        status.path("rules").valueStream().allMatch(rule -> rule.path("unavailable").asLong() == 0);
+    Set<String> chased =
+        status
+            .path("now")
+            .path("chase")
+            .valueStream()
+            .map(one -> one.path("agent").asString())
+            .collect(Collectors.toSet());
+    ArrayNode blockers =
+        Json.MAPPER
+            .createArrayNode()
+            .addAll(
+                status
+                    .path("blockers")
+                    .valueStream()
+                    .filter(one -> chased.contains(one.path("agent").asString()))
+                    .toList());
+    if (whole || !blockers.isEmpty()) {
+      shortSection(
+          lines,
+          whole ? "Blockers to chase" : "Blockers to chase, in the shards that answer",
+          blockers,
+          this::blocker);
+    } else {
+      lines.addAll(List.of("", "Blockers to chase: NOT KNOWN, since verdicts are unavailable"));
+    }
+    lines.addAll(
+        List.of(
+            "",
+            "Mission "
+                + status.path("mission").asString()
+                + ": "
+                + answer(status)
+                + " since its start (counts are of places times windows)"));
+    status.path("rules").forEach(rule -> lines.add("  " + rule(rule)));
+    shortSection(
+        lines,
+        "Agents' problems",
+        status.path("problems"),
+        one -> one.path("agent").asString() + ": " + problem(one));
+    shortSection(
+        lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
+    section(lines, "Nodes", status.path("nodes"), StatusText::node);
+    section(lines, "Shards", status.path("shards"), StatusText::shard);
+    shortSection(lines, "Short of copies", status.path("short_of_copies"), StatusText::shortage);
+    return lines.stream().map(Output::printable).toList();
+  }
+
+  private static void addNow(List<String> lines, String mission, JsonNode now) {
+    String window = now.path("from").asString() + " to " + now.path("to").asString();
+    lines.add(
+        "Now%s: %s (%s)"
+            .formatted(
+                now.hasNonNull("region") ? " in " + now.path("region").asString() : "",
+                answer(now),
+                switch (now.path("phase").asString()) {
+                  case "not_begun" -> "no window of " + mission + " has ended yet";
+                  case "ended" -> mission + " has ended; its last window was " + window;
+                  default -> "the window " + window;
+                }));
+    now.path("rules").forEach(rule -> lines.add("  " + ruleNow(rule)));
+    lines.addAll(
+        List.of(
+            "",
+            "Open incidents: "
+                + (now.hasNonNull("open")
+                    ? counts(now.path("open"))
+                    : "NOT KNOWN, since not every shard is heard")));
+    if (!now.path("lost").isEmpty()) {
+      shortSection(
+          lines,
+          "Agents whose lost evidence keeps places Unknown",
+          now.path("lost"),
+          StatusText::loss);
+    }
+  }
+
+  private static String ruleNow(JsonNode rule) {
+    ObjectNode states =
+        ((ObjectNode) rule).deepCopy().without(List.of("rule", "answer", "open_incidents"));
+    int open = rule.path("open_incidents").asInt(0);
+    return "%-11s  %-16s  %s: %s%s"
+        .formatted(
+            answer(rule),
+            rule.path("rule").asString(),
+            rule.path("rule").asString().equals(Names.LIMITS) ? "agents" : "places",
+            counts(states),
+            open > 0 ? "; open incidents: " + open : "");
+  }
+
+  /** An object of counts, such as "2 late, 5 on time". */
+  public static String counts(JsonNode counts) {
+    String text =
+        counts
+            .propertyStream()
+            .filter(count -> count.getValue().asLong() > 0)
+            .map(count -> count.getValue().asLong() + " " + count.getKey().replace('_', ' '))
+            .collect(Collectors.joining(", "));
+    return text.isEmpty() ? "none" : text;
+  }
+
+  private static String loss(JsonNode loss) {
+    return "%s (squad %s): %s from %s; places: %d"
+        .formatted(
+            loss.path("agent").asString(),
+            loss.path("squad").asString(),
+            loss.path("cause").asString().replace('_', ' '),
+            loss.path("since").asString(),
+            loss.path("places").asInt());
+  }
+
+  private static void section(
+      List<String> lines, String title, JsonNode items, Function<JsonNode, String> describe) {
+    lines.addAll(List.of("", title));
+    items.forEach(item -> lines.add("  " + describe.apply(item)));
+  }
+
+  private static void shortSection(
+      List<String> lines, String title, JsonNode items, Function<JsonNode, String> describe) {
+    lines.addAll(List.of("", title + ": " + (items.isEmpty() ? "none" : items.size())));
+    items.valueStream().limit(MAX_LISTED).forEach(item -> lines.add("  " + describe.apply(item)));
+    if (items.size() > MAX_LISTED) {
+      lines.add("  and " + (items.size() - MAX_LISTED) + " more, which --json lists");
+    }
+  }
+
+  private static String rule(JsonNode rule) {
+    long lost = rule.path("lost").asLong();
+    String counts =
+        COUNTS.stream()
+            .filter(count -> rule.path(count).asLong() > 0)
+            .map(count -> rule.path(count).asLong() + " " + count)
+            .collect(Collectors.joining(", "));
+    return "%-11s  %-16s  %s%s"
+        .formatted(
+            answer(rule),
+            rule.path("rule").asString(),
+            counts,
+            lost > 0 ? "; the evidence for " + lost + " is lost" : "")
+        .stripTrailing();
+  }
+
+  private String blocker(JsonNode blocker) {
+    JsonNode missing = blocker.path("missing");
+    int places = blocker.path("places").asInt();
+    return "%s (squad %s) blocks %s%d %s%s%s"
+        .formatted(
+            blocker.path("agent").asString(),
+            blocker.path("squad").asString(),
+            blocker.path("places_at_least").asBoolean(false) ? "at least " : "",
+            places,
+            places == 1 ? "place" : "places",
+            missing.isEmpty() ? "" : "; " + text.describe(json.readMissing(missing.get(0))),
+            missing.size() > 1 ? "; and " + (missing.size() - 1) + " more" : "");
+  }
+
+  public static String problem(JsonNode problem) {
+    return "%s at %s: %s"
+        .formatted(
+            problem.path("cause").asString().replace('_', ' '),
+            problem.path("at").asString(),
+            problem.path("detail").asString());
+  }
+
+  private static JsonNode badClocks(JsonNode status) {
+    ArrayNode bad = Json.MAPPER.createArrayNode();
+    status
+        .path("clock_offsets_ms")
+        .propertyStream()
+        .filter(clock -> Math.abs(clock.getValue().asLong()) >= 1000)
+        .sorted(Comparator.comparingLong(clock -> -Math.abs(clock.getValue().asLong())))
+        .forEach(
+            clock -> bad.add("%s: %+d ms".formatted(clock.getKey(), clock.getValue().asLong())));
+    return bad;
+  }
+
+  private static String node(JsonNode node) {
+    List<String> notes = new ArrayList<>();
+    if (node.path("drained").asBoolean(false)) {
+      notes.add("drained");
+    }
+    if (node.has("reason")) {
+      notes.add(node.get("reason").asString());
+    }
+    node.path("awaited").forEach(awaited -> notes.add(awaited.asString()));
+    if (node.path("disk_full").asBoolean(false)) {
+      notes.add("its disk is full, so it refuses evidence");
+    }
+    long offsetMs = node.path("clock_offset_ms").asLong(0);
+    if (Math.abs(offsetMs) >= 1000) {
+      notes.add("ITS CLOCK is %+d ms from the cluster's time".formatted(offsetMs));
+    }
+    if (node.has("agents_connected")) {
+      notes.add(node.get("agents_connected").asInt() + " agents connected");
+    }
+    if (node.has("needed_from")) {
+      notes.add(
+          "keeps evidence for %s, and all from %s"
+              .formatted(node.path("retention").asString(), node.path("needed_from").asString()));
+    }
+    if (node.has("days_left")) {
+      notes.add("disk for " + node.get("days_left").asDouble() + " more days");
+    }
+    return "%-4s  %-11s  %s"
+        .formatted(
+            node.path("node").asString(), node.path("state").asString(), String.join("; ", notes));
+  }
+
+  private static String shard(JsonNode shard) {
+    String name = "shard " + shard.path("shard").asInt();
+    return shard.path("available").asBoolean()
+        ? "%s: led by %s, %d records, its time is %s"
+            .formatted(
+                name,
+                shard.path("leader").asString("nobody"),
+                shard.path("records").asLong(),
+                shard.path("time").asString())
+        : name + ": UNAVAILABLE, so its verdicts and their blockers are not shown";
+  }
+
+  private static String shortage(JsonNode shortage) {
+    return "squad %s has %d of 3"
+        .formatted(shortage.path("squad").asString(), shortage.path("copies").asInt());
+  }
+
+  private static String answer(JsonNode about) {
+    return about.path("answer").asString().toUpperCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,92 @@
+package jigsaw.cli.shift;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPInputStream;
+import jigsaw.cli.io.Output;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.InputException;
+import jigsaw.files.verdict.VerdictText;
+import jigsaw.operator.proof.Verifier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description = "Checks a bundle from prove, with no cluster. Exits 1 if it proves nothing.")
+public final class VerifyCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The bundle.")
+  private Path bundle = Path.of("");
+
+  @Option(
+      names = "--fingerprint",
+      paramLabel = "SHA256",
+      description = "The mission that the bundle must rest on.")
+  private String fingerprint = "";
+
+  @Override
+  public Integer call() {
+    try {
+      Verifier.Proved proved = verify(bundle);
+      if (fingerprint.isEmpty() || fingerprint.equalsIgnoreCase(proved.fingerprint())) {
+        print(proved);
+        return 0;
+      }
+      System.err.println("Not proved: it rests on the mission " + proved.fingerprint());
+    } catch (Verifier.RejectedException e) {
+      System.err.println("Not proved: " + Output.printable(String.valueOf(e.getMessage())));
+    } catch (IOException e) {
+      throw InputException.of(bundle.toString(), e);
+    }
+    return 1;
+  }
+
+  static Verifier.Proved verify(Path bundle) throws IOException {
+    try (BufferedReader in =
+        new BufferedReader(
+            new InputStreamReader(
+                new GZIPInputStream(Files.newInputStream(bundle)), StandardCharsets.UTF_8))) {
+      return Verifier.verify(in.lines().iterator());
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  static void print(Verifier.Proved proved) {
+    try (Output out = new Output()) {
+      VerdictText text = new VerdictText(proved.mission());
+      for (Verdict verdict : proved.verdicts()) {
+        Verdict shown =
+            verdict.answer() == Answer.VIOLATION && verdict.rule() != Verdict.LIMITS
+                ? Verdict.violation(
+                    verdict.subject(), Evidence.COMPLETE, verdict.events(), List.of())
+                : verdict;
+        out.text(text.describe(shown));
+      }
+      out.text(
+          "Proved by %,d signed events of %,d agents, given the keys and limits of mission %s, version %d."
+              .formatted(
+                  proved.events(),
+                  proved.agents(),
+                  proved.mission().name(),
+                  proved.mission().version()));
+      proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
+      if (proved.statedStarts() > 0) {
+        out.text(
+            "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is not signed."
+                .formatted(proved.statedStarts()));
+      }
+      out.text("That mission's fingerprint is " + proved.fingerprint());
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package jigsaw.swarm.bench;
+
+import java.nio.file.Path;
+import java.util.List;
+import jigsaw.files.text.InputException;
+import jigsaw.swarm.generate.Preset;
+import jigsaw.swarm.generate.Workload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a benchmark.
+ *
+ * @param workload its start is replaced by one that lies {@code leadMs} or a little more ahead
+ * @param basePort 0 picks free ports
+ * @param processes for the agents; 0 is the player's default
+ * @param peerDelayMs one way, between each two nodes
+ * @param quick only a sample of the agents' stored events is read back
+ * @param overload the load is meant to be beyond the cluster, so promise 4 does not apply
+ * @param console a console is open on each node, and a webhook takes every alert
+ * @param nodeCpus a list of cores for each node, as taskset takes it, or none
+ * @param swarmCpus the cores for the agents and the reader, or empty
+ */
+public record BenchOptions(
+    Workload workload,
+    long leadMs,
+    int nodes,
+    int basePort,
+    int processes,
+    List<NodeFault> faults,
+    int peerDelayMs,
+    boolean quick,
+    boolean overload,
+    boolean console,
+    List<String> jvmOptions,
+    List<String> nodeCpus,
+    String swarmCpus,
+    @Nullable Path keptFolder,
+    @Nullable Remote remote) {
+
+  /**
+   * A cluster that already runs the workload's mission, whose start then stays as it is.
+   *
+   * @param faultLog where others note the faults that they inflict
+   * @param playedElsewhere whether {@link LoadMachine}s play the agents and audit their evidence
+   */
+  public record Remote(Path cluster, @Nullable Path faultLog, boolean playedElsewhere) {}
+
+  public BenchOptions {
+    for (NodeFault fault : faults) {
+      if (fault.nodes().stream().anyMatch(node -> node >= nodes)
+          || fault.afterMs() + fault.lastsMs() > workload.durationMs()) {
+        throw new InputException(
+            "--fault", 0, fault.label() + " must name one of the nodes and end within the run");
+      }
+      if (fault.kind() == NodeFault.Kind.REGION
+          && (nodes < 6 || !fault.nodes().equals(List.of(nodes - 3, nodes - 2, nodes - 1)))) {
+        throw new InputException("--fault", 0, "region takes the last three of six or more nodes");
+      }
+      if (fault.kind() == NodeFault.Kind.DEAD && nodes - fault.nodes().size() < 3) {
+        throw new InputException("--fault", 0, "dead needs a spare; give more --nodes");
+      }
+    }
+    if (remote != null
+        && (console
+            || peerDelayMs > 0
+            || !(faults.isEmpty() && jvmOptions.isEmpty() && nodeCpus.isEmpty()))) {
+      throw new InputException(
+          "--cluster",
+          0,
+          "--fault, --console, --node-round-trip, --jvm-option and --node-cpus need the benchmark's own nodes");
+    }
+    if (!nodeCpus.isEmpty() && nodeCpus.size() != nodes) {
+      throw new InputException(
+          "--node-cpus", 0, "give one list of cores for each of the " + nodes + " nodes");
+    }
+  }
+
+  boolean onlyReads() {
+    return remote != null && remote.playedElsewhere;
+  }
+
+  /** Whether the mission has ended before it is played, so that it has verdicts but no waits. */
+  boolean backDated() {
+    return workload.preset() == Preset.LONG;
+  }
+}

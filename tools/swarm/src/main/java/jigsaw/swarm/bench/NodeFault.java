@@ -1,0 +1,109 @@
+package jigsaw.swarm.bench;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.files.text.Durations;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Spelling;
+
+/**
+ * A fault that befalls some nodes and is undone later. docs/internals/fault-runs.md describes each
+ * kind.
+ *
+ * @param nodes their indexes
+ * @param afterMs from the start of the live part
+ */
+public record NodeFault(Kind kind, List<Integer> nodes, long afterMs, long lastsMs) {
+  private static final Pattern FORM =
+      Pattern.compile(
+          "([a-z-]+):(all|n[1-9]\\d{0,3}(?:,n[1-9]\\d{0,3}){0,99})@([\\w.]+)(?:\\+([\\w.]+))?");
+  private static final long USUAL_LENGTH_MS = 10_000;
+
+  /** What happens to the nodes. */
+  public enum Kind {
+    KILL,
+    PAUSE,
+    EMPTY,
+    OLD,
+    DEAD,
+    CUT,
+    MUTE,
+    DEAF,
+    REGION,
+    SLOW_DISK,
+    LOW_DISK,
+    FULL_DISK,
+    FAST_CLOCK,
+    SLOW_CLOCK,
+    CORRUPT_EVIDENCE,
+    CORRUPT_CHECKPOINT,
+    CORRUPT_LEDGER,
+    CORRUPT_RAFT,
+    STALLED_READER;
+
+    String label() {
+      return Json.word(this).replace('_', '-');
+    }
+
+    boolean needsPeerLinks() {
+      return this == CUT || this == MUTE || this == DEAF || this == REGION;
+    }
+
+    boolean needsFaultyClock() {
+      return this == FAST_CLOCK || this == SLOW_CLOCK;
+    }
+
+    /** Whether the nodes die when it begins, and their counters with them. */
+    boolean kills() {
+      return switch (this) {
+        case KILL, EMPTY, OLD, DEAD, FULL_DISK -> true;
+        case CORRUPT_EVIDENCE, CORRUPT_CHECKPOINT, CORRUPT_LEDGER, CORRUPT_RAFT -> true;
+        default -> false;
+      };
+    }
+
+    boolean needsFaultyDisk() {
+      return this == SLOW_DISK || this == LOW_DISK || this == FULL_DISK;
+    }
+  }
+
+  /**
+   * Reads a fault such as {@code kill:n1@60s+10s}.
+   *
+   * @throws IllegalArgumentException with the cause
+   */
+  public static NodeFault parse(String text, int nodeCount) {
+    Matcher parts = FORM.matcher(text);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("'" + text + "' is not like kill:n1@60s+10s");
+    }
+    List<String> kinds = Stream.of(Kind.values()).map(Kind::label).toList();
+    if (!kinds.contains(parts.group(1))) {
+      throw new IllegalArgumentException(Spelling.unknown("fault", parts.group(1), kinds));
+    }
+    return new NodeFault(
+        Kind.values()[kinds.indexOf(parts.group(1))],
+        parts.group(2).equals("all")
+            ? IntStream.range(0, nodeCount).boxed().toList()
+            : Stream.of(parts.group(2).split(",", -1))
+                .map(name -> Integer.parseInt(name.substring(1)) - 1)
+                .distinct()
+                .toList(),
+        Durations.parse(parts.group(3)),
+        parts.group(4) == null ? USUAL_LENGTH_MS : Durations.parse(parts.group(4)));
+  }
+
+  /** Whether it is more than the one machine that promise 4 covers. */
+  boolean suspendsPromptness() {
+    return nodes.size() > 1 && kind != Kind.REGION && kind != Kind.STALLED_READER;
+  }
+
+  String label() {
+    return kind.label()
+        + nodes.stream().map(node -> "n" + (node + 1)).collect(Collectors.joining(",", " ", ""));
+  }
+}

@@ -1,0 +1,182 @@
+package jigsaw.swarm.bench;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.FeedSubscription;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.VerdictQuery;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.judge.Run;
+import jigsaw.wire.Cursor;
+import tools.jackson.databind.JsonNode;
+
+/** Reads a cluster as an operator's client does, and keeps what it saw, and when, for the judge. */
+public final class Operator implements AutoCloseable {
+  private static final long PATIENCE_MS = 30_000;
+  private static final long RETRY_MS = 250;
+
+  private final Mission mission;
+  private final ClusterClient client;
+  private final VerdictJson json;
+  private final List<Run.Seen> liveFeed = Collections.synchronizedList(new ArrayList<>());
+  private final List<Run.Poll> polls = Collections.synchronizedList(new ArrayList<>());
+  private final FeedSubscription subscription;
+  private final Map<FeedSubscription, List<Run.Seen>> stalledFeeds = new ConcurrentHashMap<>();
+
+  /** Starts to follow the feed. */
+  public Operator(Mission mission, ClusterClient client) {
+    this.mission = mission;
+    this.client = client;
+    json = new VerdictJson(mission);
+    subscription = follow(liveFeed);
+  }
+
+  /** Asks for one place's verdicts. A cluster that cannot answer has shown nothing. */
+  public void poll(int rule, int place) {
+    double askedMs = Clock.nowMs();
+    try {
+      query(new VerdictQuery(json.ruleName(rule), json.placeName(rule, place), "", "", ""))
+          .ifPresent(
+              verdicts ->
+                  polls.add(
+                      new Run.Poll(
+                          askedMs, Clock.nowMs(), (r, p) -> r == rule && p == place, verdicts)));
+    } catch (UnreachableException e) {
+      // Promise 3 is about what readers are shown, not about whether they are.
+    }
+  }
+
+  ClusterClient client() {
+    return client;
+  }
+
+  public List<Run.Poll> polls() {
+    return List.copyOf(polls);
+  }
+
+  /** Everything, once nothing is incomplete or patience has run out. */
+  public List<Verdict> finalVerdicts() throws InterruptedException {
+    return finalVerdicts(Set.of());
+  }
+
+  /** The same, without waiting for what only these agents could settle. */
+  List<Verdict> finalVerdicts(Set<Integer> neverHeard) throws InterruptedException {
+    Predicate<Verdict> isFinal = verdict -> verdict.settled() || awaitsOnly(verdict, neverHeard);
+    long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+    while (true) {
+      Optional<List<Verdict>> verdicts = query(VerdictQuery.ALL);
+      boolean settled = verdicts.isPresent() && verdicts.get().stream().allMatch(isFinal);
+      if (settled || System.currentTimeMillis() > giveUpMs) {
+        return verdicts.orElse(List.of());
+      }
+      Thread.sleep(4 * RETRY_MS);
+    }
+  }
+
+  /** The feed as it was followed live, and as a second reader gets it now from the start. */
+  public List<List<Run.Seen>> feeds() throws InterruptedException {
+    Cursor end = client.now();
+    List<Run.Seen> lateFeed = Collections.synchronizedList(new ArrayList<>());
+    try (FeedSubscription late = follow(lateFeed)) {
+      long giveUpMs = System.currentTimeMillis() + PATIENCE_MS;
+      List<FeedSubscription> readers = new ArrayList<>(List.of(late, subscription));
+      readers.addAll(stalledFeeds.keySet());
+      while (!readers.stream().allMatch(reader -> reader.cursor().covers(end))
+          && System.currentTimeMillis() < giveUpMs) {
+        Thread.sleep(RETRY_MS);
+      }
+    }
+    return Stream.concat(Stream.of(liveFeed, lateFeed), stalledFeeds.values().stream())
+        .map(List::copyOf)
+        .toList();
+  }
+
+  /** Starts readers that take nothing until the result is run. Their feeds are judged too. */
+  Runnable stallReaders(int count) {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    for (int i = 0; i < count; i++) {
+      List<Run.Seen> feed = Collections.synchronizedList(new ArrayList<>());
+      FeedSubscription reader =
+          client.watch(
+              client.start(),
+              record -> {
+                resumed.join();
+                note(record.verdict(), feed);
+              });
+      stalledFeeds.put(reader, feed);
+    }
+    return () -> resumed.complete(true);
+  }
+
+  /** Waits for redundancy to come back by itself, and returns a line if it does not. */
+  List<String> awaitFullCopies() throws InterruptedException {
+    long giveUpMs = System.currentTimeMillis() + 2 * PATIENCE_MS;
+    while (true) {
+      JsonNode shortages = client.refreshed().status().path("short_of_copies");
+      if (shortages.isEmpty()) {
+        return List.of();
+      }
+      if (System.currentTimeMillis() > giveUpMs) {
+        return List.of(shortages.size() + " stay short of copies, such as " + shortages.get(0));
+      }
+      Thread.sleep(4 * RETRY_MS);
+    }
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+    stalledFeeds.keySet().forEach(FeedSubscription::close);
+  }
+
+  private static boolean awaitsOnly(Verdict verdict, Set<Integer> agents) {
+    return verdict.missing().stream().anyMatch(gap -> agents.contains(gap.agent()))
+        && verdict.missing().stream()
+            .filter(
+                gap ->
+                    gap.cause() == Missing.Cause.SILENT || gap.cause() == Missing.Cause.REPLAYING)
+            .allMatch(gap -> agents.contains(gap.agent()));
+  }
+
+  private FeedSubscription follow(List<Run.Seen> feed) {
+    return client.watch(client.start(), record -> note(record.verdict(), feed));
+  }
+
+  private void note(Verdict verdict, List<Run.Seen> feed) {
+    if (isJudged(verdict)) {
+      feed.add(new Run.Seen(Clock.nowMs(), verdict));
+    }
+  }
+
+  /** Places that someone adds during the run are outside the oracle's mission. */
+  private boolean isJudged(Verdict verdict) {
+    return verdict.rule() == Verdict.LIMITS
+        || (verdict.rule() < mission.rules().size()
+            && verdict.place() < mission.rules().get(verdict.rule()).places().size());
+  }
+
+  private Optional<List<Verdict>> query(VerdictQuery query) {
+    List<String> lines = new ArrayList<>();
+    return client.verdicts(query, lines::add)
+        ? Optional.of(
+            lines.stream()
+                .map(Json.MAPPER::readTree)
+                .filter(record -> record.path("version").asInt(0) <= mission.version())
+                .map(record -> json.read(record).verdict())
+                .toList())
+        : Optional.empty();
+  }
+}

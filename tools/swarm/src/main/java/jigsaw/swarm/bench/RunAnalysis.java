@@ -1,0 +1,109 @@
+package jigsaw.swarm.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.judge.EvidenceAudit;
+import jigsaw.judge.Judge;
+import jigsaw.judge.Judgement;
+import jigsaw.judge.Lapses;
+import jigsaw.judge.Run;
+import jigsaw.judge.oracle.Arrivals;
+import jigsaw.judge.oracle.Oracle;
+import jigsaw.swarm.generate.Preset;
+import jigsaw.swarm.generate.Scenario;
+import jigsaw.swarm.generate.Workload;
+import jigsaw.swarm.play.Portion;
+
+/**
+ * What a finished run is found to have done.
+ *
+ * @param problems failures of progress, which the judge does not look for
+ */
+record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> problems) {
+  private static final long STARVED_MS = 10_000;
+  private static final int MOST_FALSE_CLEARS_SHOWN = 10;
+  private static final Portion READ_BACK_IF_QUICK = Portion.parse("1/20");
+
+  /** Reads back all verdicts and evidence, and compares them with the scenario. */
+  static RunAnalysis hold(
+      Scenario scenario,
+      Operator operator,
+      Path acks,
+      Testbed.Faults faults,
+      BenchOptions options,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Workload workload = scenario.workload();
+    progress.accept("reading the final verdicts");
+    List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard());
+    List<List<Run.Seen>> feeds = operator.feeds();
+    List<String> problems = new ArrayList<>(operator.awaitFullCopies());
+    progress.accept("working out the truth");
+    Truth truth = Truth.of(scenario, Portion.WHOLE);
+    IngestRates ingestRates = new IngestRates(workload, scenario.outages(), truth.trace());
+    Lapses lapses = new Lapses(faults.lapses());
+    EvidenceAudit audit =
+        options.onlyReads()
+            ? null
+            : StoredEvidence.audit(
+                truth,
+                options.quick() ? READ_BACK_IF_QUICK : Portion.WHOLE,
+                acks,
+                (agent, first, last, atMs) -> {
+                  ingestRates.acknowledged(agent, first, last, atMs);
+                  lapses.acknowledged(agent, first, last, atMs);
+                },
+                operator.client(),
+                progress);
+    // Ingest rates is counted over the live part, which a back-dated run lacks.
+    if (audit != null
+        && !options.backDated()
+        && faults.lapses().isEmpty()
+        && ingestRates.longestStarvedMs() > STARVED_MS) {
+      problems.add("a squad got no acknowledgement for " + ingestRates.longestStarvedMs() + " ms");
+    }
+
+    if (workload.preset() == Preset.FIELD) {
+      problems.addAll(falseClears(scenario, finals, progress));
+    }
+    progress.accept("judging");
+    Arrivals earliest = truth.links().earliest();
+    Arrivals latest = truth.links().latest();
+    for (RegionCut cut : faults.regionCuts()) {
+      earliest = cut.earliest(earliest);
+      latest = cut.latest(latest);
+      if (!cut.leftOtherPlacesAlone(feeds.getFirst())) {
+        problems.add("while the region was cut off, a rule had no Clear anywhere");
+      }
+    }
+    Run run =
+        new Run(
+            earliest,
+            latest,
+            options.backDated() ? Mission.NO_END : workload.liveFromMs(),
+            options.overload() ? Long.MAX_VALUE : Run.PROMISED_WAIT_MS,
+            feeds,
+            operator.polls(),
+            finals,
+            lapses);
+    Oracle oracle = new Oracle(truth.trace());
+    return new RunAnalysis(
+        audit == null ? Judge.judgeVerdicts(oracle, run) : Judge.judge(oracle, run, audit),
+        ingestRates,
+        problems);
+  }
+
+  private static List<String> falseClears(
+      Scenario scenario, List<Verdict> finals, Consumer<String> progress) {
+    Mission mission = scenario.mission();
+    TruthCheck check =
+        TruthCheck.of(mission, mission.tolerance().clockMs(), scenario.trueBreaches(), finals);
+    progress.accept("the windows that the robots really broke ended as " + check.answers());
+    return check.falseClears().stream().limit(MOST_FALSE_CLEARS_SHOWN).toList();
+  }
+}

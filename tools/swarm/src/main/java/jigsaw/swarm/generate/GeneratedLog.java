@@ -1,0 +1,125 @@
+package jigsaw.swarm.generate;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.files.trace.TraceLine;
+
+/** What one agent does, at the true times. Its events depend on no other agent's log. */
+final class GeneratedLog implements EventLog {
+  static final double EMIT_SHARE = 0.25;
+  static final int MAX_AMOUNT = 23;
+  private static final double POSITION_SHARE = 0.5;
+  private static final double COLLECT_SHARE = 0.06;
+  private static final double JITTER_PERIODS = 0.4;
+
+  /** It collects only from well inside its sensor's range. */
+  private static final double RANGE_SHARE = 0.9;
+
+  private final PlannedAgent member;
+  private final Route.Follower at;
+  private final Budgets budgets;
+  private final SplittableRandom random;
+  private final Deque<Assignment.Piece> pieces = new ArrayDeque<>();
+  private final double noiseM;
+  private final double periodMs;
+  private final double phase;
+  private long ticks;
+  private long tickMs;
+  private long pieceMs;
+  private long nextMs;
+  private long seq;
+
+  GeneratedLog(
+      PlannedAgent member, Route route, Budgets budgets, long startsMs, Workload workload) {
+    this.member = member;
+    this.at = route.follow();
+    this.budgets = budgets;
+    random = new SplittableRandom(member.seed).split();
+    member.assignments.values().forEach(assignment -> pieces.addAll(assignment.pieces()));
+    noiseM = workload.preset() == Preset.FIELD ? 2 : 1;
+    periodMs = 1000 / workload.eventsPerS();
+    phase = random.nextDouble();
+    scheduleTick();
+    schedulePiece();
+    nextMs = startsMs < member.activeFromMs ? startsMs : Math.min(tickMs, pieceMs);
+  }
+
+  @Override
+  public long nextMs() {
+    return nextMs;
+  }
+
+  @Override
+  public TraceLine.Recorded next() {
+    long timeMs = nextMs;
+    at.moveTo(timeMs);
+    Event event;
+    if (timeMs < member.activeFromMs) {
+      event = event(EventType.OFF, member.activeFromMs, "", "");
+    } else if (pieceMs == timeMs) {
+      event =
+          switch (pieces.removeFirst()) {
+            case Assignment.Collect collect -> collect(collect.kind(), collect.site());
+            case Assignment.Emit emit -> event(EventType.EMIT, budgets.amount(emit), "", "");
+            case Assignment.Cross _ -> event(EventType.POSITION, 0, "", "");
+            case Assignment.Off off -> off(off.backMs());
+          };
+      schedulePiece();
+    } else {
+      event = routine();
+      scheduleTick();
+    }
+    nextMs = Math.min(tickMs, pieceMs);
+    return new TraceLine.Recorded(member.index, event);
+  }
+
+  private Event routine() {
+    double draw = random.nextDouble();
+    if (draw < POSITION_SHARE) {
+      return event(EventType.POSITION, 0, "", "");
+    }
+    if (draw < POSITION_SHARE + EMIT_SHARE) {
+      return event(EventType.EMIT, 1 + random.nextInt(MAX_AMOUNT), "", "");
+    }
+    if (draw < POSITION_SHARE + EMIT_SHARE + COLLECT_SHARE) {
+      int kind = member.kinds.get(random.nextInt(member.kinds.size()));
+      double rangeM = RANGE_SHARE * member.sensorRangeM();
+      for (Site site : member.area.sites) {
+        if (site.isWithin(rangeM, at.x, at.y) && !site.taken && site.sparedKind != kind) {
+          return collect(kind, site);
+        }
+      }
+    }
+    return event(EventType.OTHER, 0, "status", "");
+  }
+
+  private Event off(long backMs) {
+    while (tickMs < backMs) {
+      scheduleTick();
+    }
+    return event(EventType.OFF, Event.NO_UNTIL, "", "");
+  }
+
+  private Event collect(int kind, Site site) {
+    return event(EventType.COLLECT, 0, Site.KINDS.get(kind), site.name);
+  }
+
+  private Event event(EventType type, long value, String label, String site) {
+    int latE7 = member.area.latE7(at.y + noiseM * (2 * random.nextDouble() - 1));
+    int lonE7 = member.area.lonE7(at.x + noiseM * (2 * random.nextDouble() - 1));
+    return new Event(++seq, nextMs, type, latE7, lonE7, value, label, site, "");
+  }
+
+  private void scheduleTick() {
+    tickMs =
+        member.activeFromMs
+            + (long) (periodMs * (ticks++ + phase + JITTER_PERIODS * random.nextDouble()));
+  }
+
+  private void schedulePiece() {
+    pieceMs = pieces.isEmpty() ? Long.MAX_VALUE : pieces.getFirst().timeMs();
+  }
+}

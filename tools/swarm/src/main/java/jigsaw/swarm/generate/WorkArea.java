@@ -1,0 +1,51 @@
+package jigsaw.swarm.generate;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.files.text.Degrees;
+import org.locationtech.jts.geom.Coordinate;
+
+/** A square of ground that several squads share, with its places. Lists start with the busiest. */
+final class WorkArea {
+  static final double SIDE_M = Stop.LANES * Stop.LANE_GAP_M;
+  private static final double E7_PER_M_NORTH = Degrees.SCALE / 111_000.0;
+
+  final int region;
+  final List<PlannedAgent> members = new ArrayList<>();
+  final List<Site> sites = new ArrayList<>();
+  final List<Cell> cells = new ArrayList<>();
+  final List<Zone> zones = new ArrayList<>();
+
+  private final double southE7;
+  private final double westE7;
+  private final double e7PerMEast;
+
+  /** An area whose south-west corner is this far from that of the whole map. */
+  WorkArea(int region, double eastM, double northM) {
+    this.region = region;
+    Coordinate corner = onMap(eastM, northM);
+    southE7 = corner.y;
+    westE7 = corner.x;
+    e7PerMEast = e7PerMEastAt(southE7);
+  }
+
+  /** Where a point of the map lies. The map's corner is in open country, at 31 S, 135 E. */
+  static Coordinate onMap(double eastM, double northM) {
+    double southE7 = -31.0 * Degrees.SCALE;
+    return new Coordinate(
+        Math.rint(135.0 * Degrees.SCALE + eastM * e7PerMEastAt(southE7)),
+        Math.rint(southE7 + northM * E7_PER_M_NORTH));
+  }
+
+  int latE7(double y) {
+    return (int) Math.rint(southE7 + y * E7_PER_M_NORTH);
+  }
+
+  int lonE7(double x) {
+    return (int) Math.rint(westE7 + x * e7PerMEast);
+  }
+
+  private static double e7PerMEastAt(double latE7) {
+    return E7_PER_M_NORTH / StrictMath.cos(Math.toRadians(latE7 / Degrees.SCALE));
+  }
+}

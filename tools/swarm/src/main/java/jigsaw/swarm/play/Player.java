@@ -1,0 +1,201 @@
+package jigsaw.swarm.play;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import jigsaw.agent.AgentGroup;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.trace.TraceLine;
+import jigsaw.host.Loop;
+
+/**
+ * Plays one share's lines, and the windows' ends between them, on its agents' loop. What was past
+ * when it started is played as fast as the cluster takes it; all else at its time, whatever the
+ * cluster does.
+ */
+final class Player {
+  /** Sockets get their turn after this many lines. */
+  private static final int LINES_PER_TURN = 256;
+
+  /** In the past, how much is played between two looks at the cluster's progress. */
+  private static final int ITEMS_PER_LOOK = 20_000;
+
+  private static final int AGENTS_PER_TURN = 16;
+  private static final int ITEMS_PER_MARKER = 10;
+  private static final long POLL_MICROS = 2000;
+
+  /** A sleep this long at most notices a clock that steps. */
+  private static final long MAX_SLEEP_MICROS = 1_000_000;
+
+  private final Loop loop;
+  private final Mission mission;
+  private final AgentGroup group;
+  private final List<Unit> units;
+  private final FleetLayout layout;
+  private final Lines trace;
+  private final int burstMs;
+  private final TraceClock clock;
+  private final Tally tally;
+  private final long liveFromMs;
+  private final long pastUntilMs = System.currentTimeMillis();
+  private final CompletableFuture<Void> finished = new CompletableFuture<>();
+  private long window;
+  private int linesInTurn;
+  private int itemsSinceLook;
+  private boolean waiting;
+  private boolean live;
+
+  Player(Share.Cast cast, Mission mission, Lines trace, int burstMs, Tally tally, SwarmRun run) {
+    loop = cast.loop();
+    group = cast.group();
+    units = cast.units();
+    clock = cast.clock();
+    this.mission = mission;
+    this.trace = trace;
+    this.burstMs = burstMs;
+    this.tally = tally;
+    layout = run.layout();
+    liveFromMs = run.liveFromMs();
+    // A workload states when it is live. A file is live once the player has reached the present.
+    live = run.generated();
+    window = mission.firstWindow();
+  }
+
+  /** Completes, on the loop, when all is played and the links have carried what they can. */
+  CompletableFuture<Void> start() {
+    loop.execute(this::play);
+    return finished;
+  }
+
+  /** Whether it is held up by the cluster. */
+  boolean waiting() {
+    return waiting;
+  }
+
+  private void play() {
+    for (linesInTurn = 0; linesInTurn < LINES_PER_TURN; ) {
+      if (!step()) {
+        return;
+      }
+    }
+    loop.schedule(0, this::play);
+  }
+
+  /** Plays one thing and returns true, or arranges to carry on later. */
+  private boolean step() {
+    TraceLine line = trace.peek();
+    if ((line == null && !trace.ended()) || !group.accepting()) {
+      loop.schedule(POLL_MICROS / 2, this::play);
+      return false;
+    }
+    long lineMs = line == null ? Long.MAX_VALUE : (line.timeMs() / burstMs + 1) * burstMs - 1;
+    long windowEndMs = window <= mission.lastWindow() ? mission.endOf(window) : Long.MAX_VALUE;
+    long dueMs = Math.min(lineMs, windowEndMs);
+    if (dueMs == Long.MAX_VALUE) {
+      units.forEach(Unit::resume);
+      units.forEach(Player::markNow);
+      await(PlayerWaits.drained(units), () -> finished.complete(null));
+      return false;
+    }
+    long lateMicros = TraceClock.realMicros() - dueMs * 1000;
+    if (lateMicros < 0) {
+      live = true;
+      clock.allow(dueMs);
+      loop.schedule(Math.min(-lateMicros, MAX_SLEEP_MICROS), this::play);
+      return false;
+    }
+    boolean past = dueMs < pastUntilMs;
+    if (past && itemsSinceLook >= ITEMS_PER_LOOK) {
+      itemsSinceLook = 0;
+      await(PlayerWaits.clusterKeepsUp(units), this::play);
+      return false;
+    }
+    clock.reach(dueMs);
+    if (line == null || windowEndMs <= lineMs) {
+      endWindow(past);
+      return true;
+    }
+    trace.advance();
+    int lines = line instanceof TraceLine.Recorded first ? recordBurst(first, dueMs) : 1;
+    linesInTurn += lines;
+    if (dueMs >= liveFromMs && live) {
+      tally.lateness.record(dueMs, lateMicros, lines);
+    } else if (dueMs >= liveFromMs) {
+      tally.catchUpLines += lines;
+    }
+    return !(line instanceof TraceLine.LinkChange change) || changeLinks(change, past);
+  }
+
+  private void endWindow(boolean past) {
+    window++;
+    linesInTurn++;
+    itemsSinceLook += ITEMS_PER_MARKER * units.size();
+    if (past) {
+      units.forEach(Player::markNow);
+    } else {
+      markCompleteFrom(0);
+    }
+  }
+
+  /** A few agents at a time: all at once would hold up the new window's first events. */
+  private void markCompleteFrom(int first) {
+    int end = Math.min(units.size(), first + AGENTS_PER_TURN);
+    units.subList(first, end).forEach(Unit::alive);
+    if (end < units.size()) {
+      loop.schedule(POLL_MICROS / 2, () -> markCompleteFrom(end));
+    }
+  }
+
+  private static void markNow(Unit unit) {
+    unit.alive();
+    unit.agent().markEndedWindows();
+  }
+
+  /** Records the line and those of its agent that follow and are due with it, and counts them. */
+  private int recordBurst(TraceLine.Recorded first, long dueMs) {
+    Unit unit = unit(first.agent());
+    unit.record(first.event());
+    int lines = 1;
+    while (lines < LINES_PER_TURN
+        && group.accepting()
+        && trace.peek() instanceof TraceLine.Recorded next
+        && next.agent() == first.agent()
+        && next.timeMs() <= dueMs) {
+      trace.advance();
+      unit.record(next.event());
+      lines++;
+    }
+    tally.events += lines;
+    itemsSinceLook += lines;
+    return lines;
+  }
+
+  private boolean changeLinks(TraceLine.LinkChange change, boolean past) {
+    List<Unit> changed = change.agents().stream().map(this::unit).toList();
+    if (!past) {
+      CompletableFuture<Void> _ = apply(change, changed);
+      return true;
+    }
+    await(
+        PlayerWaits.readyFor(change, changed),
+        () -> {
+          CompletableFuture<Void> applied = apply(change, changed);
+          await(applied::isDone, this::play);
+        });
+    return false;
+  }
+
+  private static CompletableFuture<Void> apply(TraceLine.LinkChange change, List<Unit> changed) {
+    return CompletableFuture.allOf(
+        changed.stream().map(unit -> unit.apply(change)).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void await(BooleanSupplier condition, Runnable then) {
+    waiting = !condition.getAsBoolean();
+    loop.schedule(waiting ? POLL_MICROS : 0, waiting ? () -> await(condition, then) : then);
+  }
+
+  private Unit unit(int agent) {
+    return units.get(layout.slotOf(agent));
+  }
+}

@@ -1,0 +1,199 @@
+package jigsaw.swarm.play;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import jigsaw.agent.AgentGroup;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.GroupListener;
+import jigsaw.agent.Member;
+import jigsaw.agent.Trouble;
+import jigsaw.core.log.Event;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Dialer;
+import jigsaw.host.Forwarding;
+import jigsaw.host.Host;
+import jigsaw.host.Link;
+import jigsaw.host.Loop;
+import jigsaw.net.TlsDialer;
+import jigsaw.net.Transport;
+import jigsaw.swarm.proxy.FaultProxy;
+import jigsaw.swarm.proxy.ProxyLink;
+import jigsaw.wire.Placement;
+import jigsaw.wire.keys.SigningKey;
+
+/** One loop's agents, with their proxy and their player. */
+final class Share implements GroupListener {
+  /** The trace is all that happened, so a feed is never silent, and it has room for all of it. */
+  private static final AgentSettings SETTINGS =
+      new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, Event.MAX_TIME_MS);
+
+  /** The whole fleet connects at this pace, which a small cluster can follow. */
+  private static final int CONNECTS_PER_S = 1500;
+
+  /** A look goes through every agent, and lines wait meanwhile. */
+  private static final int WATCH_S = 5;
+
+  private static final long WATCH_MICROS = WATCH_S * 1_000_000L;
+  private static final int NEVER_REACHED_S = 10;
+  private static final int OUT_OF_TOUCH_S = 60;
+
+  /** What a process's shares have in common. */
+  record Stage(
+      SwarmRun run,
+      Host host,
+      Rulebook rulebook,
+      Placement placement,
+      TlsDialer dialer,
+      List<String> secrets,
+      WorkerOutput output) {}
+
+  /** What a player plays on. */
+  record Cast(Loop loop, AgentGroup group, List<Unit> units, TraceClock clock) {}
+
+  private final Stage stage;
+  private final int index;
+  private final Tally tally = new Tally();
+  private final Cast cast;
+  private int neverReachedS;
+  private int outOfTouchS;
+  private long connectionsBeforeLive;
+
+  Share(Stage stage, int index) {
+    this.stage = stage;
+    this.index = index;
+    Loop loop = stage.host().newLoop("agents-" + index);
+    FaultProxy proxy = new FaultProxy(index, Transport.eventsOf(loop));
+
+    List<Member> members = new ArrayList<>();
+    List<ProxyLink> links = new ArrayList<>();
+    for (int agent : stage.run().layout().agentsOf(index)) {
+      ProxyLink link = proxy.newLink();
+      Dialer dialer =
+          on(loop, stage.dialer().through(node -> proxy.entrance(link, resolved(node))));
+      links.add(link);
+      members.add(new Member(agent, SigningKey.fromBase64(stage.secrets().get(agent)), dialer));
+    }
+
+    TraceClock clock = new TraceClock();
+    AgentGroup.Setup setup =
+        new AgentGroup.Setup(
+            stage.rulebook(),
+            stage.placement(),
+            SETTINGS,
+            clock,
+            stage.rulebook().mission().endsMs());
+    Host host =
+        Forwarding.withDisks(
+            stage.host(), disk -> new TimedDisk(disk, stage.run().liveFromMs(), tally.syncs));
+    AgentGroup group =
+        new AgentGroup(host, new TickingLoop(loop), "spool-" + index, setup, members, this);
+    List<Unit> units = new ArrayList<>();
+    for (int i = 0; i < members.size(); i++) {
+      units.add(new Unit(group.agents().get(i), links.get(i)));
+    }
+    cast = new Cast(loop, group, units, clock);
+  }
+
+  /** Starts to play, and gives the tally at the end. */
+  CompletableFuture<byte[]> play(Lines trace, int burstMs) {
+    SwarmRun run = stage.run();
+    Player player = new Player(cast, stage.rulebook().mission(), trace, burstMs, tally, run);
+    cast.loop().execute(() -> cast.group().start(1000L * run.layout().agents() / CONNECTS_PER_S));
+    CompletableFuture<Void> finished = player.start();
+    cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
+    long untilLiveMicros = Math.max(0, run.liveFromMs() * 1000 - TraceClock.realMicros());
+    cast.loop().schedule(untilLiveMicros, () -> connectionsBeforeLive = connections());
+    return finished.thenApplyAsync(_ -> finalTally(), cast.loop());
+  }
+
+  @Override
+  public void acknowledged(int agent, long firstSeq, long lastSeq) {
+    tally.acknowledged += lastSeq - firstSeq + 1;
+    if (stage.run().wantsAcks()) {
+      String name = stage.rulebook().mission().agents().get(agent).name();
+      stage.output().acknowledged(name, firstSeq, lastSeq);
+    }
+  }
+
+  @Override
+  public void trouble(Trouble trouble) {
+    // A link that is refused may yet be opened elsewhere, and if not the swarm gives up.
+    boolean lasting = trouble.kind() != Trouble.Kind.REFUSED;
+    stage
+        .output()
+        .send(lasting ? WorkerOutput.Kind.PROBLEM : WorkerOutput.Kind.WARNING, trouble.message());
+  }
+
+  /** Tells the progress, and gives up on a cluster that is not there. */
+  private void watch(Player player, CompletableFuture<Void> finished) {
+    List<Unit> inTouch = cast.units().stream().filter(Unit::inTouch).toList();
+    long linked = inTouch.stream().filter(unit -> unit.agent().linkCount() > 0).count();
+    boolean neverReached = !inTouch.isEmpty() && connections() == 0;
+    List<Unit> awaited =
+        player.waiting()
+            ? inTouch.stream().filter(unit -> !unit.agent().allAnswered()).toList()
+            : List.of();
+    boolean outOfTouch =
+        player.waiting()
+            && (awaited.isEmpty() ? inTouch : awaited)
+                .stream().allMatch(unit -> unit.agent().linkCount() == 0);
+    neverReachedS = neverReached ? neverReachedS + WATCH_S : 0;
+    outOfTouchS = outOfTouch && !inTouch.isEmpty() ? outOfTouchS + WATCH_S : 0;
+    if (neverReachedS >= NEVER_REACHED_S) {
+      unreachable("no node has accepted a connection in " + NEVER_REACHED_S + " s");
+    } else if (outOfTouchS >= OUT_OF_TOUCH_S) {
+      unreachable("agents that are not jammed have had no link for " + OUT_OF_TOUCH_S + " s");
+    }
+    String counts = index + " " + tally.events + " " + tally.acknowledged + " " + linked;
+    stage.output().send(WorkerOutput.Kind.PROGRESS, counts);
+    if (!finished.isDone()) {
+      cast.loop().schedule(WATCH_MICROS, () -> watch(player, finished));
+    }
+  }
+
+  private void unreachable(String cause) {
+    stage.output().send(WorkerOutput.Kind.UNREACHABLE, cause);
+  }
+
+  private byte[] finalTally() {
+    for (Unit unit : cast.units()) {
+      tally.heldByJammed += unit.inTouch() ? 0 : unit.agent().unacknowledgedEvents();
+      tally.sentBytes += unit.link().outwardBytes();
+      tally.receivedBytes += unit.link().inwardBytes();
+    }
+    tally.handshakes = connections() - connectionsBeforeLive;
+    return tally.encode();
+  }
+
+  private long connections() {
+    return cast.units().stream().mapToLong(unit -> unit.link().connections()).sum();
+  }
+
+  /** Sockets live on the real loop, behind the agents' {@link TickingLoop}. */
+  private static Dialer on(Loop loop, Dialer dialer) {
+    return new Dialer() {
+      @Override
+      public Runnable dial(int node, Loop ticking, Consumer<Link> opened, Link.Handler handler) {
+        return dialer.dial(node, loop, opened, handler);
+      }
+
+      @Override
+      public void learn(int node, String name, String host, int port) {
+        dialer.learn(node, name, host, port);
+      }
+
+      @Override
+      public Dialer knowing(long placementVersion) {
+        return on(loop, dialer.knowing(placementVersion));
+      }
+    };
+  }
+
+  private InetSocketAddress resolved(int node) {
+    InetSocketAddress address = stage.dialer().addressOf(node);
+    return new InetSocketAddress(address.getHostString(), address.getPort());
+  }
+}

@@ -1,0 +1,88 @@
+package jigsaw.swarm.play;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import jigsaw.client.ClusterFolder;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.net.NettyHost;
+import jigsaw.net.TlsDialer;
+import jigsaw.swarm.generate.Scenario;
+import jigsaw.swarm.generate.Workload;
+
+/** A process that hosts some of a swarm's agents. It ends with the process that started it. */
+public final class Worker {
+  private Worker() {}
+
+  /** Takes its number, then a {@link SwarmRun}. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          failure.printStackTrace();
+          Runtime.getRuntime().halt(1);
+        });
+    Thread.ofPlatform().name("parent").daemon().start(Worker::haltWithParent);
+    Iterator<String> words = List.of(args).iterator();
+    int process = Integer.parseInt(words.next());
+    SwarmRun run = SwarmRun.fromArguments(words);
+    WorkerOutput output = new WorkerOutput(new FileOutputStream(FileDescriptor.out));
+    Share.Stage stage = stage(run, output);
+
+    Path workload = run.folder().resolve(Workload.FILE_NAME);
+    Scenario scenario = run.generated() ? new Scenario(Workload.read(workload)) : null;
+    int burstMs = scenario == null ? 1 : scenario.workload().burstMs();
+    List<CompletableFuture<byte[]>> tallies = new ArrayList<>();
+    for (int share : run.layout().sharesOf(process)) {
+      IntPredicate own = agent -> run.layout().shareOf(agent) == share;
+      Lines trace =
+          scenario == null
+              ? new ReadAhead(TraceParts.open(run.folder(), share))
+              : burstMs == 1
+                  ? new ReadAhead(scenario.trace(own))
+                  : Lines.generatedBy(scenario.bursts(own, burstMs));
+      tallies.add(new Share(stage, share).play(trace, burstMs));
+    }
+    output.send(WorkerOutput.Kind.READY, "");
+
+    Tally total = new Tally();
+    tallies.forEach(tally -> total.add(tally.join()));
+    total.cpuMs =
+        ProcessHandle.current().info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
+    output.send(WorkerOutput.Kind.TALLY, Base64.getEncoder().encodeToString(total.encode()));
+    output.finish();
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static Share.Stage stage(SwarmRun run, WorkerOutput output) {
+    ClusterFolder cluster = ClusterFolder.open(run.cluster());
+    Mission played = cluster.mission().endingAt(run.endsMs());
+    return new Share.Stage(
+        run,
+        new NettyHost(run.folder()),
+        new Rulebook(played),
+        cluster.latestPlacement(),
+        new TlsDialer(cluster.trust(), cluster.latestPlacement().nodes()),
+        cluster.agentSecrets(),
+        output);
+  }
+
+  private static void haltWithParent() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

@@ -1,0 +1,75 @@
+package jigsaw.swarm.play;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The command line of a {@link Worker}. */
+final class WorkerCommand {
+  /** From this many agents, a process is tuned for precision rather than for size. */
+  private static final int BUSY_AGENTS = 150;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-Xlog:disable",
+          "-Xlog:all=warning,cds*=off,aot*=off:stderr",
+          "--enable-native-access=ALL-UNNAMED",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "-Dio.netty.leakDetection.level=disabled");
+  private static final List<String> BUSY =
+      List.of(
+          "-XX:+UseZGC",
+          "-XX:ZCollectionIntervalMinor=4.3",
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=8",
+          "-XX:JavaPriority9_To_OSPriority=1",
+          "-XX:-PrintWarnings",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:ConcGCThreads=2",
+          "-XX:+AlwaysPreTouch",
+          "-XX:MetaspaceSize=128m",
+          "-XX:CICompilerCount=2");
+
+  /** Bursts are late by design, so throughput matters and a short pause does not. */
+  private static final List<String> DENSE =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=4",
+          "-XX:+AlwaysPreTouch",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:+UseTransparentHugePages",
+          "-XX:MetaspaceSize=128m");
+
+  private static final List<String> SMALL =
+      List.of("-XX:+UseSerialGC", "-Xms16m", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
+
+  private WorkerCommand() {}
+
+  static List<String> of(SwarmRun run, int process, boolean dense) {
+    FleetLayout layout = run.layout();
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(COMMON);
+    int agents = layout.agents() / layout.processes();
+    command.addAll(agents < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
+    if (agents >= BUSY_AGENTS && dense) {
+      int youngMib = Math.max(512, agents / 3);
+      command.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
+    } else if (agents >= BUSY_AGENTS) {
+      // Each process plans the whole fleet, whichever part of it is played here.
+      int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40;
+      // A heap that grows would have the agents' threads wait for the kernel's pages.
+      command.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
+    }
+    String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
+    if (extra != null && !extra.isBlank()) {
+      command.addAll(List.of(extra.strip().split("\\s+", -1)));
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
+    command.add(Integer.toString(process));
+    command.addAll(run.toArguments());
+    return command;
+  }
+}

@@ -124,7 +124,7 @@ final class RebootingRobot implements Callable<Void> {
 
   private void tell(String fields) {
     String line = "{%s,\"t\":%d,\"feed_seq\":%d,\"lat\":%.4f,\"lon\":1%d}\n";
-    long number = told.size() + 1;
+    long number = told.size() + 1L;
     double lat = 50 + north / 1e4;
     told.add(
         new Told(

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -123,12 +122,11 @@ final class RebootingRobot implements Callable<Void> {
   }
 
   private void tell(String fields) {
-    String line = "{%s,\"t\":%d,\"feed_seq\":%d,\"lat\":%.4f,\"lon\":1%d}\n";
     long number = told.size() + 1L;
-    double lat = 50 + north / 1e4;
-    told.add(
-        new Told(
-            number, nowMs, String.format(Locale.ROOT, line, fields, nowMs, number, lat, index)));
+    String line =
+        "{%s,\"t\":%d,\"feed_seq\":%d,\"lat\":%s,\"lon\":1%d}\n"
+            .formatted(fields, nowMs, number, 50 + north / 1e4, index);
+    told.add(new Told(number, nowMs, line));
   }
 
   private void runAgent(List<Told> lines, Stop stop) throws IOException, InterruptedException {

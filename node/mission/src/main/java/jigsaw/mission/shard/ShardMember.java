@@ -249,7 +249,7 @@ public final class ShardMember implements StateMachine {
       sync(() -> {});
     }
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {
-      repair.scrub();
+      repair.scrubSlowly();
     }
     group.loop().schedule(BEAT_MICROS, this::beat);
   }

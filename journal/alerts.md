@@ -71,3 +71,21 @@ the next run, and runs start at most twice a second.
 
 The state now first came from two scans of its own, beside the one for the status. That tripled the shard's work for each
 `status`, on the loop that Violations cross. The status's scan already passes every place's latest run, so it keeps those.
+
+## Too close to call
+
+Two minutes of the standard load had 428 places with a Violation and 117 with a window that was too close. At 52 of those the
+window only led into a breach or out of it.
+
+| option | result |
+|---|---|
+| Treat it as lost evidence of the squad | Not built: it needs an acknowledgement each time, and names no place |
+| An incident for each run of windows | An agent that hovers at an edge would raise one every few windows |
+| One for each place, which ends after two minutes of Clear and gives way to a breach | Built: 65 warnings beside the 428 critical alerts, each sent only when it is `unknown_after` old |
+
+## One id from several shards
+
+Each node hears the shards in its own order, so "the first record heard" named a squad's incident differently on each. Merging
+the feeds by their times would stop all incidents while one shard is away. The outage's start is no better, as two shards can
+wait for different agents of the squad. Each shard now has its own part, which follows from its feed alone, and the parts that
+overlap are joined whenever the book is read. `lost` had the same fault, which nobody had seen.

@@ -140,6 +140,7 @@ public final class NodeProcess {
             node.missionTier().queries(),
             node.squads()::status,
             node.squads()::evidence,
+            node.squads()::eventsOutside,
             node.squads()::markers,
             node.squads()::base,
             node.retention()::neededFromMs,

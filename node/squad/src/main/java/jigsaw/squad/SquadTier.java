@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
@@ -220,6 +221,15 @@ public final class SquadTier {
       slot.loop.execute(() -> stripe.readEvidence(agent, Math.max(1, fromSeq), page::complete));
     }
     return page;
+  }
+
+  /** Some or all of the agent's durable numbers that are stamped outside {@code [fromMs, toMs)}. */
+  public CompletableFuture<RangeSet> eventsOutside(int agent, long fromMs, long toMs) {
+    Slot slot = slotOf(agent);
+    Stripe stripe = slot.stripe;
+    return stripe == null
+        ? CompletableFuture.completedFuture(new RangeSet())
+        : CompletableFuture.supplyAsync(() -> stripe.eventsOutside(agent, fromMs, toMs), slot.loop);
   }
 
   /** The agent's next durable markers on this node, if it has any. */

@@ -306,6 +306,10 @@ final class Stripe implements PeerChannels.Listener {
     evidence.read(agent, fromSeq, answer);
   }
 
+  RangeSet eventsOutside(int agent, long fromMs, long toMs) {
+    return evidence.outside(agent, fromMs, toMs);
+  }
+
   /** Any thread may call this. */
   long expiredThroughMs() {
     return logs.store().expiry().throughMs();

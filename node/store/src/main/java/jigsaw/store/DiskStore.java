@@ -202,6 +202,11 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public RangeSet eventsOutside(int agent, long fromMs, long toMs) {
+    return reader.eventsOutside(agent, fromMs, toMs);
+  }
+
+  @Override
   public List<Marker> markers(int agent, long fromWindow, long throughWindow) {
     return reader.markers(agent, fromWindow, throughWindow);
   }

@@ -80,6 +80,14 @@ final class EvidenceReader {
     }
   }
 
+  RangeSet eventsOutside(int agent, long fromMs, long toMs) {
+    RangeSet unlisted = entryRanges.get(agent).readable(LogKind.EVENTS, 0, Long.MAX_VALUE);
+    RangeSet outside = new RangeSet();
+    Predicate<Block> apart = block -> block.minTimeMs() >= toMs || block.maxTimeMs() < fromMs;
+    parts(agent, LogKind.EVENTS, unlisted, 0, apart).forEach(part -> outside.addAll(part.entries));
+    return outside;
+  }
+
   List<Marker> markers(int agent, long fromWindow, long throughWindow) {
     RangeSet wanted = entryRanges.get(agent).readable(LogKind.MARKERS, fromWindow, throughWindow);
     List<Marker> markers = new ArrayList<>();

@@ -65,6 +65,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
     return numbers.minus(heldEvents(agent)).isEmpty();
   }
 
+  /** Held numbers that the index alone shows to be stamped outside {@code [fromMs, toMs)}. */
+  RangeSet eventsOutside(int agent, long fromMs, long toMs);
+
   /** The windows whose markers are held, or expired. The set is live: do not change it. */
   RangeSet heldWindows(int agent);
 

@@ -8,31 +8,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.ExpiredLine;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.trace.TraceWriter;
-import jigsaw.mission.query.MissionQueries;
-import jigsaw.mission.query.Selection;
-import jigsaw.mission.query.VerdictScan;
 import jigsaw.squad.query.EvidencePage;
 
 /** One agent's durable events, as trace lines. */
 final class EvidenceEndpoint {
   private static final EvidencePage NO_MORE = new EvidencePage.Events(List.of());
 
-  private static final long SEEK_STEP = 1000;
-
   private final Mission mission;
   private final Selections selections;
-  private final MissionQueries queries;
+  private final NodeServices.TimeIndex times;
+  private final LongSupplier expiredThroughMs;
   private final NodeServices.EvidencePages pages;
   private final NodeServices.MarkerPages markerPages;
   private final IntFunction<CompletableFuture<Optional<LogBase>>> bases;
@@ -40,7 +36,8 @@ final class EvidenceEndpoint {
   EvidenceEndpoint(Mission mission, Selections selections, NodeServices services) {
     this.mission = mission;
     this.selections = selections;
-    this.queries = services.queries();
+    this.times = services.times();
+    this.expiredThroughMs = services.expiredThroughMs();
     this.pages = services.evidence();
     this.markerPages = services.markers();
     this.bases = services.bases();
@@ -65,15 +62,19 @@ final class EvidenceEndpoint {
       throw ApiException.badRequest("'to' must be later than 'from'");
     }
     long records = 0;
-    boolean inOrder = (fromMs > 0 || toMs < Mission.NO_END) && keptItsLimits(agent, reply);
-    long firstSeq = inOrder ? seek(agent, fromSeq, toSeq, fromMs, reply) : fromSeq;
-    EvidencePage page = page(agent, firstSeq, toSeq, reply);
+    RangeSet skipped =
+        fromMs > 0 || toMs < Mission.NO_END
+            ? reply.await(times.eventsOutside(agent, fromMs, toMs))
+            : new RangeSet();
+    EvidencePage page = page(agent, skipped.nextAbsent(fromSeq), toSeq, reply);
     TraceWriter trace = new TraceWriter(reply.stream(), mission);
     while (!page.equals(NO_MORE)) {
       long lastSeq = toSeq;
       if (page instanceof EvidencePage.Expired(long first, long last)) {
-        reply.line(ExpiredLine.of(name, first, last));
-        records++;
+        if (fromMs <= expiredThroughMs.getAsLong()) {
+          reply.line(ExpiredLine.of(name, first, last));
+          records++;
+        }
         lastSeq = last;
       } else if (page instanceof EvidencePage.Events(List<Event> events)) {
         for (Event event : events) {
@@ -83,9 +84,10 @@ final class EvidenceEndpoint {
           }
         }
         trace.flush();
-        lastSeq = inOrder && events.getFirst().timeMs() >= toMs ? toSeq : events.getLast().seq();
+        lastSeq = events.getLast().seq();
       }
-      page = lastSeq == toSeq ? NO_MORE : page(agent, lastSeq + 1, toSeq, reply);
+      page =
+          lastSeq == toSeq ? NO_MORE : page(agent, skipped.nextAbsent(lastSeq + 1), toSeq, reply);
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
   }
@@ -139,48 +141,6 @@ final class EvidenceEndpoint {
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
-  }
-
-  /**
-   * Whether its log is known to be in time order. A clock that ran backwards breaks its limits, but
-   * the Violation names only the first limit broken in its window, so any one counts.
-   */
-  private boolean keptItsLimits(int agent, Reply reply) throws IOException {
-    String name = mission.agents().get(agent).name();
-    VerdictScan scan = queries.verdicts(new Selection(Verdict.LIMITS, name, 0, Mission.NO_END));
-    VerdictScan.Page page;
-    do {
-      page = reply.await(scan.next());
-      if (!page.unavailable().isEmpty()
-          || page.verdicts().stream().anyMatch(one -> one.answer() == Answer.VIOLATION)) {
-        return false;
-      }
-    } while (!page.last());
-    return true;
-  }
-
-  /**
-   * A number before which all events are earlier than the time, found by bisection. It rests on the
-   * agent's clock never having run backwards.
-   */
-  private long seek(int agent, long fromSeq, long toSeq, long timeMs, Reply reply)
-      throws IOException {
-    long low = fromSeq;
-    long high = timeMs == 0 ? low : Math.min(toSeq, Long.MAX_VALUE / 4);
-    for (long step = SEEK_STEP; high - low > SEEK_STEP; step = Math.min(2 * step, high)) {
-      long probe = low + Math.min(step, (high - low) / 2);
-      EvidencePage page = page(agent, probe, high, reply);
-      while (page instanceof EvidencePage.Expired expired) {
-        page = page(agent, expired.last() + 1, high, reply);
-      }
-      List<Event> events = ((EvidencePage.Events) page).events();
-      if (!events.isEmpty() && events.getFirst().timeMs() < timeMs) {
-        low = events.getFirst().seq();
-      } else {
-        high = probe;
-      }
-    }
-    return low;
   }
 
   /** An agent that was enrolled again has several logs. Its latest is meant unless one is named. */

@@ -11,6 +11,7 @@ import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
 import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
@@ -26,6 +27,7 @@ public record NodeServices(
     MissionQueries queries,
     Supplier<CompletableFuture<TierStatus>> squads,
     EvidencePages evidence,
+    TimeIndex times,
     MarkerPages markers,
     IntFunction<CompletableFuture<Optional<LogBase>>> bases,
     Supplier<OptionalLong> neededFromMs,
@@ -42,6 +44,11 @@ public record NodeServices(
   /** Reads an agent's durable events. */
   public interface EvidencePages {
     CompletableFuture<EvidencePage> from(int agent, long seq);
+  }
+
+  /** Finds events that need not be read for a period. A log may be in any order of time. */
+  public interface TimeIndex {
+    CompletableFuture<RangeSet> eventsOutside(int agent, long fromMs, long toMs);
   }
 
   /** Reads an agent's durable markers. */

@@ -22,8 +22,6 @@ import jigsaw.client.OperatorTokens;
 import jigsaw.client.RefusedException;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
-import jigsaw.core.verdict.Limit;
-import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.shard.ShardMember;
 import jigsaw.squad.query.AgentStatus;
@@ -87,13 +85,12 @@ class HttpApiTest {
   }
 
   @Test
-  void aPeriodHasTheEventsOfAClockThatRanBackwards(@TempDir Path temp) {
+  void aPeriodHasTheEventsOfAClockThatRanBackwardsThoughNoVerdictSaysSo(@TempDir Path temp) {
     try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
       ScriptedNode node = cluster.nodes.getFirst();
       for (long seq = 1; seq <= 4000; seq++) {
         node.events.add(Event.position(0, 1, 1).stamped(seq, (seq - 1) % 2000 * 10));
       }
-      node.verdicts.add(Verdict.limits(0, 0, 10_000, Limit.SPEED, List.of(), List.of()));
       String name = ScriptedCluster.MISSION.agents().getFirst().name();
       String period =
           "evidence?agent="
@@ -221,7 +218,7 @@ class HttpApiTest {
     assertThat(ControlLine.ERROR.content(answer.body()).path("message").asString()).contains(says);
   }
 
-  private static HttpResponse<String> send(
+  static HttpResponse<String> send(
       ScriptedCluster cluster, String method, String target, String token) {
     return send(cluster, method, target, token, "");
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
@@ -43,9 +44,11 @@ final class ScriptedNode implements MissionQueries, Administration {
   final List<Verdict.Subject> unavailable = new ArrayList<>();
   final List<Rollup> rollups = new ArrayList<>();
   final List<Event> events = new ArrayList<>();
+  final WallClock clock = new WallClock(System::currentTimeMillis, System::nanoTime);
   volatile List<String> awaited = List.of();
   volatile boolean failsAfterOnePage;
   volatile boolean cutOff;
+  volatile List<Integer> unheardShards = List.of();
   volatile Runnable hearsOfLatest = () -> {};
   volatile List<GroupStatus> groups = List.of();
   volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
@@ -62,6 +65,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         this,
         () -> CompletableFuture.completedFuture(tier),
         this::evidence,
+        this::eventsOutside,
         (_, _) -> CompletableFuture.completedFuture(List.of()),
         _ -> CompletableFuture.completedFuture(Optional.empty()),
         OptionalLong::empty,
@@ -70,7 +74,7 @@ final class ScriptedNode implements MissionQueries, Administration {
         List::of,
         () -> groups,
         this,
-        new WallClock(System::currentTimeMillis, System::nanoTime));
+        clock);
   }
 
   @Override
@@ -183,7 +187,15 @@ final class ScriptedNode implements MissionQueries, Administration {
         cursor = cursor.with(shard, i + 1);
       }
     }
-    return new Feed.Page(parts, cursor, List.of());
+    return new Feed.Page(parts, cursor, unheardShards);
+  }
+
+  private CompletableFuture<RangeSet> eventsOutside(int agent, long fromMs, long toMs) {
+    RangeSet outside = new RangeSet();
+    events.stream()
+        .filter(event -> event.timeMs() < fromMs || event.timeMs() >= toMs)
+        .forEach(event -> outside.add(event.seq(), event.seq()));
+    return CompletableFuture.completedFuture(outside);
   }
 
   private CompletableFuture<EvidencePage> evidence(int agent, long fromSeq) {

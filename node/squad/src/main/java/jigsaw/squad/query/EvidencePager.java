@@ -53,6 +53,14 @@ public final class EvidencePager {
     }
   }
 
+  /** Durable numbers that a reader of {@code [fromMs, toMs)} may skip. */
+  public RangeSet outside(int index, long fromMs, long toMs) {
+    AgentReplica agent = replicas.agent(index);
+    RangeSet held =
+        agent == null ? new RangeSet() : logs.store().eventsOutside(index, fromMs, toMs);
+    return agent == null ? held : held.minus(held.minus(agent.durable.events()));
+  }
+
   /** The next durable markers here; none says only that this replica has no later one. */
   public List<Marker> markers(int index, long fromWindow) {
     AgentReplica agent = replicas.agent(index);

@@ -115,9 +115,9 @@ class ReportingTest {
     Event back = Event.position(0, TestCluster.LAT_E7, TestCluster.LON_E7).stamped(2, onMs);
     cluster.store(0, new EventBatch(0, List.of(back)));
     world.runFor(TestCluster.WINDOW_MS / 2);
-    assertThat(shard.decider.coverageOf(0).received().isEmpty()).isTrue();
+    assertThat(shard.decider.view().coverageOf(0).received().isEmpty()).isTrue();
     world.runFor(TestCluster.WINDOW_MS);
-    assertThat(shard.decider.coverageOf(0).received().contains(2)).isTrue();
+    assertThat(shard.decider.view().coverageOf(0).received().contains(2)).isTrue();
   }
 
   @Test

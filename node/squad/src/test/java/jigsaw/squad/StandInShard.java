@@ -80,7 +80,11 @@ final class StandInShard {
     broadcast(
         peers,
         new FromShard.Hot(
-            0, 1, encode(decider.hotPlaces()::write), encode(full::write), decider.nearSquads()));
+            0,
+            1,
+            encode(decider.hints().hotPlaces()::write),
+            encode(full::write),
+            decider.hints().nearSquads()));
   }
 
   /** Makes the member the leader, and tells nobody. */

@@ -85,7 +85,7 @@ public final class PartialCheck {
     }
     boolean sealed =
         rule == Verdict.LIMITS
-            && decider.coverageOf(place).sealedThroughMs()
+            && decider.view().coverageOf(place).sealedThroughMs()
                 >= mission.endOf(mission.windowOf(aboutMs));
     return sealed ? Answer.CLEAR : Answer.UNKNOWN;
   }

@@ -58,6 +58,7 @@ final class BreachFinder {
   private final RangeSet abandoned = new RangeSet();
 
   private final long firstWindow;
+  private final long endWindow;
 
   /** Windows from this one on can be judged from memory. */
   private long residentFrom;
@@ -76,13 +77,23 @@ final class BreachFinder {
     }
   }
 
-  BreachFinder(Rule rule, int place, long firstWindow) {
+  BreachFinder(Rule rule, int place) {
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
     this.state = rule.newPlaceState(place);
-    this.firstWindow = firstWindow;
+    this.firstWindow = Math.max(mission.firstWindow(), mission.windowOf(rule.span(place).fromMs()));
+    this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
     this.keptFrom = firstWindow;
+  }
+
+  long firstWindow() {
+    return firstWindow;
+  }
+
+  /** The window after the place's last. */
+  long endWindow() {
+    return endWindow;
   }
 
   PlaceState state() {

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import jigsaw.core.geo.Box;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.PlaceState;
@@ -16,7 +18,10 @@ import jigsaw.core.spec.Roster;
  * Which of a shard's places are so near their limit that their pieces should hurry. It changes no
  * verdict.
  */
-final class Hints {
+public final class Hints {
+  /** A squad is asked for its agents' own entries so many windows before they can matter. */
+  private static final int NEAR_LEAD_WINDOWS = 3;
+
   /** A place that is already broken needs no hints until the next window is this near. */
   private static final long LEAD_MS = 1000;
 
@@ -37,7 +42,9 @@ final class Hints {
 
   private final Mission mission;
   private final Roster roster;
-  private final List<PlaceDecider> placeDeciders;
+  private final PlaceDeciders placeDeciders;
+  private final FleetCoverage coverage;
+  private final List<Box> shardArea;
   private final BitSet maybeHot = new BitSet();
   private final BitSet maybeFull = new BitSet();
 
@@ -45,11 +52,19 @@ final class Hints {
   private final BitSet crowded = new BitSet();
 
   private long countedInSecond;
+  private long decidedMs;
 
-  Hints(Rulebook rulebook, List<PlaceDecider> placeDeciders) {
+  Hints(
+      Rulebook rulebook, PlaceDeciders placeDeciders, FleetCoverage coverage, List<Box> shardArea) {
     this.mission = rulebook.mission();
     this.roster = rulebook.roster();
     this.placeDeciders = placeDeciders;
+    this.coverage = coverage;
+    this.shardArea = shardArea;
+  }
+
+  void advanceTo(long nowMs) {
+    decidedMs = nowMs;
   }
 
   void mayBeHot(BitSet changedPlaces) {
@@ -58,11 +73,18 @@ final class Hints {
   }
 
   void anyMayBeHot() {
-    maybeHot.set(0, placeDeciders.size());
-    maybeFull.set(0, placeDeciders.size());
+    maybeHot.set(0, placeDeciders.all().size());
+    maybeFull.set(0, placeDeciders.all().size());
   }
 
-  Forecast forecast(int number, List<Fact> unmerged, long nowMs) {
+  /** The squads whose outlines are not enough here, so that each agent's entry is needed. */
+  public RangeSet nearSquads() {
+    return coverage.near(shardArea, NEAR_LEAD_WINDOWS * mission.windowMs());
+  }
+
+  /** What these facts, all of one owned place, would do to it right now. */
+  public Forecast forecast(List<Fact> unmerged, long nowMs) {
+    int number = placeDeciders.numberOf(unmerged.getFirst().rule(), unmerged.getFirst().place());
     PlaceDecider placeDecider = placeDeciders.get(number);
     PlaceState ahead =
         canStillBreak(placeDecider, nowMs)
@@ -91,7 +113,8 @@ final class Hints {
     return new Forecast(hot && !crowded.get(number), findings);
   }
 
-  HotPlaces hotPlaces(long nowMs) {
+  public HotPlaces hotPlaces() {
+    long nowMs = decidedMs;
     if (nowMs / 1000 != countedInSecond) {
       countedInSecond = nowMs / 1000;
       crowded.clear();
@@ -115,7 +138,9 @@ final class Hints {
     return new HotPlaces(hot);
   }
 
-  HotPlaces fullPlaces(long nowMs) {
+  /** Some or all of the places that one more agent would break. */
+  public HotPlaces fullPlaces() {
+    long nowMs = decidedMs;
     Set<Long> full = new HashSet<>();
     int occupants = 0;
     for (int i = maybeFull.nextSetBit(0); i >= 0; i = maybeFull.nextSetBit(i + 1)) {

@@ -61,7 +61,7 @@ class AmendedMissionTest implements EventSource {
     seal(1, 0, 1);
     decide(2);
     assertThat(at(RADIO, NEAR, 1).answer()).isEqualTo(Answer.CLEAR);
-    assertThat(decider.open(RADIO, ADDED, START_MS + 20_000).getFirst().missing())
+    assertThat(decider.view().open(RADIO, ADDED, START_MS + 20_000).getFirst().missing())
         .extracting(Missing::cause)
         .containsExactly(Missing.Cause.FOLDING);
 
@@ -84,7 +84,8 @@ class AmendedMissionTest implements EventSource {
     follow(Amendment.apply(mission, first, START_MS + 30_000));
     seal(3, 1);
     decide(4);
-    assertThat(decider.settledThroughMs(CROWDING, FAR)).isLessThanOrEqualTo(START_MS + 20_000);
+    assertThat(decider.view().settledThroughMs(CROWDING, FAR))
+        .isLessThanOrEqualTo(START_MS + 20_000);
 
     deliver(record(0, Event.position(START_MS + 29_000, Field.lat(0), Field.lon(5000))));
     seal(3, 0);
@@ -149,10 +150,10 @@ class AmendedMissionTest implements EventSource {
     decider.fence(START_MS + 10_000);
     seal(2, 0, 1);
     decide(3);
-    assertThat(decider.undecidedFromMs()).isEqualTo(START_MS + 10_000);
+    assertThat(decider.view().undecidedFromMs()).isEqualTo(START_MS + 10_000);
     decider.fence(Mission.NO_END);
     decide(3);
-    assertThat(decider.undecidedFromMs()).isEqualTo(START_MS + 30_000);
+    assertThat(decider.view().undecidedFromMs()).isEqualTo(START_MS + 30_000);
 
     Mission amended = Amendment.apply(first, withZones(1), START_MS + 60_000).mission();
     assertThatThrownBy(() -> Amendment.apply(amended, first, START_MS + 50_000))

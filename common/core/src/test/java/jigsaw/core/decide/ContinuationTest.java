@@ -94,7 +94,7 @@ class ContinuationTest implements FoldSink, EventSource {
   private boolean isHot(int rule, long afterMs) {
     assertThat(decider.decide(Field.START_MS + afterMs))
         .noneMatch(v -> v.answer() == Answer.VIOLATION);
-    return decider.hotPlaces().contains(rule, 0);
+    return decider.hints().hotPlaces().contains(rule, 0);
   }
 
   @Test
@@ -116,11 +116,11 @@ class ContinuationTest implements FoldSink, EventSource {
   void aCellIsNamedForAsLongAsItIsFull() {
     move(0, 1000, INSIDE_M);
     decider.decide(Field.START_MS + 1000);
-    assertThat(decider.fullPlaces().contains(CELLS, 0)).isTrue();
+    assertThat(decider.hints().fullPlaces().contains(CELLS, 0)).isTrue();
 
     move(0, 2000, OUTSIDE_M);
     decider.decide(Field.START_MS + 2000);
-    assertThat(decider.fullPlaces().isEmpty()).isTrue();
+    assertThat(decider.hints().fullPlaces().isEmpty()).isTrue();
   }
 
   @Test

@@ -90,7 +90,7 @@ class LargeFleetTest {
 
   private long settledAt(long afterMs) {
     decider.decide(Field.START_MS + afterMs);
-    return decider.settledThroughMs(0, 0) - Field.START_MS;
+    return decider.view().settledThroughMs(0, 0) - Field.START_MS;
   }
 
   @Test
@@ -112,11 +112,11 @@ class LargeFleetTest {
   void theShardAsksForEntriesBeforeTheOutlineRunsOut() {
     sendOutline();
     settledAt(HOUR_MS + 100_000);
-    assertThat(decider.nearSquads().isEmpty()).isTrue();
-    assertThat(decider.open(0, 0)).singleElement().matches(open -> open.missing().isEmpty());
+    assertThat(decider.hints().nearSquads().isEmpty()).isTrue();
+    assertThat(decider.view().open(0, 0)).singleElement().matches(open -> open.missing().isEmpty());
 
     assertThat(settledAt(HOUR_MS + 220_000)).isEqualTo(HOUR_MS + 220_000);
-    assertThat(decider.nearSquads().contains(0)).isTrue();
+    assertThat(decider.hints().nearSquads().contains(0)).isTrue();
   }
 
   @Test
@@ -124,10 +124,10 @@ class LargeFleetTest {
     send(List.of(sealedFarAway(1).strayedAt(2)), List.of());
     sendOutline();
     assertThat(settledAt(HOUR_MS + 50_000)).isEqualTo(HOUR_MS);
-    assertThat(decider.open(0, 0).getLast().missing())
+    assertThat(decider.view().open(0, 0).getLast().missing())
         .extracting(Missing::agent)
         .containsExactly(1);
-    assertThat(decider.nearSquads().contains(0)).isTrue();
+    assertThat(decider.hints().nearSquads().contains(0)).isTrue();
   }
 
   @ParameterizedTest
@@ -136,7 +136,7 @@ class LargeFleetTest {
     decider = new Decider(fleetOf(agents), (_, _) -> true);
     emit(5000, BUDGET - 1);
     settledAt(5000);
-    assertThat(decider.hotPlaces().contains(0, 0)).isEqualTo(hot);
+    assertThat(decider.hints().hotPlaces().contains(0, 0)).isEqualTo(hot);
   }
 
   /** A large emission came with a total that lacked a second of its squad's small ones. */
@@ -148,14 +148,14 @@ class LargeFleetTest {
       emit(second * 1000L, BUDGET / 10);
     }
     settledAt(tenthsUsed * 1000L);
-    assertThat(decider.hotPlaces().contains(0, 0)).isEqualTo(hot);
+    assertThat(decider.hints().hotPlaces().contains(0, 0)).isEqualTo(hot);
   }
 
   @Test
   void aBrokenZoneIsNotHotForTheSakeOfAWindowThatIsLongOver() {
     emit(16_000, BUDGET);
     assertThat(settledAt(16_000)).isZero();
-    assertThat(decider.hotPlaces().isEmpty()).isTrue();
+    assertThat(decider.hints().hotPlaces().isEmpty()).isTrue();
   }
 
   @ParameterizedTest

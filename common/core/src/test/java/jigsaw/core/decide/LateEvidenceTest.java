@@ -129,7 +129,7 @@ class LateEvidenceTest {
 
     assertThat(shard.verdict(ZONES, 10).contradicted()).isTrue();
     assertThat(shard.decider().eventRequests()).isEmpty();
-    assertThat(shard.decider().needs().fromMs()).isGreaterThan(at(1000));
+    assertThat(shard.decider().view().needs().fromMs()).isGreaterThan(at(1000));
   }
 
   @Test

@@ -103,7 +103,7 @@ public final class ScriptedShard implements EventSource {
 
   /** Lets all expire that neither the shard needs nor the feed names. */
   void expire() {
-    NeededEvidence needs = decider.needs();
+    NeededEvidence needs = decider.view().needs();
     feed.forEach(record -> record.events().forEach(needs::keep));
     for (int agent = 0; agent < mission().agents().size(); agent++) {
       LogBase next =

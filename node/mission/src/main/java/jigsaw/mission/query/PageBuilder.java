@@ -115,13 +115,14 @@ final class PageBuilder {
   private List<Verdict> open(
       Decider decider, Verdict.Subject span, Verdict.Subject bare, long nowMs) {
     if (span.rule() != Verdict.LIMITS) {
-      boolean allSettled = span.toMs() <= decider.settledThroughMs(span.rule(), span.place());
+      boolean allSettled =
+          span.toMs() <= decider.view().settledThroughMs(span.rule(), span.place());
       if (allSettled) {
         return List.of();
       }
-      List<Verdict> open = new ArrayList<>(decider.openViolations(bare));
+      List<Verdict> open = new ArrayList<>(decider.view().openViolations(bare));
       if (bare.fromMs() > span.fromMs()) {
-        open.addAll(decider.open(span.rule(), span.place(), bare.fromMs()));
+        open.addAll(decider.view().open(span.rule(), span.place(), bare.fromMs()));
       }
       return open;
     }
@@ -129,7 +130,7 @@ final class PageBuilder {
       return List.of();
     }
     Mission mission = selector.mission();
-    Coverage coverage = decider.coverageOf(span.place());
+    Coverage coverage = decider.view().coverageOf(span.place());
 
     ServicePeriod service = mission.service(span.place());
     long toMs = Math.min(span.toMs(), service.leavesMs());

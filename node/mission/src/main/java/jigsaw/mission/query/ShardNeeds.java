@@ -13,7 +13,7 @@ import jigsaw.core.retain.NeededEvidence;
 public record ShardNeeds(long revision, long timeMs, long records, NeededEvidence needs) {
   static ShardNeeds of(ShardView state) {
     return new ShardNeeds(
-        state.revision(), state.timeMs(), state.ledger().records(), state.decider().needs());
+        state.revision(), state.timeMs(), state.ledger().records(), state.decider().view().needs());
   }
 
   void write(ByteWriter out) {

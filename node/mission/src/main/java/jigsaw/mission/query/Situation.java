@@ -26,13 +26,13 @@ public record Situation(List<Coverage> agents, List<Warning> warnings) {
     Builder(Decider decider, IntStream ownAgents) {
       this.decider = decider;
       this.ownAgents = ownAgents.iterator();
-      this.places = decider.warnings();
+      this.places = decider.view().warnings();
     }
 
     /** Returns false once there was nothing left. */
     boolean copyNext() {
       if (ownAgents.hasNext()) {
-        copied.agents.add(decider.coverageOf(ownAgents.next()));
+        copied.agents.add(decider.view().coverageOf(ownAgents.next()));
       } else if (places.hasNext()) {
         places.next().ifPresent(copied.warnings::add);
       } else {

@@ -66,8 +66,8 @@ final class LeaderNotices {
       stripes.send(everyStripe, leader);
     }
     heated.removeIf(place -> !lookahead.hasUncommitted(place));
-    hot = state.decider().hotPlaces();
-    HotPlaces nowFull = state.decider().fullPlaces();
+    hot = state.decider().hints().hotPlaces();
+    HotPlaces nowFull = state.decider().hints().fullPlaces();
     full = bytesOf(nowFull);
     if (quickestCommitNanos > DISTANT_NANOS) {
       hot = hot.union(nowFull);
@@ -103,7 +103,7 @@ final class LeaderNotices {
   /** In a large fleet that takes too long to do for each message. */
   private void findStripes() {
     Placement placement = stripes.placement().get();
-    RangeSet near = state.decider().nearSquads();
+    RangeSet near = state.decider().hints().nearSquads();
     if (placement.version() != placementVersion || !near.equals(nearSquads)) {
       placementVersion = placement.version();
       nearSquads = near;

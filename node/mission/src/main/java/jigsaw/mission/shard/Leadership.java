@@ -126,7 +126,7 @@ final class Leadership {
   }
 
   private void enqueue(ReportSequencer.Waiting arrived) {
-    Report news = state.decider().withoutKnown(arrived.report().report());
+    Report news = state.decider().view().withoutKnown(arrived.report().report());
     reports.add(arrived.with(news));
     reportBytes += arrived.bytes();
     lookahead.add(news);

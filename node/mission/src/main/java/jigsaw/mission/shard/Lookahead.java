@@ -66,7 +66,7 @@ final class Lookahead {
         urgent |= facts != null;
         continue;
       }
-      Forecast forecast = state.decider().forecast(facts, nowMs);
+      Forecast forecast = state.decider().hints().forecast(facts, nowMs);
       if (forecast.hot()) {
         hot.accept(place);
       }

@@ -72,7 +72,7 @@ final class ShardState implements ShardView {
     if (fenceMs <= fromMs) {
       return new Fencing.Standing();
     }
-    long earliestMs = decider.undecidedFromMs();
+    long earliestMs = decider.view().undecidedFromMs();
     return fromMs < earliestMs ? new Fencing.TooEarly(earliestMs) : null;
   }
 

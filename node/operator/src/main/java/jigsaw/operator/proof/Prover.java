@@ -84,7 +84,7 @@ public final class Prover {
       // An agent that is declared lost blocks nothing, and leaves settled Unknowns instead.
       Stream.concat(
               byRoster.decide(verdict.toMs()).stream(),
-              byRoster.open(verdict.rule(), verdict.place(), verdict.toMs()).stream())
+              byRoster.view().open(verdict.rule(), verdict.place(), verdict.toMs()).stream())
           .flatMap(record -> record.missing().stream())
           .forEach(missing -> needed.put(missing.agent(), 0L));
     }

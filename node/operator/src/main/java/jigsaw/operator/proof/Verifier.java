@@ -255,7 +255,7 @@ public final class Verifier implements EventSource {
   private Verdict confirm(Verdict claim, List<Verdict> decided) {
     List<Verdict> records = new ArrayList<>(decided);
     if (claim.rule() != Verdict.LIMITS) {
-      records.addAll(decider.open(claim.rule(), claim.place(), claim.toMs()));
+      records.addAll(decider.view().open(claim.rule(), claim.place(), claim.toMs()));
     }
     RangeSet unconfirmed = RangeSet.of(claim.fromMs(), claim.toMs() - 1);
     List<EventRange> events = new ArrayList<>();

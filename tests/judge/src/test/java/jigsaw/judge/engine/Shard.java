@@ -44,7 +44,7 @@ final class Shard {
   }
 
   void accept(long stream, Report report) {
-    Report entry = random.nextBoolean() ? leader.withoutKnown(report) : report;
+    Report entry = random.nextBoolean() ? leader.view().withoutKnown(report) : report;
     for (int times = random.nextInt(8) == 0 ? 2 : 1; times > 0; times--) {
       leader.accept(stream, entry);
       follower.accept(stream, entry);
@@ -62,7 +62,7 @@ final class Shard {
   }
 
   RangeSet nearSquads() {
-    return leader.nearSquads();
+    return leader.hints().nearSquads();
   }
 
   List<EventRequest> eventRequests() {
@@ -70,7 +70,7 @@ final class Shard {
   }
 
   List<Verdict> open(int rule, int place) {
-    return leader.open(rule, place);
+    return leader.view().open(rule, place);
   }
 
   List<Verdict> decide(long nowMs) {
@@ -83,7 +83,7 @@ final class Shard {
     }
     begunEarlier.advance();
     // Only the leader is queried, which must make no difference either.
-    leader.hotPlaces();
+    leader.hints().hotPlaces();
     List<Verdict> records = leader.decide(nowMs);
     assertThat(follower.decide(nowMs)).as("the restored shard's records").isEqualTo(records);
     return records;

@@ -1,0 +1,116 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Fact;
+import jigsaw.core.report.Report;
+import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Verdict;
+
+/**
+ * Reads a decider's state as it is now, and changes no record. Take a new one after each decision.
+ */
+public final class DeciderView {
+  private final Mission mission;
+  private final PlaceDeciders placeDeciders;
+  private final LimitsDecider limits;
+  private final FleetCoverage coverage;
+  private final WindowProgress now;
+  private final long keptFrom;
+
+  DeciderView(
+      Mission mission,
+      PlaceDeciders placeDeciders,
+      LimitsDecider limits,
+      FleetCoverage coverage,
+      WindowProgress now,
+      long keptFrom) {
+    this.mission = mission;
+    this.placeDeciders = placeDeciders;
+    this.limits = limits;
+    this.coverage = coverage;
+    this.now = now;
+    this.keptFrom = keptFrom;
+  }
+
+  /** The present records of an owned place's windows that have begun and are not settled. */
+  public List<Verdict> open(int rule, int place) {
+    return open(rule, place, Mission.NO_END);
+  }
+
+  /** The same up to a window's end, so that the last record names that window's blockers. */
+  public List<Verdict> open(int rule, int place, long toMs) {
+    return placeDeciders.of(rule, place).open(Math.min(now.begun(), mission.windowOf(toMs)));
+  }
+
+  /** An owned place's Violations in a span that are not settled, without their blockers. */
+  public List<Verdict> openViolations(Verdict.Subject span) {
+    return placeDeciders
+        .of(span.rule(), span.place())
+        .openViolations(
+            mission.windowOf(span.fromMs()), Math.min(now.begun(), mission.windowOf(span.toMs())));
+  }
+
+  /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */
+  public Iterator<Optional<Warning>> warnings() {
+    return placeDeciders.all().stream()
+        .map(placeDecider -> Optional.ofNullable(placeDecider.warning(now)))
+        .iterator();
+  }
+
+  /** The end of an owned place's last settled window. */
+  public long settledThroughMs(int rule, int place) {
+    return placeDeciders.of(rule, place).settledThroughMs();
+  }
+
+  /** The most that any replica has reported of the agent. */
+  public Coverage coverageOf(int agent) {
+    return coverage.of(agent);
+  }
+
+  /**
+   * The start of the first window from which nothing is decided, so that the mission may change.
+   */
+  public long undecidedFromMs() {
+    long decidedTo =
+        placeDeciders.all().stream()
+            .mapToLong(PlaceDecider::decidedTo)
+            .reduce(limits.decidedTo(), Math::max);
+    return mission.startOf(Math.max(mission.firstWindow(), decidedTo));
+  }
+
+  /** The evidence that any record after those given so far could name or rest on. */
+  public NeededEvidence needs() {
+    NeededEvidence needs = new NeededEvidence();
+    needs.holdFrom(mission.startOf(Math.min(keptFrom, now.ended())));
+    placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs));
+    limits.addNeeds(needs);
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      // Nothing else waits for these, so their spools may be arriving only now. Only an agent's own
+      // shard always hears how far it is sealed.
+      if (mission.service(agent).leaves() && limits.owns(agent)) {
+        needs.holdFrom(agent, coverage.of(agent).sealedSeq() + 1);
+      }
+    }
+    return needs;
+  }
+
+  /** The report without the facts and breaches that this state already has. */
+  public Report withoutKnown(Report report) {
+    List<Fact> facts = new ArrayList<>();
+    for (Fact fact : report.facts()) {
+      if (placeDeciders.owns(fact.rule(), fact.place())
+          && !placeDeciders.of(fact.rule(), fact.place()).findings().state().knows(fact)) {
+        facts.add(fact);
+      }
+    }
+    List<Breach> breaches =
+        report.breaches().stream().filter(breach -> !limits.knows(breach)).toList();
+    return new Report(facts, report.doubts(), breaches, report.coverage(), report.outlines());
+  }
+}

@@ -1,0 +1,166 @@
+package jigsaw.core.decide;
+
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Doubt;
+import jigsaw.core.rule.Reach;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Missing;
+
+/** Finds which of one place's windows a doubt blocks, or a late piece puts in question. */
+final class Doubts {
+  private final Rulebook rulebook;
+  private final Rule rule;
+  private final int place;
+  private final FleetCoverage coverage;
+  private final BreachFinder findings;
+  private final LostSpans lost;
+  private final Pager pager;
+  private final Settlement settlement;
+  private final UndecidedWindows questions;
+  private final Mission mission;
+
+  Doubts(
+      Rulebook rulebook,
+      Rule rule,
+      int place,
+      FleetCoverage coverage,
+      BreachFinder findings,
+      LostSpans lost,
+      Pager pager,
+      Settlement settlement,
+      UndecidedWindows questions) {
+    this.rulebook = rulebook;
+    this.rule = rule;
+    this.place = place;
+    this.coverage = coverage;
+    this.findings = findings;
+    this.lost = lost;
+    this.pager = pager;
+    this.settlement = settlement;
+    this.questions = questions;
+    mission = rule.mission();
+  }
+
+  void accept(Doubt doubt) {
+    boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
+    long to = mission.windowOf(rule.lastDoubtedMs(doubt.throughMs())) + 1;
+    // Every agent raises this one, so a few are named and the rest must be cheap.
+    if (expired
+        && ((to <= settlement.settledTo() && findings.reserved().isEmpty())
+            || lost.covers(doubt.cause(), doubted(doubt, 0, to)))) {
+      return;
+    }
+
+    AgentSpec agent =
+        mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
+    long earliestMs =
+        rule.spec().scope() == RuleSpec.Scope.FLEET || wasInReachAlready(agent, doubt)
+            ? 0
+            : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
+    if (earliestMs != Reach.NEVER) {
+      long from =
+          Math.max(mission.windowOf(Math.max(earliestMs, doubt.fromMs())), firstAwaited(doubt, to));
+      RangeSet open = doubted(doubt, from, to);
+      pager.noteInputAt(doubt.fromMs());
+      for (int i = 0; i < open.rangeCount(); i++) {
+        lost.add(
+            open.first(i),
+            open.last(i) + 1,
+            new Missing(
+                doubt.agent(),
+                expired ? 1 : doubt.seq(),
+                doubt.seq(),
+                doubt.fromMs(),
+                doubt.cause(),
+                // A mission with no tolerance keeps the very records that its stored entries gave.
+                expired || mission.tolerance().isNone()
+                    ? Missing.UNTOLD
+                    : Math.min(mission.startOf(to), Event.MAX_TIME_MS)));
+      }
+    }
+  }
+
+  /** The first window before {@code to} that would have awaited the agent, however it lagged. */
+  private long firstAwaited(Doubt doubt, long to) {
+    long first = 0;
+    long byMs = Math.min(mission.startOf(to), Event.MAX_TIME_MS);
+    for (Fix anchor :
+        rule.spec().scope() == RuleSpec.Scope.FLEET ? List.<Fix>of() : doubt.earlierAnchors()) {
+      AgentSpec agent = mission.rosterHistory(doubt.agent()).loosestSince(anchor.timeMs());
+      long earliestMs = rulebook.reach().earliestMs(agent, anchor, rule, place, byMs);
+      first = Math.max(first, earliestMs == Reach.NEVER ? to : mission.windowOf(earliestMs - 1));
+    }
+    return first;
+  }
+
+  /**
+   * Whether the agent could be here before any window that can still change. A doubt comes again
+   * with each window that it lasts, and the exact distance to a detailed place is dear.
+   */
+  private boolean wasInReachAlready(AgentSpec agent, Doubt doubt) {
+    long openFromMs =
+        mission.startOf(Math.min(settlement.settledTo(), findings.reserved().nextPresent(0)));
+    return rulebook
+        .reach()
+        .isSurelyReached(
+            agent,
+            doubt.anchor(),
+            rule.places().shape(place),
+            Math.min(openFromMs, doubt.throughMs()));
+  }
+
+  /**
+   * A reserved window has the facts of expired events already, and its own events are kept, from
+   * which a replica counts a total again. Release 0.2.0 did not.
+   */
+  private boolean isHarmlessWhereReserved(Doubt doubt) {
+    return doubt.cause() == Missing.Cause.EXPIRED
+        && coverage.of(doubt.agent()).sealedSeq() >= doubt.seq()
+        && !(settlement.decidesAs() < 3
+            && rule.raisesEventRequests()
+            && coverage.hasLossesInSquadOf(doubt.agent()));
+  }
+
+  /** The windows in {@code [from, to)} whose answer the doubt can still change. */
+  private RangeSet doubted(Doubt doubt, long from, long to) {
+    RangeSet open =
+        isHarmlessWhereReserved(doubt) ? new RangeSet() : findings.reserved().within(from, to - 1);
+    open.add(Math.max(settlement.settledTo(), from), Math.min(to, findings.endWindow()) - 1);
+    return open;
+  }
+
+  /**
+   * Takes notice of a piece that its agent had ruled out. Its facts do the rest, unless the past
+   * that they would be added to is gone.
+   */
+  void question(Doubt piece) {
+    long from = Math.max(findings.firstWindow(), mission.windowOf(piece.fromMs()));
+    long to =
+        Math.min(findings.endWindow(), mission.windowOf(rule.lastDoubtedMs(piece.throughMs())) + 1);
+    Missing named =
+        new Missing(piece.agent(), piece.seq(), piece.seq(), piece.fromMs(), Missing.Cause.EXPIRED);
+    if (piece.cause() == Doubt.RULED_OUT) {
+      questions.raise(findings.unbroken().within(from, to - 1), named);
+      if (settlement.decidesAs() > 3) {
+        questions.raise(findings.abandoned().within(from, to - 1), named);
+      }
+      return;
+    }
+    Fix at = Objects.requireNonNull(piece.anchor());
+    if (!rule.places().shape(place).contains(at.latE7(), at.lonE7())) {
+      return;
+    }
+    questions.raise(RangeSet.of(from, Math.min(to, settlement.settledTo()) - 1), named);
+    if (Math.max(from, settlement.settledTo()) < to) {
+      lost.add(Math.max(from, settlement.settledTo()), to, named);
+    }
+  }
+}

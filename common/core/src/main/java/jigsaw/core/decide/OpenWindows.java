@@ -1,0 +1,170 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.decide.BreachFinder.Proof;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the records of one place's windows that are not settled, with their present blockers. */
+final class OpenWindows {
+  private final Rule rule;
+  private final int place;
+  private final FleetCoverage coverage;
+  private final BreachFinder findings;
+  private final LostSpans lost;
+  private final Violations violations;
+  private final Mission mission;
+  private final UnknownRepeats announcements = new UnknownRepeats();
+  private @Nullable Blockers prepared;
+  private long announcedTo;
+
+  OpenWindows(
+      Rule rule,
+      int place,
+      FleetCoverage coverage,
+      BreachFinder findings,
+      LostSpans lost,
+      Violations violations) {
+    this.rule = rule;
+    this.place = place;
+    this.coverage = coverage;
+    this.findings = findings;
+    this.lost = lost;
+    this.violations = violations;
+    mission = rule.mission();
+    announcedTo = findings.firstWindow();
+  }
+
+  /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
+  void begin(long window, List<Verdict> out) {
+    if (violations.at(window) != null) {
+      describe(window, window + 1, true, out::add);
+    }
+  }
+
+  /** Finds a window's blockers ahead of time, and says whether that took any work. */
+  boolean prepare(long window) {
+    if (prepared == null || prepared.window() != window) {
+      prepared = new Blockers(rule, place, window, coverage);
+    }
+    return prepared.update();
+  }
+
+  /** Adds an Unknown for each overdue window that has had no record yet. */
+  void announce(WindowProgress now, long settledTo, boolean mayBeQuiet, List<Verdict> out) {
+    if (!announcements.isDue(now.overdue(), settledTo)) {
+      return;
+    }
+    int before = out.size();
+    describe(
+        Math.max(announcedTo, settledTo),
+        Math.min(now.overdue(), findings.endWindow()),
+        false,
+        out::add);
+    announcedTo = now.overdue();
+    if (mayBeQuiet && out.size() > before) {
+      announcements.announced(mission, announcedTo, settledTo, out.getLast().missing());
+    }
+  }
+
+  /** The Violations among the unsettled windows {@code [from, to)}, without their blockers. */
+  List<Verdict> openViolations(long from, long to) {
+    List<Verdict> records = new ArrayList<>();
+    for (long window = from; window < to; window = nextChange(window)) {
+      Proof proof = violations.at(window);
+      if (proof != null) {
+        Verdict.Subject about = subject(window, Math.min(to, nextChange(window)));
+        records.add(Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), List.of()));
+      }
+    }
+    return records;
+  }
+
+  /** Gives the records of unsettled windows, with their blockers as they are now. */
+  void describe(long from, long to, boolean withViolations, Consumer<Verdict> out) {
+    for (; from < to; from = nextChange(from)) {
+      Proof proof = violations.at(from);
+      if (proof == null || withViolations) {
+        long last = Math.min(to, nextChange(from)) - 1;
+        Verdict.Subject about = subject(from, last + 1);
+        Blockers blockers =
+            prepared != null && prepared.window() == last
+                ? prepared
+                : new Blockers(rule, place, last, coverage);
+        List<Missing> missing = blockers.missing();
+        missing.addAll(coverage.folding(rule, place));
+        missing.addAll(coverage.losses(rule, place, last).missing());
+        missing.addAll(lostAt(last, proof));
+        out.accept(
+            proof != null
+                ? Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), missing)
+                : Verdict.unknown(about, Evidence.INCOMPLETE, missing, atRisk(about, missing)));
+      }
+    }
+  }
+
+  /** A window that the log breaks is no longer too close to call. */
+  List<Missing> lostAt(long window, @Nullable Proof proof) {
+    List<Missing> missing = lost.at(window);
+    return proof == null || missing.isEmpty()
+        ? missing
+        : missing.stream().filter(gap -> gap.cause() != Missing.Cause.TOO_CLOSE).toList();
+  }
+
+  boolean atRisk(Verdict.Subject about, List<Missing> missing) {
+    if (about.fromMs() < mission.startOf(findings.residentFrom())) {
+      return true;
+    }
+    Map<Integer, PlaceState.Suspect> suspects = new TreeMap<>();
+    for (Missing range : missing) {
+      if (range.cause() == Missing.Cause.STRAYED
+          || range.cause() == Missing.Cause.FOLDING
+          || range.cause() == Missing.Cause.EXPIRED
+          || range.cause() == Missing.Cause.TOO_CLOSE) {
+        return true;
+      }
+      suspects.merge(
+          range.agent(),
+          new PlaceState.Suspect(range.agent(), range.sinceMs()),
+          (held, next) -> next.sinceMs() < held.sinceMs() ? next : held);
+    }
+    return findings.state().atRisk(about.fromMs(), about.toMs(), List.copyOf(suspects.values()));
+  }
+
+  /** The first window after the given one with another proof or other lost evidence. */
+  long nextChange(long window) {
+    return Math.min(lost.nextChange(window), violations.nextChange(window));
+  }
+
+  Verdict.Subject subject(long from, long to) {
+    return new Verdict.Subject(rule.index(), place, mission.startOf(from), mission.startOf(to));
+  }
+
+  void dropPrepared() {
+    prepared = null;
+  }
+
+  void write(ByteWriter out) {
+    violations.write(out.varint(announcedTo));
+    announcements.write(out);
+  }
+
+  void restore(ByteReader in, int version) {
+    announcedTo = in.varint();
+    violations.restore(in);
+    if (version > 2) {
+      announcements.restore(in);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.verdict.Verdict;
+
+/** Has one place decider at a time decide, and notes what each then waits for. */
+final class PlaceDeciderRunner {
+  private final PlaceDeciders placeDeciders;
+  private final LimitsDecider limits;
+  private final WorkQueue workQueue;
+  private final Archive archive;
+  private final BitSet foreseen = new BitSet();
+  private final BitSet pendingRequest = new BitSet();
+
+  /** The place deciders that wait for a recall, longest first. The order decides nothing. */
+  private final Set<Integer> recalling = new LinkedHashSet<>();
+
+  /** Nothing is decided from this window on, while a change of the mission may be on its way. */
+  private long fenceWindow = Long.MAX_VALUE;
+
+  PlaceDeciderRunner(
+      PlaceDeciders placeDeciders, LimitsDecider limits, WorkQueue workQueue, Archive archive) {
+    this.placeDeciders = placeDeciders;
+    this.limits = limits;
+    this.workQueue = workQueue;
+    this.archive = archive;
+  }
+
+  /** Decides for one place, does those tasks, and returns their cost. */
+  int attend(
+      int i,
+      int tasks,
+      WindowProgress now,
+      long keptFrom,
+      boolean asVersionOne,
+      List<Verdict> records) {
+    PlaceDecider placeDecider = placeDeciders.toChange(i);
+    int earlier = records.size();
+    placeDecider.decide(now.before(fenceWindow), (tasks & WorkQueue.SETTLE) != 0, limits, records);
+    if ((tasks & WorkQueue.ANNOUNCE) != 0) {
+      placeDecider.announce(now, records);
+      placeDecider.passed(keptFrom, asVersionOne);
+    }
+    finish(i, now, records);
+    return WorkCost.spentOn(records.subList(earlier, records.size()));
+  }
+
+  void finish(int i, WindowProgress now, List<Verdict> records) {
+    PlaceDecider placeDecider = placeDeciders.get(i);
+    WindowProgress fenced = now.before(fenceWindow);
+    placeDecider.tidy(fenced);
+    for (Recall recall = placeDecider.recall();
+        archive instanceof MemoryArchive memory && recall != null;
+        recall = placeDecider.recall()) {
+      recall.read(memory::read, List::of).forEach(placeDecider::accept);
+      placeDecider.decide(fenced, false, limits, records);
+      placeDecider.tidy(fenced);
+    }
+    index(i, now);
+  }
+
+  void index(int i, WindowProgress now) {
+    PlaceDecider placeDecider = placeDeciders.get(i);
+    pendingRequest.set(i, !placeDecider.findings().pendingRequests().isEmpty());
+    if (placeDecider.recall() != null) {
+      recalling.add(i);
+    } else if (!recalling.isEmpty()) {
+      recalling.remove(i);
+    }
+    foreseen.set(i, placeDecider.brokenFrom(now.begun()));
+    workQueue.setBlockingSquad(i, placeDecider.blockingSquad());
+  }
+
+  boolean hasRecalls() {
+    return !recalling.isEmpty();
+  }
+
+  /** What places wait to have read from the archive, longest first. */
+  Stream<Recall> recalls() {
+    return recalling.stream().flatMap(i -> Stream.ofNullable(placeDeciders.get(i).recall()));
+  }
+
+  /** The event requests that no response has yet settled. */
+  List<EventRequest> eventRequests() {
+    List<EventRequest> eventRequests = new ArrayList<>();
+    for (int i = pendingRequest.nextSetBit(0); i >= 0; i = pendingRequest.nextSetBit(i + 1)) {
+      placeDeciders
+          .get(i)
+          .findings()
+          .pendingRequests()
+          .forEach(open -> eventRequests.add(open.eventRequest()));
+    }
+    return eventRequests;
+  }
+
+  /** The recall has been answered, or the place decider will ask again. */
+  void recalled(int i) {
+    recalling.remove(i);
+  }
+
+  /** Adds the Violations that were proved ahead of a window that has just begun. */
+  void begin(long window, List<Verdict> records) {
+    foreseen.stream().forEach(i -> placeDeciders.get(i).begin(window, records));
+    foreseen.clear();
+  }
+
+  /** Finds their blockers, and returns whether it stopped at {@code maxPlaces}. */
+  boolean prepare(long window, int maxPlaces) {
+    int left = maxPlaces;
+    for (int i = foreseen.nextSetBit(0); i >= 0 && left > 0; i = foreseen.nextSetBit(i + 1)) {
+      left -= placeDeciders.get(i).prepare(window) ? 1 : 0;
+    }
+    return left == 0;
+  }
+
+  long fenceWindow() {
+    return fenceWindow;
+  }
+
+  void fenceAt(long window) {
+    fenceWindow = window;
+  }
+}

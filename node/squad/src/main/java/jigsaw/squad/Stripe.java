@@ -223,7 +223,7 @@ final class Stripe implements PeerChannels.Listener {
     context.loop().schedule(TICK_MICROS, this::tick);
     replication.tick();
     channels.tick();
-    roles.tick(ticks % TICKS_PER_SUMMARY == 0);
+    roles.tick(ticks % TICKS_PER_SUMMARY == 0, sessions.lagMs());
     if (ticks % TICKS_PER_SUMMARY == 0) {
       summaries.sendRound();
       reconfirmer.tick();

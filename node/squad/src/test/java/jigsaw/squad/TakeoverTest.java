@@ -8,6 +8,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,44 @@ class TakeoverTest {
     }
 
     assertThat(takeovers()).isZero();
+  }
+
+  @Test
+  void aPrimaryThatStartsTwoSecondsAfterItsPeersKeepsItsSquads() {
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).crash());
+    IntStream.range(1, 3).forEach(node -> cluster.node(node).restart());
+    world.runFor(2000);
+    cluster.node(0).restart();
+    world.runFor(3000);
+
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
+  void standbysThatAreFarBehindWaitOutAStallButNotADeath() {
+    world.runFor(3000);
+    List<TestLink> links =
+        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 1 + agent % 2)).toList();
+    for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
+      world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
+      world.runFor(200);
+    }
+    for (int seq = 1; seq <= 10; seq++) {
+      for (int agent = 0; agent < links.size(); agent++) {
+        links.get(agent).send(cluster.emission(agent, seq, 0));
+      }
+      world.runFor(300);
+      if (seq == 5) {
+        cluster.node(0).pause();
+      } else if (seq == 8) {
+        cluster.node(0).resume();
+      }
+    }
+    assertThat(takeovers()).isZero();
+
+    cluster.node(0).crash();
+    world.runFor(2500);
+    assertThat(cluster.counter(1, Counters.Name.TAKEOVERS)).isPositive();
   }
 
   @Test

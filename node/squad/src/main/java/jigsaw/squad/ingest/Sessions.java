@@ -126,6 +126,10 @@ public final class Sessions {
     return sessions != null && sessions.stream().anyMatch(Session::isOpen);
   }
 
+  public long lagMs() {
+    return notices.meter.lagMs();
+  }
+
   public void tick() {
     long nowMs = stripe.nowMs();
     notices.tick(nowMs);

@@ -16,13 +16,13 @@ public final class PeerHealth {
   public static final long SLOW_SYNC_MS = 100;
 
   /** However much this stripe is held up, a dead peer must be found out. */
-  private static final long MOST_ALLOWANCE_MS = 1000;
+  private static final long MOST_ALLOWANCE_MS = 2000;
 
   /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
   private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
 
   /** How long a peer may take to make itself heard after this stripe has learned of it. */
-  private static final int INTRODUCTION_TICKS = 40;
+  private static final int INTRODUCTION_TICKS = 120;
 
   /** A shard that the peer cannot get a report committed at. */
   private static final class Stall {

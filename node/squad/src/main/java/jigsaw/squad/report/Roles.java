@@ -94,9 +94,9 @@ public final class Roles {
   }
 
   /** With {@code heartbeat}, the peers get this stripe's status even if it has not changed. */
-  public void tick(boolean heartbeat) {
+  public void tick(boolean heartbeat, long lagMs) {
     long nowMs = stripe.nowMs();
-    examineSelf(nowMs);
+    examineSelf(nowMs, lagMs);
     healths.forEach(
         (peer, health) -> {
           String trouble = health.tick(nowMs, allowanceMs, reports.streams());
@@ -117,12 +117,15 @@ public final class Roles {
     }
   }
 
-  private void examineSelf(long nowMs) {
+  private void examineSelf(long nowMs, long lagMs) {
     long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
     tickedMs = nowMs;
     long waitMs = logs.syncWaitMs();
     ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
     allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
+    if (lagMs > Timings.LEAST_LAG_MS) {
+      allowanceMs = Math.max(allowanceMs, 4 * lagMs);
+    }
     // A sync may have ended while the loop was away.
     long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
     RangeSet stalled = reports.stalledShards();

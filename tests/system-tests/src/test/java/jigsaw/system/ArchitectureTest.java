@@ -11,10 +11,16 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import jigsaw.agent.RobotAgent;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +30,10 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("jigsaw");
+
+  private static final Path ROOT = Path.of("../..");
+  private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
+  private static final String PACKAGE_INFO = "package-info.java";
 
   /** Each module, and all that it may use. Maven alone would allow whatever those use in turn. */
   private static final Map<String, List<String>> MAY_USE =
@@ -120,8 +130,48 @@ class ArchitectureTest {
   }
 
   @Test
+  void theEngineNamesNoRuleType() {
+    noClasses()
+        .that(LOGIC.or(resideInAnyPackage("jigsaw.files..")))
+        .and()
+        .resideOutsideOfPackage("jigsaw.core.rule.*")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("jigsaw.core.rule.*")
+        .check(PRODUCT);
+  }
+
+  @Test
   void noRuleTypeKnowsAnother() {
     slices().matching("jigsaw.core.rule.(*)").should().notDependOnEachOther().check(PRODUCT);
+  }
+
+  @Test
+  void noTwoClassesShareAName() throws IOException {
+    assertThat(sources().stream().filter(file -> !file.endsWith(PACKAGE_INFO)))
+        .hasSizeGreaterThan(1000)
+        .map(file -> file.getFileName().toString())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void everyPackageSaysWhatItIsFor() throws IOException {
+    assertThat(sources().stream().map(Path::getParent).distinct())
+        .filteredOn(folder -> folder.toString().contains("/src/main/"))
+        .isNotEmpty()
+        .allSatisfy(folder -> assertThat(folder.resolve(PACKAGE_INFO)).content().startsWith("/**"));
+  }
+
+  /** Every module's source files, tests included, which no one class path holds. */
+  private static List<Path> sources() throws IOException {
+    List<Path> sources = new ArrayList<>();
+    Matcher module = MODULE.matcher(Files.readString(ROOT.resolve("pom.xml")));
+    while (module.find()) {
+      try (Stream<Path> files = Files.walk(ROOT.resolve(module.group(1)).resolve("src"))) {
+        files.filter(file -> file.toString().endsWith(".java")).forEach(sources::add);
+      }
+    }
+    return sources;
   }
 
   private static boolean mayUse(JavaClass user, JavaClass used) {

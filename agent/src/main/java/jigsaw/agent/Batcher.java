@@ -12,18 +12,27 @@ import org.jspecify.annotations.Nullable;
  * Gathers an agent's new events and markers, and passes them to its uplink once they are synced.
  */
 final class Batcher {
-  /** Each leaves room for the sync within its promise, of 250 ms and of a second. */
+  /**
+   * How long events of each urgency gather. Both leave time for the sync within the promised 250 ms
+   * and 1 s.
+   */
   private static final long SOON_MS = 230;
 
   private static final long LATER_MS = 900;
 
-  /** The past is no live traffic, but the batches stay large when it is recorded at full speed. */
+  /**
+   * How long old events gather. Nobody waits for them, but they come so fast that this makes large
+   * batches.
+   */
   private static final long PAST_MS = 50;
 
   /** What is this far behind the present belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
-  /** Ranges that wait for the sync after this many, which later ones of their sort may join. */
+  /**
+   * Events and markers that wait for a sync. Later ones of the same urgency and lane join them
+   * until that sync begins.
+   */
   private final class Flush implements Runnable {
     private final boolean urgent;
     private final boolean live;
@@ -111,7 +120,8 @@ final class Batcher {
   }
 
   void flush(boolean urgent) {
-    // Otherwise the urgent events would arrive first, and prove nothing across the gap.
+    // Earlier routine events go along with urgent ones. Only consecutive events prove a stay, so
+    // urgent ones that arrived first could prove nothing.
     Flush overtaken = urgent && waiting != null && waiting.live && !waiting.urgent ? waiting : null;
     if (nothingGathered() && overtaken == null) {
       return;

@@ -20,7 +20,10 @@ final class Feeds {
   /** One stuck feed keeps the others' events from the cluster for this long, and is then blind. */
   static final long PATIENCE_MS = 30_000;
 
-  /** A stuck feed's blind reaches ahead, so that each event of the others needs no new one. */
+  /**
+   * A stuck feed's blind covers this much of the future, so that the other feeds' events do not
+   * each need a new one.
+   */
   private static final long BLIND_AHEAD_MS = 2000;
 
   private static final int MAX_FEEDS = 64;
@@ -70,7 +73,8 @@ final class Feeds {
       return Receipt.NOTED;
     }
     if (!recorder.hasRoomFor(line.event())) {
-      // A numbered feed shows by its next number whether it has given up on this line.
+      // A numbered feed may send the line again, and its next number shows if it has not. Any other
+      // feed's line is lost now.
       if (!line.isNumbered() && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
         recorder.refuse(
             line.kind() == Line.Kind.LOST ? Concerns.ALL : Concerns.of(line.event()),
@@ -160,7 +164,10 @@ final class Feeds {
     staging.setUnnumbered(!numbered);
   }
 
-  /** Only numbers, or an off that surely stood, show that nothing was missed before this run. */
+  /**
+   * Whether events may have gone unrecorded before this run. Only numbered lines, or an off that is
+   * known to have been kept, rule that out.
+   */
   private boolean missedStart(boolean numbered, long timeMs) {
     if (log.floorMs() == 0) {
       return !numbered && Math.max(startMs, timeMs - silenceMs) > countsFromMs;
@@ -179,7 +186,7 @@ final class Feeds {
 
   private Receipt lose(long timeMs) {
     long untilMs = Math.min(timeMs, clockMs.getAsLong());
-    // The clock of a log whose service has ended stands at that end.
+    // Once a log's service has ended its clock stands still, and a later loss is outside the log.
     if (timeMs - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
       // What was lost may have broken an off.
       log.retract(Math.max(untilMs, log.floorMs()));

@@ -27,7 +27,10 @@ final class Recorder {
   private final AgentSettings settings;
   private final LongSupplier clockMs;
 
-  /** It goes on where the clock of an ended log stands still, so that no event is moved. */
+  /**
+   * The latest time that an event may carry. It keeps running after the log has ended, so that a
+   * later event is not dated back into the log.
+   */
   private final LongSupplier stampsMs;
 
   private final Spool spool;
@@ -80,7 +83,7 @@ final class Recorder {
   void refuse(Concerns concerns, long timeMs) {
     refused = refused == null ? concerns : refused.and(concerns);
     refusedMs = Math.max(refusedMs, timeMs);
-    // An off that this would have broken proves nothing after it.
+    // The lost event would have ended any off, so that off proves nothing from here on.
     log.retract(Math.max(timeMs, log.floorMs()));
     log.doubtOff();
   }
@@ -102,7 +105,10 @@ final class Recorder {
     log.markComplete(timeMs);
   }
 
-  /** Puts it in the log that the robot has not moved, which a tolerance would not take on trust. */
+  /**
+   * Logs the last fix again. Under a tolerance, a gap between fixes means that the robot may have
+   * moved.
+   */
   void repeatFix(long timeMs) {
     Event last = log.last();
     if (!mission.tolerance().isNone()
@@ -171,7 +177,8 @@ final class Recorder {
   private Event append(Event event, long timeMs) {
     Event last = log.last();
     if (event.type() == EventType.BLIND && !event.hasFix() && !event.hidesPosition()) {
-      // With no fix it would put the position in doubt too. Doubt may always begin early.
+      // A blind without a fix would put the position in doubt too. So it is moved back to a time at
+      // which the position is known, which is safe since doubt may always begin early.
       if (isPlaced(last) && log.floorMs() <= placedMs) {
         timeMs = log.floorMs();
         event = Event.blind(timeMs, last.latE7(), last.lonE7(), event.value(), Concerns.of(event));
@@ -181,7 +188,7 @@ final class Recorder {
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
     if (event.type() == EventType.OFF) {
-      // The power may be about to go.
+      // A robot often cuts its power right after an off, so this one cannot wait for a batch.
       spool.whenSynced(true, () -> {});
     }
     appended.accept(numbered, monitor.observe(numbered));

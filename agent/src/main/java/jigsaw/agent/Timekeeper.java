@@ -12,7 +12,10 @@ import jigsaw.host.Loop;
  * because a stamp in the log cannot be taken back.
  */
 final class Timekeeper implements ClusterTime {
-  /** A sign of life must not pass events that are on their way, unless they take longer. */
+  /**
+   * A sign of life with no time of its own is dated back by the feed's lag, so that it does not
+   * pass events that are still on their way. This bounds that lag.
+   */
   private static final long MAX_LAG_MS = 2000;
 
   /** While stamps may be off by more than the tolerance, doubt is recorded this far ahead. */
@@ -28,7 +31,9 @@ final class Timekeeper implements ClusterTime {
   /** Among the lines that wait, the latest time of each feed. */
   private final Map<String, Long> latestMs = new HashMap<>();
 
-  /** So much of what waits is from earlier runs, whose clocks nobody can check any more. */
+  /**
+   * How many of the waiting bytes are from earlier runs, whose clocks nobody can check any more.
+   */
   private int earlierBytes;
 
   private boolean begun;
@@ -61,7 +66,7 @@ final class Timekeeper implements ClusterTime {
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
       waitingEvents += Waiting.read(in).line.kind() == Line.Kind.EVENT ? 1 : 0;
     }
-    // Their blind takes a number too.
+    // Lines from earlier runs will be logged after a blind, which takes a number too.
     waitingEvents += earlierBytes > 0 ? 1 : 0;
     feeds.begin(startSteadyMs);
   }
@@ -105,7 +110,7 @@ final class Timekeeper implements ClusterTime {
     stalls.close();
   }
 
-  /** It has no time of its own and was written at some moment of a stall, which nobody can tell. */
+  /** Takes a line that has no time of its own and was written at an unknown moment of a stall. */
   private Receipt takeUntimely(Line line, long fromMs, long untilMs) {
     if (line.kind() != Line.Kind.EVENT) {
       return pass(line.at(fromMs));
@@ -171,14 +176,15 @@ final class Timekeeper implements ClusterTime {
     return feeds.take(line);
   }
 
-  /** It takes the number of the refused line, whose feed has then lost nothing else. */
+  /** A blind in place of a refused line. It keeps that line's number, so the feed shows no gap. */
   private static Line doubtOf(Line refused, long fromMs, long untilMs) {
     return refused.with(Feeds.doubtOf(refused.event(), fromMs, untilMs));
   }
 
   /**
-   * What waits was dated with the offset of its time, which was 0 at an earlier run's start. Drift
-   * is steady, so its correction grows from nothing at {@code driftFromMs} on the steady clock.
+   * Logs the waiting lines, with their times corrected. They were dated with the old offset, or
+   * with none at the start of an earlier run. Drift is steady, so the correction for it grows from
+   * zero at {@code driftFromMs} on the steady clock.
    */
   private void release(long oldOffsetMs, long driftFromMs) {
     byte[] lines = staging.undated();
@@ -209,8 +215,8 @@ final class Timekeeper implements ClusterTime {
   }
 
   /**
-   * Their clock is taken to have been as wrong as this run's. That may not be so, and then even
-   * their numbers do not show when something was lost. So all that time is in doubt.
+   * Logs the lines of earlier runs, assuming that their clock was as wrong as this run's. If it was
+   * not, even their numbers do not show when something was lost, so all that time is in doubt.
    */
   private void releaseEarlier(ByteReader in, long startMs) {
     if (in.remaining() == 0) {

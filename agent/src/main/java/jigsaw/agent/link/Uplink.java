@@ -156,7 +156,7 @@ public final class Uplink {
     return !backlog.waiting.isEmpty();
   }
 
-  /** Should this event end up in the backlog, its urgency decides when it goes. */
+  /** Notes an event's urgency, which decides its turn if it ends up in the backlog. */
   public void flag(long seq, Urgency urgency) {
     backlog.flag(seq, urgency);
   }

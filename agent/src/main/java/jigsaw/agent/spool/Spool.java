@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * After a disk error nothing is ever reported as synced again. Use it on its loop.
  */
 public final class Spool {
-  /** How long a sync that is not urgent waits for company. */
+  /** How long a sync that is not urgent waits, so that others can share it. */
   private static final long LAZY_SYNC_MICROS = 10_000;
 
   /** In a large group, sockets and urgent events get their turn after this many lazy tasks. */
@@ -201,7 +201,10 @@ public final class Spool {
     }
   }
 
-  /** Frames leave at the end of a task, so urgent ones would wait for lazy work in the same. */
+  /**
+   * Runs the lazy waiters in later tasks. Frames are sent when a task ends, so urgent ones would
+   * otherwise wait for them.
+   */
   private void queueLazy(List<Runnable> lazy) {
     if (lazySynced.isEmpty()) {
       loop.schedule(0, this::runLazy);

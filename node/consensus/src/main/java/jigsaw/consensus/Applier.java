@@ -10,7 +10,7 @@ import jigsaw.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between MicroRaft and the {@link StateMachine}. Proposal entries wait here until
+ * Stands between MicroRaft and the {@link StateMachine}. Committed entries wait here until
  * MicroRaft's task is over, where an exception is not swallowed, and for as long as a restore is
  * still fetching the ledger.
  *

@@ -26,7 +26,7 @@ final class Pager {
   private final Rule rule;
   private final Mission mission;
   private final int place;
-  private final BreachFinder findings;
+  private final BreachFinder breaches;
   private final LostSpans lost;
   private final ArchivedPages past;
   private final long lookbackWindows;
@@ -43,11 +43,11 @@ final class Pager {
   /** The windows at whose start retention may cut. A stay across one remains in memory. */
   private RangeSet cuts = new RangeSet();
 
-  Pager(Rule rule, int place, BreachFinder findings, LostSpans lost, ArchivedPages past) {
+  Pager(Rule rule, int place, BreachFinder breaches, LostSpans lost, ArchivedPages past) {
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
-    this.findings = findings;
+    this.breaches = breaches;
     this.lost = lost;
     this.past = past;
     lookbackWindows = rule.spec().withinMs() / mission.windowMs();
@@ -64,11 +64,11 @@ final class Pager {
   void merge(Fact fact) {
     long savedToMs = mission.startOf(savedTo);
     boolean old = fact.firstThroughMs() < savedToMs;
-    if (old && findings.state().knows(fact)) {
+    if (old && breaches.state().knows(fact)) {
       return;
     }
     noteInputAt(fact.fromMs());
-    if (findings.merge(fact) < savedToMs || old) {
+    if (breaches.merge(fact) < savedToMs || old) {
       keepLate(fact);
     }
   }
@@ -82,7 +82,7 @@ final class Pager {
 
   /** For when pieces in memory have changed other than by a fact. */
   void saveAgain() {
-    findings
+    breaches
         .state()
         .facts(rule.index(), place, 0, mission.startOf(savedTo))
         .forEach(this::keepLate);
@@ -100,15 +100,15 @@ final class Pager {
     long horizon =
         Math.min(
             now.ended(),
-            Math.max(findings.keptFrom(), Math.min(now.ended(), latestWindow) - OPEN_WINDOWS_HELD));
+            Math.max(breaches.keptFrom(), Math.min(now.ended(), latestWindow) - OPEN_WINDOWS_HELD));
     // A state forgets nothing within its lookback, so that much may be left unsaved.
     long reached = horizon >= savedTo + pageWindows ? horizon : savedTo + lookbackWindows;
-    return Math.max(findings.residentFrom(), Math.min(horizon, reached));
+    return Math.max(breaches.residentFrom(), Math.min(horizon, reached));
   }
 
   /** {@code recalled} says that old state has come back, and can be dropped again. */
   void pageOut(long horizon, boolean recalled) {
-    boolean changed = recalled || horizon > findings.residentFrom() || late != null;
+    boolean changed = recalled || horizon > breaches.residentFrom() || late != null;
     if (late != null) {
       save(late.facts(rule.index(), place, 0, Mission.NO_END));
       late = null;
@@ -116,13 +116,13 @@ final class Pager {
     if (horizon >= savedTo + pageWindows) {
       long fromMs = mission.startOf(savedTo);
       savedTo = horizon;
-      save(findings.state().facts(rule.index(), place, fromMs, mission.startOf(savedTo)));
+      save(breaches.state().facts(rule.index(), place, fromMs, mission.startOf(savedTo)));
     }
-    if (lost.anyEndsBy(savedTo) || findings.isAnyBrokenBefore(savedTo)) {
-      past.saveResults(findings.takeBrokenBefore(savedTo), lost.takeEndingBy(savedTo));
+    if (lost.anyEndsBy(savedTo) || breaches.isAnyBrokenBefore(savedTo)) {
+      past.saveResults(breaches.takeBrokenBefore(savedTo), lost.takeEndingBy(savedTo));
     }
     if (moveCuts() || changed) {
-      findings.dropBefore(horizon, cuts);
+      breaches.dropBefore(horizon, cuts);
     }
   }
 
@@ -137,11 +137,11 @@ final class Pager {
     if (!rule.countsPresence()) {
       return false;
     }
-    RangeSet next = findings.cuts();
+    RangeSet next = breaches.cuts();
     if (next.equals(cuts)) {
       return false;
     }
-    findings.judgeAgain(next.minus(cuts).within(0, findings.residentFrom() - 1));
+    breaches.judgeAgain(next.minus(cuts).within(0, breaches.residentFrom() - 1));
     cuts = next;
     return true;
   }

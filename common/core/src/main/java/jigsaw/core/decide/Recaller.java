@@ -10,7 +10,7 @@ final class Recaller {
   private static final int WINDOWS = 128;
 
   private final long judgedWindows;
-  private final BreachFinder findings;
+  private final BreachFinder breaches;
   private final LostSpans lost;
   private final ArchivedPages past;
   private final Pager pager;
@@ -18,9 +18,9 @@ final class Recaller {
   /** Set during the one decision that follows a recall. */
   private ArchivedPages.@Nullable Results recalled;
 
-  Recaller(Rule rule, BreachFinder findings, LostSpans lost, ArchivedPages past, Pager pager) {
+  Recaller(Rule rule, BreachFinder breaches, LostSpans lost, ArchivedPages past, Pager pager) {
     this.judgedWindows = Math.max(WINDOWS, rule.spec().withinMs() / rule.mission().windowMs());
-    this.findings = findings;
+    this.breaches = breaches;
     this.lost = lost;
     this.past = past;
     this.pager = pager;
@@ -31,10 +31,10 @@ final class Recaller {
    * none for the results from {@code wanted} on.
    */
   void ask(long limit, long wanted) {
-    long from = findings.nextUnjudged(0);
-    long to = Math.min(limit, findings.residentFrom());
+    long from = breaches.nextUnjudged(0);
+    long to = Math.min(limit, breaches.residentFrom());
     if (from < to) {
-      RangeSet judged = findings.takeUnjudged(from, Math.min(from + judgedWindows, to));
+      RangeSet judged = breaches.takeUnjudged(from, Math.min(from + judgedWindows, to));
       past.ask(new ArchivedPages.Slice(from, judged.max() + 1, judged));
     } else if (wanted < pager.savedTo()) {
       past.ask(new ArchivedPages.Slice(wanted, wanted + WINDOWS, new RangeSet()));
@@ -46,11 +46,11 @@ final class Recaller {
   }
 
   @Nullable Recall recall() {
-    return past.recall(findings.abandoned());
+    return past.recall(breaches.abandoned());
   }
 
   void accept(Recall.Part part) {
-    past.accept(part, findings::recall);
+    past.accept(part, breaches::recall);
   }
 
   /** Returns the answer that has come, if one has. */
@@ -85,25 +85,25 @@ final class Recaller {
     boolean asked =
         recalled != null && recalled.slice().from() <= window && window < recalled.slice().to();
     long unaskedFrom = recalled != null && asked ? recalled.slice().to() : window;
-    return Math.min(atHandTo(window), findings.abandoned().nextPresent(unaskedFrom));
+    return Math.min(atHandTo(window), breaches.abandoned().nextPresent(unaskedFrom));
   }
 
   /** The first window from the given one on that must be recalled before it can be settled. */
   long readyTo(long window) {
-    if (window >= findings.residentFrom()) {
+    if (window >= breaches.residentFrom()) {
       return Long.MAX_VALUE;
     }
     ArchivedPages.Slice asked = past.asked();
-    long unjudged = findings.nextUnjudged(window);
+    long unjudged = breaches.nextUnjudged(window);
     return Math.min(
-        Math.min(atHandTo(window), unjudged < findings.residentFrom() ? unjudged : Long.MAX_VALUE),
+        Math.min(atHandTo(window), unjudged < breaches.residentFrom() ? unjudged : Long.MAX_VALUE),
         asked == null ? Long.MAX_VALUE : asked.judged().nextPresent(window));
   }
 
   /** The Clears among settled windows that are at hand. */
   RangeSet clearAmong(RangeSet windows) {
     RangeSet clear =
-        findings.withoutBroken(windows).minus(findings.reserved()).minus(lost.windows());
+        breaches.withoutBroken(windows).minus(breaches.reserved()).minus(lost.windows());
     return recalled == null
         ? clear
         : clear.minus(recalled.broken()).minus(recalled.lost().windows());

@@ -56,7 +56,7 @@ final class AgentFold {
   private final LimitsCheck limits;
   private final PositionTracker positionTracker;
   private final Sealer sealer;
-  private final StrayCheck straying;
+  private final StrayCheck strayCheck;
   private final LatePieces late;
   private final FlightPath path;
   private final long countsFromMs;
@@ -92,7 +92,7 @@ final class AgentFold {
     this.positionTracker = new PositionTracker(rulebook, agent, sink);
     this.path = new FlightPath(mission, agent, countsFromMs, tracks);
     this.sealer = new Sealer(mission, agent, positionTracker);
-    this.straying = new StrayCheck(rulebook, agent, sealer);
+    this.strayCheck = new StrayCheck(rulebook, agent, sealer);
   }
 
   FoldedLog log() {
@@ -110,7 +110,7 @@ final class AgentFold {
   /** Folds the events that are not folded yet, from what {@link EventBatch#write} gives. */
   void fold(byte[] bytes, int offset, int length) {
     prefetch();
-    long strayedBefore = straying.lastSeq();
+    long strayedBefore = strayCheck.lastSeq();
     long firstSeq = new ByteReader(bytes, offset, length).varint();
     // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
     if (firstSeq > sealer.nextSeq()
@@ -128,7 +128,7 @@ final class AgentFold {
       }
     }
     sealWaitingMarkers();
-    if (straying.lastSeq() > strayedBefore) {
+    if (strayCheck.lastSeq() > strayedBefore) {
       reportCoverage();
     }
   }
@@ -145,10 +145,13 @@ final class AgentFold {
             + late.prefetch()
             + lookbacks.size()
             + path.agent()
-            + straying.lastSeq();
+            + strayCheck.lastSeq();
   }
 
-  /** An event that is early, or that a Clear may have ruled out, is a run by itself. */
+  /**
+   * Decodes the next run. An event outside the agent's service, or behind its marker, needs its own
+   * checks and so is a run by itself.
+   */
   private void read(DecodedRun run, long throughSeq) {
     long timeMs = run.nextTimeMs();
     boolean alone = timeMs < Math.max(countsFromMs, sealer.markedEndMs()) || timeMs >= leavesMs;
@@ -179,7 +182,7 @@ final class AgentFold {
     }
     windows.add(0, base.marker().window());
     sealer.skipTo(base);
-    straying.sealed(List.of());
+    strayCheck.sealed(List.of());
     reportSealedStay();
     reportCoverage();
   }
@@ -221,7 +224,7 @@ final class AgentFold {
 
   /** Reads back events that were folded beyond a gap that has closed, and returns how many. */
   int catchUp(int maxEvents) {
-    long strayedBefore = straying.lastSeq();
+    long strayedBefore = strayCheck.lastSeq();
     long from = sealer.nextSeq();
     long whole = log.numbers().nextAbsent(from) - 1;
     long through = Math.min(whole, from + Math.min(maxEvents, MOST_EVENTS_PER_READ) - 1);
@@ -237,7 +240,7 @@ final class AgentFold {
     }
     int recounted = owesTotals() ? late.recount() : 0;
     sealWaitingMarkers();
-    if (straying.lastSeq() > strayedBefore) {
+    if (strayCheck.lastSeq() > strayedBefore) {
       reportCoverage();
     }
     return recounted + (hashed ? unhashed : 0) + (batch == null ? 0 : batch.events().size());
@@ -327,7 +330,7 @@ final class AgentFold {
         receivedAfter(sealed.seq()),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
-        straying.lastSeq() > sealed.seq() ? straying.lastSeq() : 0,
+        strayCheck.lastSeq() > sealed.seq() ? strayCheck.lastSeq() : 0,
         fault,
         mission.changeNumber(),
         lookbacks.isEmpty() ? mission.changeNumber() : lookbacks.getFirst().afterChangeNumber());
@@ -416,7 +419,7 @@ final class AgentFold {
     }
     if (event.timeMs() < sealer.markedEndMs()
         || event.timeMs() >= leavesMs
-        || (straying.lastSeq() > 0 && lost)) {
+        || (strayCheck.lastSeq() > 0 && lost)) {
       late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
     }
   }
@@ -446,7 +449,7 @@ final class AgentFold {
       settledAny = true;
     }
     if (settledAny) {
-      straying.sealed(log.edgesAfter(sealer.nextSeq() - 1));
+      strayCheck.sealed(log.edgesAfter(sealer.nextSeq() - 1));
       reportCoverage();
     }
   }
@@ -478,7 +481,7 @@ final class AgentFold {
       return;
     }
     sink.breach(breach);
-    straying.breached(breach.limit(), event);
+    strayCheck.breached(breach.limit(), event);
   }
 
   void write(ByteWriter out) {
@@ -486,7 +489,7 @@ final class AgentFold {
     log.write(out);
     windows.write(out);
     out.list(waitingMarkers.values(), Marker::write);
-    straying.write(out);
+    strayCheck.write(out);
     out.bool(fault != null);
     if (fault != null) {
       out.choice(fault);
@@ -503,7 +506,7 @@ final class AgentFold {
     windows.addAll(RangeSet.read(in));
     in.list(from -> Marker.read(agent, from))
         .forEach(marker -> waitingMarkers.put(marker.window(), marker));
-    straying.restore(in, version);
+    strayCheck.restore(in, version);
     fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
     limits.restore(in, version);
     positionTracker.restore(log.tail(), in, version);

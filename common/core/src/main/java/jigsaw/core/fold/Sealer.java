@@ -163,7 +163,8 @@ final class Sealer {
     if (!latest.isEmpty() && boundaries.getLast().seq() < latest.seq()) {
       long unsealedWindows = mission.windowOf(latest.timeMs()) - mission.windowOf(markedEndMs) + 1;
       if (boundaries.size() >= SPARE_BOUNDARIES + Math.max(0, unsealedWindows)) {
-        // A marker that ends there then seals nothing, and a later one still can.
+        // Bounds the memory. A marker that ends at the dropped boundary seals nothing, but a later
+        // one still can.
         boundaries.removeLast();
       }
       boundaries.add(new Boundary(latest.toEvent(), chain.close(), positionTracker.anchor()));

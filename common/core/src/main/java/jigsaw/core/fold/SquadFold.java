@@ -188,7 +188,8 @@ public final class SquadFold {
         sealedMs = Math.min(sealedMs, agent.markedEndMs());
       }
     }
-    // An added zone's total that was dropped halfway would start again from nothing.
+    // Nothing is dropped while the past is folded for an added zone, or a total that is half
+    // counted would start again from zero.
     if (behind.stream().noneMatch(slot -> agents[slot].owesThePast())) {
       for (Reducer reducer : reducers) {
         reducer.forgetBefore(sealedMs - spareMs);

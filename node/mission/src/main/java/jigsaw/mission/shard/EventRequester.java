@@ -24,7 +24,7 @@ final class EventRequester {
   private static final long FIRST_RETRY_NANOS = 100_000_000;
   private static final long LAST_RETRY_NANOS = 1_000_000_000;
 
-  /** A window that begins later than this can wait longer for a retry. */
+  /** A request about a window that begins more than this far ahead is retried less often. */
   private static final long LEISURE_MS = 1000;
 
   private static final long LEISURELY_RETRY_NANOS = 400_000_000;
@@ -32,7 +32,7 @@ final class EventRequester {
   private record Key(int rule, int place, long window) {}
 
   private static final class Open {
-    final PendingRequest gathering;
+    final PendingRequest pending;
     long againAtNanos;
     long waitNanos;
 
@@ -43,7 +43,7 @@ final class EventRequester {
     boolean early;
 
     Open(EventRequest eventRequest, boolean early) {
-      this.gathering = new PendingRequest(eventRequest);
+      this.pending = new PendingRequest(eventRequest);
       this.early = early;
     }
   }
@@ -86,8 +86,8 @@ final class EventRequester {
 
   void accept(EventResponse eventResponse) {
     Open one = open.get(keyOf(eventResponse));
-    if (one != null && eventResponse.toMs() == one.gathering.eventRequest().toMs()) {
-      one.gathering.accept(eventResponse);
+    if (one != null && eventResponse.toMs() == one.pending.eventRequest().toMs()) {
+      one.pending.accept(eventResponse);
       offerProof(one);
     }
   }
@@ -115,11 +115,11 @@ final class EventRequester {
   }
 
   private void offerProof(Open one) {
-    long limit = limitOf(one.gathering.eventRequest());
-    if (one.uncommitted > 0 || !one.gathering.suffices(limit, true)) {
+    long limit = limitOf(one.pending.eventRequest());
+    if (one.uncommitted > 0 || !one.pending.suffices(limit, true)) {
       return;
     }
-    for (EventResponse eventResponse : one.gathering.eventResponses()) {
+    for (EventResponse eventResponse : one.pending.eventResponses()) {
       if (one.early || state.decider().needs(eventResponse)) {
         ready.add(eventResponse);
         one.uncommitted++;
@@ -152,13 +152,13 @@ final class EventRequester {
   private static boolean hasFailedEarly(Open one, EventRequest committed) {
     return one.uncommitted == 0
         && one.waitNanos > FIRST_RETRY_NANOS
-        && !one.gathering.eventRequest().equals(committed);
+        && !one.pending.eventRequest().equals(committed);
   }
 
   /** A squad that stays silent must not keep the others from giving better answers in the end. */
   private void askAgain(Open one) {
-    EventRequest eventRequest = one.gathering.eventRequest();
-    List<Integer> unheard = one.gathering.unheard();
+    EventRequest eventRequest = one.pending.eventRequest();
+    List<Integer> unheard = one.pending.unheard();
     retryAfter(one, Math.min(2 * one.waitNanos, LAST_RETRY_NANOS));
     if (one.uncommitted == 0) {
       boolean all = unheard.isEmpty() || one.waitNanos == LAST_RETRY_NANOS;

@@ -100,7 +100,10 @@ final class ReportSequencer {
     }
   }
 
-  /** Committed state precedes this leader's entries in every log, so the entry need not say so. */
+  /**
+   * Whether the shard has committed what a report builds on. That precedes this leader's entries in
+   * every log, so the entry need not record the condition.
+   */
   boolean has(int stripe, ToShard.Prerequisite needed) {
     return state.includes(new Source(needed.node(), stripe), needed.position());
   }

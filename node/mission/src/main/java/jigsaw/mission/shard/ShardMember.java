@@ -201,7 +201,7 @@ public final class ShardMember implements StateMachine {
     }
   }
 
-  /** If this member still leads, the next report or beat begins a new spell. */
+  /** If this member still leads, the next report or beat begins a new term. */
   private void endLeadership() {
     if (leadership != null) {
       leadership.end();
@@ -245,7 +245,8 @@ public final class ShardMember implements StateMachine {
     }
     onRoleChange();
     if (!placement.get().shardMembers().get(shard).contains(stripes.peers().self())) {
-      // It may leave before another snapshot, and those that stay may yet ask for its ledger.
+      // This member is to leave, perhaps before a snapshot syncs its ledger, and those that stay
+      // may yet fetch that.
       sync(() -> {});
     }
     if (++beats % BEATS_PER_SCRUB == 0 && group.serving()) {

@@ -25,7 +25,10 @@ final class AckSender {
   /** In the order in which they fall due. One that was sent early stays until then. */
   private final Deque<Session> held = new ArrayDeque<>();
 
-  /** A standby gets no acknowledgements, with which its hint would be reviewed. */
+  /**
+   * The sessions that have a hint. Hints are reviewed with each acknowledgement, and these also on
+   * a timer, since an agent's standby link gets none.
+   */
   private final Set<Session> hinted = new LinkedHashSet<>();
 
   private final Coalesced sendSoon;

@@ -39,10 +39,13 @@ final class Intake implements StreamEntry.Outcome {
 
   private static final long WAITING_BYTES = 32 << 20;
 
-  /** What is under way is served in order, so more would only be a queue that nothing can pass. */
+  /**
+   * Bounds the bytes that are being replicated. They are served in order, so with more an urgent
+   * frame would wait longer.
+   */
   private static final long LIVE_UNDER_WAY_BYTES = 2 << 20;
 
-  /** More would make the commits that urgent batches share longer. */
+  /** The same for replay. More would lengthen the syncs that urgent batches share with it. */
   private static final long REPLAY_UNDER_WAY_BYTES = 256 << 10;
 
   /** Urgent frames have this much room beyond that. */

@@ -30,10 +30,16 @@ import org.jspecify.annotations.Nullable;
  * others are synced with the next tick and then sent together, which takes fewer messages.
  */
 public final class ReplicationStream {
-  /** The patience of a replay with a partner that is not heard. Its agent would stay for ever. */
+  /**
+   * How long a replayed batch waits for a partner that is not heard. Without this bound its agent
+   * would never try another replica.
+   */
   private static final long CUT_OFF_PATIENCE_MS = 1000;
 
-  /** While it replies to probes it has the batch queued, and the agent would only send it again. */
+  /**
+   * The same for a partner that still answers probes. It has the batch queued, so giving up would
+   * only make the agent send it again.
+   */
   private static final long BUSY_PATIENCE_MS = 20_000;
 
   /** A partner that is further behind is left to repair itself. */

@@ -30,10 +30,13 @@ import org.slf4j.LoggerFactory;
 public final class Folds {
   private static final Logger LOG = LoggerFactory.getLogger(Folds.class);
 
-  /** Leaves room for the age of live input. */
+  /**
+   * Held-back facts leave with each round of outlines. The 5 s allow for the age of live input, so
+   * none is held beyond the longest deferral.
+   */
   private static final long LONGEST_ROUND_MS = FoldSink.LONGEST_DEFERRAL_MS - 5000;
 
-  /** Spreads the squads' rounds. */
+  /** Offsets each squad's round from the last one's, so that they do not all report at once. */
   private static final long STAGGER_MS = 1733;
 
   private static final long OVERDUE_CHECK_MS = 250;

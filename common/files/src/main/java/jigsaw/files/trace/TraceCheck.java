@@ -53,8 +53,9 @@ public final class TraceCheck {
         for (TraceLine line = trace.next(); line != null; line = trace.next()) {
           if (line instanceof TraceLine.Recorded(int agent, Event event)
               && mission.windowOf(event.timeMs()) <= mission.lastWindow()) {
-            lastLine = trace.here("").line();
-            check.add(new Line(lastLine, agent, event));
+            long number = trace.here("").line();
+            lastLine = event.timeMs() < mission.startsMs() ? 0 : number;
+            check.add(new Line(number, agent, event));
           }
           progress.accept(line);
         }

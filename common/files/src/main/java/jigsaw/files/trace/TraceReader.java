@@ -164,8 +164,11 @@ public final class TraceReader implements TraceSource {
   }
 
   private void vet(Event event) {
-    if (event.timeMs() < mission.startsMs()) {
-      boolean seconds = event.timeMs() * 1000 >= mission.startsMs() && event.timeMs() < 1L << 32;
+    boolean acts = event.type() == EventType.COLLECT || event.type() == EventType.EMIT;
+    boolean in1970 = event.timeMs() < 1L << 32;
+    // Presence and doubt carry over the start. An action would count for nothing.
+    if (event.timeMs() < mission.startsMs() && (acts || in1970)) {
+      boolean seconds = in1970 && event.timeMs() * 1000 >= mission.startsMs();
       throw new IllegalArgumentException(
           "the event's time, "
               + Times.format(event.timeMs())

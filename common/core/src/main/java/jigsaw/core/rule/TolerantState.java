@@ -12,6 +12,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
+import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Missing;
@@ -55,6 +56,12 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
       pieces.forEach(piece -> byAgent.merge(piece.agent(), piece, Missing::joined));
       byAgent.values().forEach(missing -> found.accept(from, to, missing));
     }
+  }
+
+  /** The pieces, each with the end of the last window that they put in doubt. */
+  protected final List<Missing> lapsing(List<Missing> pieces, long throughMs, int version) {
+    long untilMs = Math.min(mission.endOf(mission.windowOf(throughMs)), Event.MAX_TIME_MS);
+    return version > 3 ? pieces.stream().map(piece -> piece.until(untilMs)).toList() : pieces;
   }
 
   protected static Missing piece(int agent, long firstSeq, long lastSeq, long timeMs) {

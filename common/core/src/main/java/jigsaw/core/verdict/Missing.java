@@ -48,6 +48,10 @@ public record Missing(int agent, long first, long last, long sinceMs, Cause caus
     UNKNOWN_ACTION
   }
 
+  public Missing until(long newUntilMs) {
+    return new Missing(agent, first, last, sinceMs, cause, newUntilMs);
+  }
+
   /** One entry for both, which are of the same agent and cause. */
   public Missing joined(Missing other) {
     return new Missing(

@@ -144,6 +144,23 @@ class ToleranceTest {
         .containsAll(Stream.of(PlaceState.class.getMethods()).map(Method::getName).toList());
   }
 
+  @Test
+  void aNearMissSaysWhenItLeavesTheLookback() {
+    fly(1000, _ -> 12);
+    add(0, Event.emit(START_MS + 5000, Field.lat(5), Field.lon(12), 100));
+    fly(1000, _ -> 62);
+    for (String kind : KINDS) {
+      add(1, Event.collect(START_MS + 5000, Field.lat(5), Field.lon(62), kind, ""));
+    }
+
+    for (String type : List.of("budget", "collection")) {
+      assertThat(judge(type, 100, Tolerance.DEFAULT)).isEqualTo("??C");
+      assertThat(records.getFirst().missing())
+          .extracting(Missing::untilMs)
+          .containsExactly(START_MS + 20_000);
+    }
+  }
+
   private void fly(long everyMs, LongToDoubleFunction eastM) {
     for (long ms = 0; ms < lengthMs; ms += everyMs) {
       add(agents, Event.position(START_MS + ms, Field.lat(5), Field.lon(eastM.applyAsDouble(ms))));

@@ -48,10 +48,10 @@ final class TolerantZone extends TolerantState<ZoneState> {
     for (long last = first; last < end; ) {
       long next = Math.min(logged.nextSecond(last), near.nextSecond(last));
       if (reaches(last + 1 - lookbackSeconds, last + 1)) {
-        long lapses = lastReaching(last, Math.min(last + lookbackSeconds, end + overshootSeconds));
+        long lapses = lastReaching(last, last + lookbackSeconds);
         long throughMs = 1000 * Math.max(last, lapses - overshootSeconds);
         name(
-            piecesIn(last + 1 - lookbackSeconds, last + 1),
+            lapsing(piecesIn(last + 1 - lookbackSeconds, last + 1), throughMs, version),
             1000 * last,
             throughMs,
             fromWindow,

@@ -1,4 +1,4 @@
-package jigsaw.files; import jigsaw.files.mission.MissionFiles; import jigsaw.files.trace.TraceCheck; import jigsaw.files.trace.TraceReader;
+package jigsaw.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +13,9 @@ import java.util.List;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.trace.TraceCheck;
+import jigsaw.files.trace.TraceReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

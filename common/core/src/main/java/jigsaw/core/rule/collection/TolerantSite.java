@@ -48,7 +48,13 @@ final class TolerantSite extends TolerantState<SiteState> {
         continue;
       }
       long throughMs = Math.max(atMs, lapsesMs - (version > 3 ? 0 : formerTrimMs));
-      name(lapsing(piecesAt(atMs), throughMs, version), atMs, throughMs, fromWindow, toWindow, found);
+      name(
+          lapsing(piecesAt(atMs), throughMs, version),
+          atMs,
+          throughMs,
+          fromWindow,
+          toWindow,
+          found);
       // Only a sighting that is later than these can add a window.
       atMs = Math.max(nextSightingMs(atMs), mission.endOf(mission.windowOf(throughMs)) - 1);
     }

@@ -1,4 +1,4 @@
-# Copy ca.pem and read.token here from the cluster's folder, and list your nodes and Alertmanager.
+# Copy or link ca.pem, read.token and prometheus-targets.json here from the cluster's folder, and name your Alertmanager.
 global: {scrape_interval: 15s, evaluation_interval: 15s}
 rule_files: [alerts.yml]
 alerting:
@@ -9,10 +9,10 @@ scrape_configs:
     metrics_path: /v1/metrics
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: read.token}
-    static_configs: [{targets: ["a:7402", "b:7402", "c:7402"]}]
+    file_sd_configs: [{files: [prometheus-targets.json]}]
   - job_name: jigsaw-mission
     scheme: https
     metrics_path: /v1/metrics/mission
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: read.token}
-    static_configs: [{targets: ["a:7402", "b:7402", "c:7402"]}]
+    file_sd_configs: [{files: [prometheus-targets.json]}]

@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Gives a cluster orders, with the admin token. Any thread may call it. Calls block. */
 public final class AdminClient {
+  private final ClusterFolder folder;
   private final NodeRequests requests;
   private final Failover failover;
 
@@ -21,6 +22,7 @@ public final class AdminClient {
 
   /** One that puts nothing to the named node, whose word that an order counts is worth nothing. */
   public AdminClient(ClusterFolder folder, String shunned) {
+    this.folder = folder;
     Placement placement = ClusterClient.connect(folder).placement();
     requests =
         new NodeRequests(
@@ -64,8 +66,31 @@ public final class AdminClient {
     String target = NodeRequests.target("admin/" + action);
     return failover.ask(
         List.of(),
-        node ->
-            requests.post(
-                node, target, body.put("now", Long.toString(System.currentTimeMillis()))));
+        node -> post(node, target, body.put("now", Long.toString(System.currentTimeMillis()))));
+  }
+
+  /** An order that replaces the admin token may have committed without its answer arriving. */
+  private ObjectNode post(int node, String target, ObjectNode body) throws IOException {
+    try {
+      return requests.post(node, target, body);
+    } catch (RefusedException refused) {
+      for (String token :
+          refused.isOfToken() ? folder.unconfirmedAdminTokens() : List.<String>of()) {
+        if (isTaken(node, token)) {
+          folder.useAdminToken(token);
+          return requests.with(token).post(node, target, body);
+        }
+      }
+      throw refused;
+    }
+  }
+
+  private boolean isTaken(int node, String token) throws IOException {
+    try {
+      requests.with(token).get(node, NodeRequests.target("time"));
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
   }
 }

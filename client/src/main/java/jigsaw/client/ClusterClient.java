@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import jigsaw.core.spec.Mission;
@@ -310,17 +310,19 @@ public final class ClusterClient {
 
   /** Waits for every node to serve, and returns what is still awaited when patience runs out. */
   public List<String> awaitServing(Duration patience) {
-    return awaitServing(patience, _ -> true, () -> {});
+    return awaitServing(
+        patience, () -> IntStream.range(0, placement.nodes().size()).boxed().toList());
   }
 
-  List<String> awaitServing(Duration patience, IntPredicate wanted, Runnable beforeEachLook) {
+  List<String> awaitServing(Duration patience, Supplier<List<Integer>> wanted) {
     List<String> awaited = new ArrayList<>();
     Polling.until(
         patience,
         () -> {
-          beforeEachLook.run();
+          List<Integer> nodes = wanted.get();
           awaited.clear();
-          for (int node : IntStream.range(0, placement.nodes().size()).filter(wanted).toArray()) {
+          for (int node :
+              IntStream.range(0, placement.nodes().size()).filter(nodes::contains).toArray()) {
             try {
               requests.get(node, NodeRequests.target("health"));
             } catch (IOException e) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -70,12 +71,13 @@ public final class ClusterFolder extends SettingsFolder {
               mission.agents().size(),
               placement.nodes().size()));
     }
+    cluster.useAdminToken(OperatorTokens.newToken());
+    folders.forEach(cluster::giveAdminDigest);
+    cluster.write(PrometheusTargets.FILE, PrometheusTargets.of(placement));
     folders.add(cluster);
-    String adminToken = OperatorTokens.newToken() + "\n";
     String readToken = OperatorTokens.newToken() + "\n";
     for (SettingsFolder folder : folders) {
       folder.write(AUTHORITY, authority.trust().pem());
-      folder.write(ADMIN_TOKEN, adminToken);
       folder.write(READ_TOKEN, readToken);
       folder.write(MISSION, keyedMission);
       // Last, because it marks the folder as complete.
@@ -165,15 +167,47 @@ public final class ClusterFolder extends SettingsFolder {
     }
   }
 
+  @Override
+  public void remember(Placement later) {
+    if (later.version() > latestPlacement().version()) {
+      write(PrometheusTargets.FILE, PrometheusTargets.of(later));
+    }
+    super.remember(later);
+  }
+
+  public String adminToken() {
+    return readText(ADMIN_TOKEN, String::strip);
+  }
+
+  void useAdminToken(String token) {
+    write(ADMIN_TOKEN, token + "\n");
+  }
+
+  /** Those that {@link #replaceTokens} has left, or is ordering now. */
+  List<String> unconfirmedAdminTokens() {
+    return new FileDisk(path().resolve("secrets"))
+        .list().stream()
+            .map(name -> "secrets/" + name)
+            .filter(file -> file.startsWith(ADMIN_TOKEN + ".") && file.endsWith(".new"))
+            .map(file -> readText(file, String::strip))
+            .toList();
+  }
+
+  /** A node only checks the token, so whoever steals the node does not get it. */
+  private void giveAdminDigest(SettingsFolder node) {
+    node.write(ADMIN_DIGEST, OperatorTokens.sha256(adminToken()) + "\n");
+  }
+
   /** Should the order's fate be unknown, the new tokens are left in files that end in .new. */
-  public void replaceTokens(String admin, String read, Runnable order) {
+  public <T> T replaceTokens(String admin, String read, Supplier<T> order) {
     // One that is left from an earlier try may be the only copy of a token that is in force.
     String suffix = "." + System.currentTimeMillis() + ".new";
     Map<String, String> tokens = Map.of(ADMIN_TOKEN, admin, READ_TOKEN, read);
     tokens.forEach((file, token) -> write(file + suffix, token + "\n"));
-    order.run();
+    T answer = order.get();
     tokens.forEach((file, token) -> write(file, token + "\n"));
     tokens.keySet().forEach(file -> new FileDisk(path()).delete(file + suffix));
+    return answer;
   }
 
   public Authority authority() {
@@ -193,9 +227,10 @@ public final class ClusterFolder extends SettingsFolder {
             latest.version(),
             mission().agents().size(),
             placement().nodes().size());
-    for (String file : List.of(AUTHORITY, ADMIN_TOKEN, READ_TOKEN, MISSION, PLACEMENT)) {
+    for (String file : List.of(AUTHORITY, READ_TOKEN, MISSION, PLACEMENT)) {
       folder.write(file, this.<byte[]>read(file, bytes -> bytes));
     }
+    giveAdminDigest(folder);
     folder.remember(latest);
     return folder;
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Placement;
@@ -45,24 +44,36 @@ public final class LocalCluster {
    * @throws UnreachableException if one stops, or naming what is awaited after 60 s
    */
   public void up() {
-    Placement latest = folder.latestPlacement();
-    // A drained node's folder may have been deleted.
-    IntPredicate wanted =
-        node ->
-            !latest.nodes().get(node).isRevoked()
-                && (latest.holdsAnything(node) || folder.holdsNode(node));
-    List<LocalNode> nodes = indexes().filter(wanted).mapToObj(this::node).toList();
-    nodes.forEach(LocalNode::forgetLaunch);
-    nodes.forEach(LocalNode::ensureLaunched);
+    wanted().forEach(node -> node(node).forgetLaunch());
+    wanted().forEach(node -> node(node).ensureLaunched());
     // Launched again each time: a node killed just before this call may only now have gone.
     List<String> awaited =
         new ClusterClient(folder)
-            .awaitServing(UP_PATIENCE, wanted, () -> nodes.forEach(LocalNode::ensureLaunched));
+            .awaitServing(
+                UP_PATIENCE,
+                () -> {
+                  List<Integer> nodes = wanted();
+                  nodes.forEach(node -> node(node).ensureLaunched());
+                  return nodes;
+                });
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
           "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"
               .formatted(UP_PATIENCE.toSeconds(), String.join("\n  ", awaited)));
     }
+  }
+
+  /** The nodes' own folders tell of a revocation that was ordered from elsewhere, or just now. */
+  private List<Integer> wanted() {
+    inService().filter(folder::holdsNode).forEach(node -> folder.remember(folder.node(node).latestPlacement()));
+    Placement latest = folder.latestPlacement();
+    // A drained node's folder may have been deleted.
+    return inService().filter(node -> latest.holdsAnything(node) || folder.holdsNode(node)).boxed().toList();
+  }
+
+  private IntStream inService() {
+    List<Placement.Node> nodes = folder.latestPlacement().nodes();
+    return IntStream.range(0, nodes.size()).filter(node -> !nodes.get(node).isRevoked());
   }
 
   /** Stops every node whose folder is here, and returns when they are gone. */

@@ -177,7 +177,7 @@ public final class NodeFolder extends SettingsFolder {
     OperatorTokens held =
         Files.exists(path().resolve(RENEWED_TOKENS))
             ? readText(RENEWED_TOKENS, OperatorTokens::parse)
-            : new OperatorTokens(0, OperatorTokens.sha256(adminToken()), readToken());
+            : new OperatorTokens(0, adminDigest(), readToken());
     OperatorTokens stated =
         OperatorTokens.parse(clusterSettings.getOrDefault(OperatorTokens.SETTING, held.text()));
     if (stated.generation() <= held.generation()) {
@@ -185,6 +185,13 @@ public final class NodeFolder extends SettingsFolder {
     }
     write(RENEWED_TOKENS, stated.text());
     return stated;
+  }
+
+  /** A folder from before 0.4.0 has the token itself. */
+  private String adminDigest() {
+    return Files.exists(path().resolve(ADMIN_DIGEST))
+        ? readText(ADMIN_DIGEST, String::strip)
+        : OperatorTokens.sha256(readText(ADMIN_TOKEN, String::strip));
   }
 
   /** Writes a new key and certificate, in one file so that a running node never sees half. */

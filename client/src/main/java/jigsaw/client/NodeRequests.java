@@ -52,6 +52,10 @@ final class NodeRequests {
     return new NodeRequests(later, sockets, token);
   }
 
+  NodeRequests with(String otherToken) {
+    return new NodeRequests(nodes, sockets, otherToken);
+  }
+
   /** A path under /v1 and its query, from names and values in turn. Empty values are left out. */
   static String target(String path, String... parameters) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
@@ -173,7 +177,7 @@ final class NodeRequests {
       String body = error == null ? "" : new String(error.readAllBytes(), StandardCharsets.UTF_8);
       String message = ControlLine.ERROR.matches(body) ? messageOf(body) : "status " + status;
       if (status < HttpsURLConnection.HTTP_INTERNAL_ERROR) {
-        throw new RefusedException(message);
+        throw new RefusedException(message, status == HttpsURLConnection.HTTP_UNAUTHORIZED);
       }
       throw new IOException(message);
     }

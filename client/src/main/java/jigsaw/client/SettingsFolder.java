@@ -27,6 +27,7 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   static final String LATEST_PLACEMENT = "latest-placement.bin";
   static final String AUTHORITY = "ca.pem";
   static final String ADMIN_TOKEN = "secrets/admin.token";
+  static final String ADMIN_DIGEST = "secrets/admin.sha256";
   static final String READ_TOKEN = "secrets/read.token";
 
   private final Path path;
@@ -75,10 +76,6 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
 
   public ClusterTrust trust() {
     return readText(AUTHORITY, ClusterTrust::fromPem);
-  }
-
-  public String adminToken() {
-    return readText(ADMIN_TOKEN, String::strip);
   }
 
   public String readToken() {

@@ -59,7 +59,7 @@ class ClusterFolderTest {
     try (Stream<Path> files = Files.walk(create(MISSION).path())) {
       List<Path> secrets =
           files.filter(file -> file.toString().matches(".*\\.(key|keys|token)")).toList();
-      assertThat(secrets).hasSize(4 + 3 * 3);
+      assertThat(secrets).hasSize(4 + 3 * 2);
       for (Path secret : secrets) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
             .isEqualTo("rw-------");

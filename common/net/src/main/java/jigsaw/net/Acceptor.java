@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -84,6 +85,15 @@ final class Acceptor {
     }
     loop.execute(() -> awaitReady(ready, reservation));
     return reservation.getLocalPort();
+  }
+
+  /** Also listens on these ports of the same host, for as long as they are named. */
+  Acceptor alsoOn(InetSocketAddress address, Supplier<Set<Integer>> ports) {
+    OtherPorts others =
+        new OtherPorts(
+            loop, ports, port -> listen(new InetSocketAddress(address.getAddress(), port)));
+    loop.execute(others::look);
+    return this;
   }
 
   private void awaitReady(BooleanSupplier ready, Socket reservation) {

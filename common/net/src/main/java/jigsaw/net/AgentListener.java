@@ -2,6 +2,7 @@ package jigsaw.net;
 
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ public final class AgentListener {
    * Listens until the host closes, and returns the port. Either function may throw {@link
    * MalformedException} to close the link.
    *
+   * @param otherPorts further ones to listen on, whenever they are free
    * @param ready until it holds, connections are refused
    * @param loopFor picks the loop by the link's first frame; it is called on the listener's thread
    * @param accept takes the link and that frame on the picked loop, and must close a link whose
@@ -26,6 +28,7 @@ public final class AgentListener {
       NettyHost host,
       Supplier<NodeIdentity> identity,
       InetSocketAddress address,
+      Supplier<Set<Integer>> otherPorts,
       BooleanSupplier ready,
       Function<byte[], Loop> loopFor,
       BiFunction<Link, byte[], Link.Handler> accept)
@@ -38,6 +41,7 @@ public final class AgentListener {
                 connection.moveTo(
                     NettyLoop.requireSockets(loopFor.apply(hello)),
                     () -> accept.apply(connection, hello)))
+        .alsoOn(address, () -> ready.getAsBoolean() ? otherPorts.get() : Set.of())
         .openWhen(ready, address);
   }
 }

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,6 +53,7 @@ class AgentLinkTest {
             host,
             () -> identity,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), at),
+            Set::of,
             ready,
             hello -> {
               new ByteReader(hello).version(1, "the hello");

@@ -14,6 +14,7 @@ import jigsaw.files.text.InputException;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.NodeChanges;
 import jigsaw.net.AgentListener;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsPeers;
@@ -103,6 +104,7 @@ public final class NodeProcess {
         host,
         identity,
         new InetSocketAddress(folder.bindHost(), self.agentPort()),
+        () -> NodeChanges.formerAgentPorts(node.control().current(), self.host()),
         node.squads()::hasStarted,
         node.squads()::loopFor,
         node.squads()::accept);

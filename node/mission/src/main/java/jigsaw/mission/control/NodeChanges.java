@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ public final class NodeChanges {
   public static final String REBALANCED = "rebalanced";
 
   private static final String DRAINED = "drained.";
+  private static final String FORMER_ADDRESS = "former-address.";
   private static final String REBALANCING = "rebalancing";
 
   private NodeChanges() {}
@@ -63,6 +65,7 @@ public final class NodeChanges {
       if (nodes.get(index).isRevoked()) {
         throw new RefusedChangeException(name + " is already revoked");
       }
+      String address = nodes.get(index).host() + " " + nodes.get(index).agentPort();
       nodes.set(index, nodes.get(index).revoked());
       if (placement
           .sets()
@@ -71,7 +74,10 @@ public final class NodeChanges {
             "it shares work with a revoked node, so one copy would be left; replace that node first");
       }
       return new Outcome(
-          current.withSetting(DRAINED + name, "").withPlacement(placement.withNodes(nodes)),
+          current
+              .withSetting(DRAINED + name, "")
+              .withSetting(FORMER_ADDRESS + name, address)
+              .withPlacement(placement.withNodes(nodes)),
           List.of("- the certificates of " + name));
     };
   }
@@ -144,6 +150,26 @@ public final class NodeChanges {
         .filter(node -> isDrained(configuration, nodes.get(node)))
         .boxed()
         .toList();
+  }
+
+  /**
+   * The ports of that host at which agents that are out of range may still look for revoked nodes,
+   * and which no node in service has.
+   */
+  public static Set<Integer> formerAgentPorts(Configuration configuration, String host) {
+    Set<Integer> ports = new TreeSet<>();
+    List<Placement.Node> nodes = configuration.placement().nodes();
+    for (Placement.Node node : nodes) {
+      String address = configuration.settings().getOrDefault(FORMER_ADDRESS + node.name(), "");
+      if (address.startsWith(host + " ")) {
+        ports.add(Integer.parseInt(address.substring(host.length() + 1)));
+      }
+    }
+    nodes.stream()
+        .filter(node -> node.host().equals(host))
+        .flatMap(node -> portsOf(node).stream())
+        .forEach(ports::remove);
+    return ports;
   }
 
   /** Tells a Raft member what the placement says of its group. */

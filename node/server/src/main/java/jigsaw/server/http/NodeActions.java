@@ -1,5 +1,7 @@
 package jigsaw.server.http;
 
+import jigsaw.mission.control.Outcome;
+import java.util.stream.Stream;
 import java.util.Map;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.NodeChanges;
@@ -19,8 +21,23 @@ final class NodeActions {
         AdminActions.of(body -> NodeChanges.drain(AdminEndpoints.text(body, "name")), "name"));
     actions.put(
         "node-revoke",
-        AdminActions.of(body -> NodeChanges.revoke(AdminEndpoints.text(body, "name")), "name"));
+        AdminActions.of(NodeActions::revoke, "name", "admin_sha256", "read"));
     actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
+  }
+
+  /** With new tokens, which then begin to count in the same revision. */
+  private static Administration.Change revoke(JsonNode body) {
+    Administration.Change revocation = NodeChanges.revoke(AdminEndpoints.text(body, "name"));
+    if (!body.has("admin_sha256") && !body.has("read")) {
+      return revocation;
+    }
+    Administration.Change renewal = SecretActions.renew(body);
+    return (current, nowMs) -> {
+      Outcome revoked = revocation.applyTo(current, nowMs);
+      return new Outcome(
+          renewal.applyTo(revoked.next(), nowMs).next(),
+          Stream.concat(revoked.changes().stream(), Stream.of("~ the admin token")).toList());
+    };
   }
 
   private static Administration.Change add(JsonNode body) {

@@ -51,7 +51,7 @@ final class SecretActions {
         Times.parse(AdminEndpoints.text(body, "stolen")));
   }
 
-  private static Administration.Change renew(JsonNode body) {
+  static Administration.Change renew(JsonNode body) {
     String admin = AdminEndpoints.text(body, "admin_sha256");
     String read = AdminEndpoints.text(body, "read");
     if (!admin.matches("[0-9a-f]{64}") || !read.matches("[\\w-]{32,}(\\.[0-9]+)*")) {

@@ -186,13 +186,7 @@ public final class KeyCommand {
       List<Placement.Node> nodes = order.folder().latestPlacement().nodes();
       String admin = OperatorTokens.newToken(nodes);
       String read = OperatorTokens.newToken(nodes);
-      ObjectNode fields = Json.MAPPER.createObjectNode().put("read", read);
-      fields.put("admin_sha256", OperatorTokens.sha256(admin));
-      if (order.dryRun()) {
-        order.send("tokens-renew", fields);
-      } else {
-        order.folder().replaceTokens(admin, read, () -> order.send("tokens-renew", fields));
-      }
+      order.sendWithTokens("tokens-renew", Json.MAPPER.createObjectNode(), admin, read);
       return 0;
     }
   }

@@ -15,6 +15,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.client.LocalCluster;
 import jigsaw.client.NodeBackup;
 import jigsaw.client.NodeFolder;
+import jigsaw.client.OperatorTokens;
 import jigsaw.client.Settling;
 import jigsaw.client.StrandedAgents;
 import jigsaw.files.text.InputException;
@@ -31,11 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** The commands that change which nodes a running cluster has. */
 final class ClusterNodeCommands {
   private ClusterNodeCommands() {}
-
-  private static void revoke(OrderOptions order, String name) {
-    order.shun(name);
-    order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
-  }
 
   @Command(name = "add", description = "Adds a spare node, and writes its folder.")
   static final class Add implements Callable<Integer> {
@@ -91,7 +87,8 @@ final class ClusterNodeCommands {
         order.folder().remember(placement);
         if (!placement.nodes().get(placement.indexOf(name)).isRevoked()) {
           StrandedAgents.requireNoneWithout(order.folder(), name);
-          revoke(order, name);
+          order.shun(name);
+          order.sendAndKeep("node-revoke", Json.MAPPER.createObjectNode().put("name", name));
         }
         System.err.println(name + " holds nothing, and its successors have caught up.");
       }
@@ -103,6 +100,15 @@ final class ClusterNodeCommands {
       name = "revoke",
       description = "Shuts a stolen node out at once. Its work then moves as if it had died.")
   static final class Revoke implements Callable<Integer> {
+    private static final String WHAT_REMAINS =
+        """
+        The admin token is replaced: hand out the new secrets/admin.token.
+        %s also held the read-only token and the alert routes' secrets. To replace those:
+          1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
+          2. Run 'jigsaw key renew-tokens'.
+          3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
+        """;
+
     @Mixin private OrderOptions order = new OrderOptions();
 
     @Parameters(paramLabel = "NAME")
@@ -110,8 +116,20 @@ final class ClusterNodeCommands {
 
     @Override
     public Integer call() {
-      revoke(order, name);
-      System.err.println("Its folder holds the operators' tokens: run 'jigsaw key renew-tokens'.");
+      ClusterFolder folder = order.folder();
+      // Whoever has the node may have kept the token of any order that it was sent.
+      String admin =
+          OperatorTokens.newToken(
+              folder.latestPlacement().nodes().stream()
+                  .map(node -> node.name().equals(name) ? node.revoked() : node)
+                  .toList());
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name);
+      order.shun(name);
+      ObjectNode entry = order.sendWithTokens("node-revoke", fields, admin, folder.readToken());
+      if (!order.dryRun()) {
+        folder.catchUp(entry.path("revision").asLong());
+        System.err.print(WHAT_REMAINS.formatted(name));
+      }
       return 0;
     }
   }

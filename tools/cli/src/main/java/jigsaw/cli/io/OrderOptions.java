@@ -10,6 +10,7 @@ import jigsaw.cli.shift.AuditCommand;
 import jigsaw.client.AdminClient;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.OperatorTokens;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
 import jigsaw.wire.keys.SigningKey;
@@ -100,6 +101,14 @@ public final class OrderOptions {
       }
     }
     return answer;
+  }
+
+  /** The same for an order that also puts these tokens in force, which the folder keeps. */
+  public ObjectNode sendWithTokens(String action, ObjectNode fields, String admin, String read) {
+    fields.put("admin_sha256", OperatorTokens.sha256(admin)).put("read", read);
+    return dryRun
+        ? send(action, fields)
+        : folder().replaceTokens(admin, read, () -> send(action, fields));
   }
 
   /** The same for an order that changes the mission, keys or nodes, which the folder keeps. */

@@ -1,0 +1,22 @@
+package jigsaw.client;
+
+import java.net.URI;
+import jigsaw.files.text.Json;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.node.ArrayNode;
+
+/** The nodes in service, for Prometheus's file_sd_configs. It then sends a revoked one no token. */
+final class PrometheusTargets {
+  static final String FILE = "prometheus-targets.json";
+
+  private PrometheusTargets() {}
+
+  static String of(Placement placement) {
+    ArrayNode groups = Json.MAPPER.createArrayNode();
+    ArrayNode targets = groups.addObject().putArray("targets");
+    placement.nodes().stream()
+        .filter(node -> !node.isRevoked())
+        .forEach(node -> targets.add(URI.create(node.consoleAddress()).getRawAuthority()));
+    return groups + "\n";
+  }
+}

@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from threading import Event
 
 from .cluster import NODES, Cluster, now_ms, wait_until
@@ -57,6 +58,18 @@ class Guard:
     def mark_with_new_key(self) -> None:
         wait_until(lambda: self.mark("new", NODES[0], []), "the new key to be taken")
 
+    def seal(self, ends: int) -> bool:
+        """Whether the mission's last marker was acknowledged. A node may drop one that was not."""
+        agent = self.agent("new", NODES[0])
+        with (
+            suppress(OSError, Refused),
+            agent.connected(self._cluster.folder / "ca.pem", self._cluster.port(NODES[0]), 2),
+        ):
+            agent.send_markers(ends - WINDOW_MS, ends)
+            agent.await_marker_ack()
+            return True
+        return False
+
 
 def keys(cluster: Cluster) -> None:
     """The shard's leader misses the order, loses its disk as it commits, or has one from before."""
@@ -94,9 +107,10 @@ def keys(cluster: Cluster) -> None:
         noted["restarted"] = now_ms()
         cluster.up()
 
-    time.sleep(max(0, epoch_ms(settings["ends"]) - now_ms()) / 1000 + 1)
+    ends = epoch_ms(settings["ends"])
+    time.sleep(max(0, ends - now_ms()) / 1000 + 1)
     for guard in guards:
-        guard.mark_with_new_key()
+        wait_until(partial(guard.seal, ends), "the last marker's Ack")
 
 
 @contextmanager

@@ -70,7 +70,12 @@ class Agent:
         self.await_ack()
 
     def mark(self, start: int, end: int) -> None:
-        """Signs each window from `start` to `end`."""
+        """Signs each window from `start` to `end`. The node may not have stored them yet."""
+        self.send_markers(start, end)
+        self.ping()
+        self._await(PONG)
+
+    def send_markers(self, start: int, end: int) -> None:
         for window in range(start // WINDOW_MS, end // WINDOW_MS):
             events = [e for e in self.log[self._marked :] if e.t < (window + 1) * WINDOW_MS]
             if events:
@@ -79,8 +84,6 @@ class Agent:
             marker = _varint(window) + _varint(self._marked) + self._digest + b"\1"
             signature = self._sign(_text("jigsaw marker 1") + self._identity + marker)
             self._send(b"\x09\1" + marker + signature)
-        self.ping()
-        self._await(PONG)
 
     def ping(self) -> None:
         self._send(b"\2")
@@ -88,6 +91,11 @@ class Agent:
     def await_ack(self) -> None:
         """Returns at the next Ack that names events."""
         while self._await(ACK)[1] == 0:
+            pass
+
+    def await_marker_ack(self) -> None:
+        """Returns at the next Ack that names a window and no event."""
+        while (ack := self._await(ACK))[1] != 0 or ack[2] == 0:
             pass
 
     def _await(self, tag: int) -> bytes:

@@ -1,5 +1,9 @@
 package jigsaw.client;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileLock;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -28,6 +32,7 @@ import jigsaw.wire.keys.SigningKey;
 public final class ClusterFolder extends SettingsFolder {
   private static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String AGENT_KEYS = "secrets/agents.keys";
+  private static final String PLACEMENT_LOCK = "latest-placement.lock";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
 
@@ -167,12 +172,25 @@ public final class ClusterFolder extends SettingsFolder {
     }
   }
 
+  /** Commands that run side by side take turns at this. */
   @Override
   public void remember(Placement later) {
     if (later.version() > latestPlacement().version()) {
-      write(PrometheusTargets.FILE, PrometheusTargets.of(later));
+      // A process may hold a file's lock only once.
+      synchronized (ClusterFolder.class) {
+        rememberUnderLock(later);
+      }
     }
-    super.remember(later);
+  }
+
+  private void rememberUnderLock(Placement later) {
+    try (FileChannel file = FileChannel.open(path().resolve(PLACEMENT_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock _ = file.lock()) {
+      super.remember(later);
+      write(PrometheusTargets.FILE, PrometheusTargets.of(latestPlacement()));
+    } catch (IOException e) {
+      throw InputException.of(path().toString(), e);
+    }
   }
 
   public String adminToken() {

@@ -1,0 +1,139 @@
+package jigsaw.system;
+
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.wire.agent.ToAgent;
+import jigsaw.host.Loop;
+import jigsaw.host.Link;
+import static org.assertj.core.api.Assertions.contentOf;
+import jigsaw.client.Layout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.LocalCluster;
+import jigsaw.client.RefusedException;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.text.Json;
+import jigsaw.host.Dialer;
+import jigsaw.net.NettyHost;
+import jigsaw.net.TlsDialer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, of which n1 is stolen and revoked. */
+@Tag("slow")
+class StolenNodeTest {
+  private final long first = System.currentTimeMillis() / Posts.WINDOW_MS - 1;
+  private final Mission mission = Posts.mission(1, first * Posts.WINDOW_MS, Mission.NO_END);
+
+  @TempDir private Path temp;
+  private Path dir;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void start() {
+    dir = temp.resolve("cluster");
+    cluster = LocalCluster.create(dir, mission, 3, 0);
+    cluster.up();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.down();
+  }
+
+  @Test
+  void theThiefHasNoAdminTokenAndIsSentNoMoreByPrometheus() throws Exception {
+    ClusterFolder folder = cluster.folder();
+    String before = folder.adminToken();
+    try (Stream<Path> secrets = Files.list(dir.resolve("nodes/n1/secrets"))) {
+      assertThat(secrets).noneMatch(file -> textOf(file).contains(before));
+    }
+    String address = ":" + folder.placement().nodes().getFirst().httpPort();
+    assertThat(textOf(dir.resolve("prometheus-targets.json"))).contains(address);
+
+    revoke();
+
+    assertThat(textOf(dir.resolve("prometheus-targets.json"))).doesNotContain(address);
+    String after = folder.adminToken();
+    Files.writeString(dir.resolve("secrets/admin.token"), before);
+    assertThatThrownBy(this::order).isInstanceOf(RefusedException.class);
+    // As if the revocation's answer had been lost.
+    Files.writeString(dir.resolve("secrets/admin.token.1.new"), after);
+    order();
+    assertThat(folder.adminToken()).isEqualTo(after);
+  }
+
+  @Test
+  void aFolderThatMissedTheRevocationDoesNotAwaitThatNode() throws Exception {
+    revoke();
+    cluster.kill(0);
+    Files.delete(dir.resolve("latest-placement.bin"));
+
+    cluster.up();
+
+    assertThat(cluster.running()).containsExactly(1, 2);
+  }
+
+  @Test
+  void anAgentThatKnowsOnlyNodesThatAreGoneIsToldOfTheNewOne() throws Exception {
+    ClusterFolder folder = cluster.folder();
+    int port = Layout.local(mission, 3, 0, 1).nodes().getFirst().agentPort();
+    Jigsaw.succeed("cluster", "add", "n4", "--host", "127.0.0.1", "--base-port", port, "--cluster", dir, "--reason", "a spare");
+    cluster.up();
+    revoke();
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
+    IntStream.range(0, 3).forEach(cluster::kill);
+
+    try (NettyHost host = new NettyHost(temp, Throwable::printStackTrace)) {
+      Dialer dialer = new TlsDialer(folder.trust(), folder.placement().nodes()).knowing(1);
+      Loop loop = host.newLoop("agent");
+      CompletableFuture<ToAgent.Moved> told = new CompletableFuture<>();
+      loop.execute(() -> call(dialer, loop, told));
+
+      assertThat(told.get(20, TimeUnit.SECONDS).replicas()).anyMatch(at -> at.name().equals("n4"));
+    }
+  }
+
+  private void call(Dialer dialer, Loop loop, CompletableFuture<ToAgent.Moved> told) {
+    dialer.dial(
+        0,
+        loop,
+        link -> link.send(Posts.key(0).hello(mission.name(), "a0", loop.wallMs(), link.binding()).encode()),
+        new Link.Handler() {
+          @Override
+          public void onFrame(byte[] frame) {
+            if (ToAgent.decode(frame) instanceof ToAgent.Moved moved) {
+              told.complete(moved);
+            }
+          }
+
+          @Override
+          public void onClose() {
+            loop.schedule(100_000, () -> call(dialer, loop, told));
+          }
+        });
+  }
+
+  private void revoke() throws IOException, InterruptedException {
+    Jigsaw.succeed("cluster", "revoke", "n1", "--cluster", dir, "--reason", "stolen");
+  }
+
+  private void order() {
+    new AdminClient(cluster.folder()).commit("restart", Json.MAPPER.createObjectNode(), "me", "a test");
+  }
+
+  private static String textOf(Path file) {
+    return contentOf(file.toFile());
+  }
+}

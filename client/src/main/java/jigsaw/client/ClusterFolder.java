@@ -1,11 +1,11 @@
 package jigsaw.client;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileLock;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -184,7 +184,11 @@ public final class ClusterFolder extends SettingsFolder {
   }
 
   private void rememberUnderLock(Placement later) {
-    try (FileChannel file = FileChannel.open(path().resolve(PLACEMENT_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (FileChannel file =
+            FileChannel.open(
+                path().resolve(PLACEMENT_LOCK),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
         FileLock _ = file.lock()) {
       super.remember(later);
       write(PrometheusTargets.FILE, PrometheusTargets.of(latestPlacement()));

@@ -65,10 +65,15 @@ public final class LocalCluster {
 
   /** The nodes' own folders tell of a revocation that was ordered from elsewhere, or just now. */
   private List<Integer> wanted() {
-    inService().filter(folder::holdsNode).forEach(node -> folder.remember(folder.node(node).latestPlacement()));
+    inService()
+        .filter(folder::holdsNode)
+        .forEach(node -> folder.remember(folder.node(node).latestPlacement()));
     Placement latest = folder.latestPlacement();
     // A drained node's folder may have been deleted.
-    return inService().filter(node -> latest.holdsAnything(node) || folder.holdsNode(node)).boxed().toList();
+    return inService()
+        .filter(node -> latest.holdsAnything(node) || folder.holdsNode(node))
+        .boxed()
+        .toList();
   }
 
   private IntStream inService() {

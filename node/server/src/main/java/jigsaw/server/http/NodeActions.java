@@ -1,10 +1,10 @@
 package jigsaw.server.http;
 
-import jigsaw.mission.control.Outcome;
-import java.util.stream.Stream;
 import java.util.Map;
+import java.util.stream.Stream;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Outcome;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
@@ -20,8 +20,7 @@ final class NodeActions {
         "node-drain",
         AdminActions.of(body -> NodeChanges.drain(AdminEndpoints.text(body, "name")), "name"));
     actions.put(
-        "node-revoke",
-        AdminActions.of(NodeActions::revoke, "name", "admin_sha256", "read"));
+        "node-revoke", AdminActions.of(NodeActions::revoke, "name", "admin_sha256", "read"));
     actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
   }
 

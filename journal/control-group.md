@@ -71,3 +71,34 @@ different moments, a node can be ahead of the log or have a revision number that
 by its audit entry too, and a leader commits what its log lacks.
 
 Lists and maps are still copied in memory when they change, and a new edition is still compiled whole.
+
+## The gate's three holes
+
+Each let a member with a lost or old disk pass on the word of too few others.
+
+| hole | how it was found | fix |
+|---|---|---|
+| A revoked member was skipped by any disk that had a log | by reading; `RevokedMemberTest` then changed a committed entry | The log notes the last exchange with that node. Only a disk with the note skips it |
+| A removal counted before it had committed | while designing the first fix, and by a seed | The log notes what is committed. The removed member is awaited until then |
+| All former members had missed or forgotten a move | by a seed; `FormerMembersTest` | Unless a majority runs, the nodes to which the group may have moved are asked too |
+
+For the first, always waiting would have needed the override whenever a survivor restarts just after a theft. The note has its own
+price: a member that was down during the revocation cannot tell its sound disk from an old one. Of 70 simulated revocations with a
+fault at every step, 9 needed the override. For the third, trusting any one running member was rejected, since a former member that
+never heard of its removal runs on. Always asking every node would let one long-dead node hold up each restart of the cluster.
+
+**A wrong test.** `onceItIsRemovedEvenAnEmptyDiskDoesNotWait` emptied the disk before the removal, and passed only through the second hole.
+
+## Agents that know only revoked nodes
+
+Such an agent can only call the addresses that it has. A spare certificate in the revoked node's name would have served old agents
+too, but not a successor on the same port, as agents send no server name. Accepting any node of the cluster would let in a revoked
+one whose name the agent never learnt. So a certificate names a placement in which its node served, and an agent accepts a stranger
+only if that is later than all it knows. `revoke-survivor` and `revoke-learner` then held, in one run each.
+
+`cluster revoke` leaves the read-only token alone. Replaced at once, it would be typed into a Prometheus that still scrapes the thief.
+
+## The checker's guards
+
+A guard closed its link after a Pong. A node answers a Ping at once, and drops a marker whose link has closed while its signature
+was checked. Of 20 markers sent that way 9 were not stored; of 20 whose Ack was awaited, none was missing.

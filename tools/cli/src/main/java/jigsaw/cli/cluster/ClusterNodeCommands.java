@@ -100,15 +100,6 @@ final class ClusterNodeCommands {
       name = "revoke",
       description = "Shuts a stolen node out at once. Its work then moves as if it had died.")
   static final class Revoke implements Callable<Integer> {
-    private static final String WHAT_REMAINS =
-        """
-        The admin token is replaced: hand out the new secrets/admin.token.
-        %s also held the read-only token and the alert routes' secrets. To replace those:
-          1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
-          2. Run 'jigsaw key renew-tokens'.
-          3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
-        """;
-
     @Mixin private OrderOptions order = new OrderOptions();
 
     @Parameters(paramLabel = "NAME")
@@ -128,7 +119,15 @@ final class ClusterNodeCommands {
       ObjectNode entry = order.sendWithTokens("node-revoke", fields, admin, folder.readToken());
       if (!order.dryRun()) {
         folder.catchUp(entry.path("revision").asLong());
-        System.err.print(WHAT_REMAINS.formatted(name));
+        System.err.printf(
+            """
+            The admin token is replaced: hand out the new secrets/admin.token.
+            %s also held the read-only token and the alert routes' secrets. To replace those:
+              1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
+              2. Run 'jigsaw key renew-tokens'.
+              3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
+            """,
+            name);
       }
       return 0;
     }

@@ -118,6 +118,19 @@ class FailoverTest {
   }
 
   @Test
+  void aHomeThatRefusesIsCalledSeldomWhileTwoOthersAnswer() {
+    squad.refusing.add(0);
+    rig.work(6000);
+    int hellosBefore = squad.hellos;
+    rig.idle(30_000);
+    assertThat(squad.hellos - hellosBefore).isBetween(2, 5);
+
+    squad.refusing.clear();
+    rig.work(21_000);
+    assertThat(squad.arrivals.getLast().node()).isZero();
+  }
+
+  @Test
   void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
     rig.world.machine(2).kill();

@@ -40,6 +40,7 @@ final class FakeSquad {
   final List<Arrival> arrivals = new ArrayList<>();
   final Set<Integer> withholding = new HashSet<>();
   final Set<Integer> hanging = new HashSet<>();
+  final Set<Integer> refusing = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
   long welcomeDelayMs;
@@ -123,6 +124,10 @@ final class FakeSquad {
     public void onFrame(byte[] frame) {
       switch (FromAgent.decode(0, frame)) {
         case FromAgent.Hello _ when hanging.contains(node) -> {}
+        case FromAgent.Hello _ when refusing.contains(node) -> {
+          hellos++;
+          link.send(new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "cut off").encode());
+        }
         case FromAgent.Hello hello -> {
           hellos++;
           assertThat(key.signed(hello, link.binding())).isTrue();

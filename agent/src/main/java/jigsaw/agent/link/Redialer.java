@@ -29,6 +29,14 @@ final class Redialer {
   private static final long MOST_HOME_REST_MS = 1200;
   private static final long MOST_REST_MS = 4800;
 
+  /**
+   * The same for an agent that needs no further link. A node that is cut off refuses a call only
+   * after its handshake, and one that returns should not get all its agents at once.
+   */
+  private static final long SPARE_REST_MS = 2000;
+
+  private static final long MOST_SPARE_REST_MS = 8000;
+
   private static final long LAST_CHANCE_MS = 5;
 
   final int node;
@@ -39,6 +47,8 @@ final class Redialer {
   private long lastChanceMs;
   private int calls;
   private long restMs = REST_MS;
+  private long spareRestMs = SPARE_REST_MS;
+  private long spareRestUntilMs = Long.MIN_VALUE;
 
   /** When the first of the calls that have all gone unanswered began. */
   private long callingSinceMs;
@@ -61,8 +71,9 @@ final class Redialer {
     return call;
   }
 
-  long restUntilMs() {
-    return restUntilMs;
+  /** A spare call is one that an agent makes to get home, while it needs no further link. */
+  long restUntilMs(boolean spare) {
+    return spare ? Math.max(restUntilMs, spareRestUntilMs) : restUntilMs;
   }
 
   /**
@@ -128,6 +139,7 @@ final class Redialer {
     calls = 0;
     hangingSinceMs = Long.MAX_VALUE;
     restMs = REST_MS;
+    spareRestMs = SPARE_REST_MS;
   }
 
   void hangUp() {
@@ -146,6 +158,8 @@ final class Redialer {
       hangingSinceMs = Long.MAX_VALUE;
       homeRefusedMs = home ? fromMs : FailureDetector.NEVER;
       calls = link.reached() ? 0 : calls;
+      spareRestMs = Math.min(2 * spareRestMs, MOST_SPARE_REST_MS);
+      spareRestUntilMs = fromMs + random.nextLong(spareRestMs / 2, spareRestMs * 3 / 2);
       restMs = Math.min(2 * restMs, home ? MOST_HOME_REST_MS : MOST_REST_MS);
     }
   }

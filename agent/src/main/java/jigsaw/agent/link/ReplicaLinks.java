@@ -382,7 +382,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         redialer.hangUp();
       }
       if (!linked && (lacking || rank == 0) && redialer.call() == null) {
-        long fromMs = redialer.restUntilMs();
+        long fromMs = redialer.restUntilMs(!lacking);
         for (int other = 0; rank > 0 && other < redialers.size(); other++) {
           fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer, nowMs));
         }

@@ -26,6 +26,9 @@ public final class Spool {
   /** In a large group, sockets and urgent events get their turn after this many lazy tasks. */
   private static final int LAZY_PER_TURN = 4;
 
+  /** Or after this part of them, or a loop whose turns are slow would fall ever further behind. */
+  private static final int LAZY_QUEUE_PARTS = 8;
+
   /** Appends that nobody waits for are synced once they fill this. */
   private static final int EAGER_BYTES = 256 << 10;
 
@@ -213,7 +216,8 @@ public final class Spool {
   }
 
   private void runLazy() {
-    for (int i = 0; i < LAZY_PER_TURN && !lazySynced.isEmpty(); i++) {
+    int most = Math.max(LAZY_PER_TURN, lazySynced.size() / LAZY_QUEUE_PARTS);
+    for (int i = 0; i < most && !lazySynced.isEmpty(); i++) {
       lazySynced.remove().run();
     }
     if (!lazySynced.isEmpty()) {

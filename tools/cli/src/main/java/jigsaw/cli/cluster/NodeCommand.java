@@ -5,8 +5,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import jigsaw.cli.io.Logging;
 import jigsaw.client.NodeFolder;
-import jigsaw.server.JsonLogs;
 import jigsaw.server.NodeProcess;
 import jigsaw.swarm.bench.FaultyClock;
 import jigsaw.swarm.bench.FaultyHost;
@@ -29,9 +29,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (logJson) {
-      JsonLogs.select();
-    }
+    System.setProperty(Logging.FORMAT, logJson ? Logging.JSON : Logging.TIMED);
     try {
       NodeProcess.run(NodeFolder.open(dir), FaultyClock.ifAskedFor(), FaultyHost::ifAskedFor);
       return 0;

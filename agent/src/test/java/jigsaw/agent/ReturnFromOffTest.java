@@ -41,7 +41,7 @@ class ReturnFromOffTest {
   }
 
   @Test
-  void aCleanStopVouchesForNoLaterRun() {
+  void aCleanStopProvesNothingOfALaterRun() {
     goOff(Event.NO_UNTIL);
     robot.shutDown(60_000);
     robot.world.runFor(5000);
@@ -52,7 +52,7 @@ class ReturnFromOffTest {
   }
 
   @Test
-  void aCleanStopVouchesForNoEarlierRun() {
+  void aCleanStopProvesNothingOfAnEarlierRun() {
     goOff(Event.NO_UNTIL);
     long takenMs = takeAPictureAndLosePower(line -> line, 0);
     robot.world.runFor(5000);

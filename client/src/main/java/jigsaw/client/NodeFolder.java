@@ -68,8 +68,6 @@ public final class NodeFolder extends SettingsFolder {
       -XX:+PerfDisableSharedMem
       --enable-native-access=ALL-UNNAMED
       -Dio.netty.leakDetection.level=disabled
-      -Dorg.slf4j.simpleLogger.showDateTime=true
-      -Dorg.slf4j.simpleLogger.showThreadName=true
       """;
 
   private NodeFolder(Path path) {

@@ -61,12 +61,12 @@ class BeforeTheCommitTest {
   void eventResponsesAboutDifferentLookbacksAreNeverAddedUp() {
     EventRequest asked = new EventRequest(1, 1, 5, 4000, 6000, List.of(0, 1));
     EventRequest other = new EventRequest(1, 1, 5, 3000, 5000, List.of(0, 1));
-    PendingRequest gathering = new PendingRequest(asked);
-    gathering.accept(new EventResponse(1, 1, 5, 0, 60, List.of()).answering(asked));
-    gathering.accept(new EventResponse(1, 1, 5, 1, 60, List.of()).answering(other));
-    assertThat(gathering.suffices(100, false)).isFalse();
-    gathering.accept(new EventResponse(1, 1, 5, 0, 40, List.of()).answering(other));
-    assertThat(gathering.suffices(100, false)).isTrue();
+    PendingRequest pending = new PendingRequest(asked);
+    pending.accept(new EventResponse(1, 1, 5, 0, 60, List.of()).answering(asked));
+    pending.accept(new EventResponse(1, 1, 5, 1, 60, List.of()).answering(other));
+    assertThat(pending.suffices(100, false)).isFalse();
+    pending.accept(new EventResponse(1, 1, 5, 0, 40, List.of()).answering(other));
+    assertThat(pending.suffices(100, false)).isTrue();
   }
 
   @Test

@@ -106,7 +106,7 @@ class StoreDurabilityTest {
   }
 
   @Test
-  void aFailedSyncStopsTheNodeAndRecoveryVouchesOnlyForWhatIsOnTheDisk() {
+  void aFailedSyncStopsTheNodeAndRecoveryClaimsOnlyWhatIsOnTheDisk() {
     for (int seed = 0; seed < 20; seed++) {
       StoreRig rig = new StoreRig(seed, 1 << 20);
       rig.fill(1, 1, 5);
@@ -119,10 +119,10 @@ class StoreDurabilityTest {
       assertThat(rig.machine.up()).isFalse();
 
       rig.machine.restart();
-      RangeSet vouched = rig.store().heldEvents(0).copy();
+      RangeSet claimed = rig.store().heldEvents(0).copy();
       rig.machine.restart();
-      assertThat(vouched.containsAll(1, 5)).isTrue();
-      assertThat(rig.verified(0)).isEqualTo(vouched);
+      assertThat(claimed.containsAll(1, 5)).isTrue();
+      assertThat(rig.verified(0)).isEqualTo(claimed);
     }
   }
 

@@ -56,7 +56,7 @@ class MissionChangeTest {
     ClusterFolder folder = LocalCluster.create(dir, MissionFiles.read(file), 3, 0).folder();
     try (RunningCluster cluster = new RunningCluster(dir, file);
         ScheduledExecutorService feeds = Executors.newSingleThreadScheduledExecutor()) {
-      var _ = feeds.scheduleAtFixedRate(this::vouch, 0, 200, TimeUnit.MILLISECONDS);
+      var _ = feeds.scheduleAtFixedRate(this::sayAlive, 0, 200, TimeUnit.MILLISECONDS);
       for (String name : List.of("eye", "ear", "gone")) {
         start(name, name, new ClusterClient(folder), folder);
       }
@@ -172,7 +172,7 @@ class MissionChangeTest {
     return Objects.requireNonNull(robots.get(name));
   }
 
-  private synchronized void vouch() {
+  private synchronized void sayAlive() {
     robots.values().forEach(RobotAgent::alive);
   }
 

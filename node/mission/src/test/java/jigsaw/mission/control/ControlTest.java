@@ -103,7 +103,7 @@ class ControlTest {
   }
 
   @Test
-  void aLeaderThatIsCutOffDoesNotVouchForItsPlacement() {
+  void aLeaderThatIsCutOffDoesNotConfirmItsPlacement() {
     int cutOff = leader();
     List<Long> answers = new ArrayList<>();
     world.network().isolate(cutOff);

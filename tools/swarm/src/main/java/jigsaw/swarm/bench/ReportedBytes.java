@@ -22,7 +22,7 @@ record ReportedBytes(
   String byKind() {
     return String.format(
         Locale.ROOT,
-        "%.2f%% of the agents' bytes: urgent reports %.2f, batches %.2f, coverage %.2f, testimony %.2f, resent %.2f",
+        "%.2f%% of the agents' bytes: urgent reports %.2f, batches %.2f, coverage %.2f, event responses %.2f, resent %.2f",
         100 * share,
         100 * urgent,
         100 * (share - urgent - coverage - responses - resent),

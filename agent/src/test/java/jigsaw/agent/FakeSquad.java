@@ -41,6 +41,7 @@ final class FakeSquad {
   final Set<Integer> withholding = new HashSet<>();
   final Set<Integer> hanging = new HashSet<>();
   final Set<Integer> refusing = new HashSet<>();
+  final Set<Integer> polled = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
   long welcomeDelayMs;
@@ -138,6 +139,12 @@ final class FakeSquad {
                       new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode()));
         }
         case FromAgent.Ask _ -> {}
+        case FromAgent.Polling(boolean allowed) -> {
+          polled.remove(node);
+          if (allowed) {
+            polled.add(node);
+          }
+        }
         case FromAgent.Ping _ ->
             loop.schedule(
                 pongDelayMs * 1000, () -> link.send(new ToAgent.Pong(loop.wallMs()).encode()));

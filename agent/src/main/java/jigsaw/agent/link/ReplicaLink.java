@@ -45,6 +45,7 @@ final class ReplicaLink implements Link.Handler {
   private @Nullable Link link;
   private boolean reached;
   private boolean welcomed;
+  private boolean polled;
   private long helloMs;
   private long lastRoundTripMs;
   private long hotRules;
@@ -121,6 +122,18 @@ final class ReplicaLink implements Link.Handler {
   void ping() {
     detector.onPing(Alarm.nowMs(loop));
     Objects.requireNonNull(link).send(new FromAgent.Ping(Math.max(0, loop.wallMs())).encode());
+  }
+
+  /** Whether its node may read it only on a tick, so that urgent frames must take another link. */
+  boolean isPolled() {
+    return polled;
+  }
+
+  void allowPolling(boolean allowed) {
+    if (polled != allowed) {
+      polled = allowed;
+      Objects.requireNonNull(link).send(new FromAgent.Polling(allowed).encode());
+    }
   }
 
   void ask(FromAgent.Ask ask) {

@@ -1,5 +1,6 @@
 package jigsaw.agent.link;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -78,6 +79,11 @@ public final class Uplink {
   private long livePeriod;
   private long lastUrgentSeq;
 
+  /** The live items that went last and were not urgent, and when. */
+  private EntryRanges latestRoutine = EntryRanges.none();
+
+  private long routineSentMs = -FailureDetector.NEVER;
+
   /** Takes the log's unacknowledged events, which must be synced, as its backlog. */
   public Uplink(
       Loop loop,
@@ -128,7 +134,7 @@ public final class Uplink {
 
   /** Brings the next pong forward. */
   public void askTime() {
-    ReplicaLink link = links.active();
+    ReplicaLink link = promptLink();
     if (link != null && !link.detector.awaitsPong()) {
       link.ping();
       review();
@@ -179,9 +185,11 @@ public final class Uplink {
     if (active == null) {
       return;
     }
-    transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, live && urgent, nowMs);
     if (live && urgent) {
-      copyToStandby(active, nowMs);
+      sendUrgent(active, items, nowMs);
+    } else {
+      transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, false, nowMs);
+      noteRoutine(active, live ? items : null, nowMs);
     }
     if (hasBacklog()) {
       review();
@@ -196,6 +204,65 @@ public final class Uplink {
     missionUpdate.close();
     alarm.stop();
     links.close();
+  }
+
+  private void sendUrgent(ReplicaLink active, EntryRanges items, long nowMs) {
+    ReplicaLink prompt = promptLink();
+    if (prompt == null || prompt.equals(active)) {
+      transmit(active, items, Lane.LIVE, true, nowMs);
+      copyToStandby(active, nowMs);
+      return;
+    }
+    // Across a gap they would prove less, and the frame before may not have been read yet.
+    EntryRanges joined =
+        nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS
+            ? latestRoutine.sharedWith(unanswered)
+            : EntryRanges.none();
+    latestRoutine = EntryRanges.none();
+    joined.addAll(items);
+    joined.removeAll(prompt.outstanding);
+    transmit(prompt, joined, Lane.LIVE, true, nowMs);
+    alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
+  }
+
+  private void noteRoutine(ReplicaLink active, @Nullable EntryRanges live, long nowMs) {
+    if (live != null) {
+      if (nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS) {
+        live.addAll(latestRoutine.sharedWith(unanswered));
+      }
+      latestRoutine = live;
+      routineSentMs = nowMs;
+    }
+    if (!active.isPolled() || live == null) {
+      choosePolling();
+    }
+  }
+
+  /** The link whose node reads it at once. */
+  private @Nullable ReplicaLink promptLink() {
+    ReplicaLink active = links.active();
+    ReplicaLink standby = active != null && active.isPolled() ? links.standby() : null;
+    return standby == null ? active : standby;
+  }
+
+  /**
+   * A node reads many links for far less on its tick. The active link can wait for that while the
+   * standby is as good a way for urgent frames, and no backlog waits for credit.
+   */
+  private void choosePolling() {
+    ReplicaLink active = links.active();
+    ReplicaLink standby = links.standby();
+    boolean allowed =
+        active != null
+            && standby != null
+            && active.health().answers()
+            && standby.health() == Health.GOOD
+            && standby.detector.roundTripMs() < LONG_LINK_MS
+            && !hasBacklog()
+            && !active.owesReplay();
+    for (ReplicaLink link : links.open()) {
+      link.allowPolling(allowed && link.equals(active));
+    }
   }
 
   /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom both streams. */
@@ -249,7 +316,7 @@ public final class Uplink {
           log.markers().subMap(windows.first(0), true, windows.max(), true).values().stream()
               .filter(marker -> windows.contains(marker.window()))
               .toList();
-      link.send(new FromAgent.Markers(lane, markers), nowMs);
+      link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
       backlog.waiting.windows().removeAll(windows);
     }
   }
@@ -261,6 +328,7 @@ public final class Uplink {
     }
     long nowMs = Alarm.nowMs(loop);
     links.choose(nowMs);
+    choosePolling();
     ReplicaLink active = links.active();
     if (active != null && active.health().answers() && isLiveWorseOffThanOn(active)) {
       copyLive(active, nowMs);

@@ -16,6 +16,12 @@ public interface Link {
   /** Bytes unique to this TLS session and equal at both ends, for an agent to sign. */
   byte[] binding();
 
+  /**
+   * While this is on, what arrives does not wake the loop, and may wait for {@link Loop#pollLinks}.
+   * Reading many links in one go costs far less. A link that cannot wait ignores it.
+   */
+  default void setPolled(boolean polled) {}
+
   /** Closes the link. The handler hears nothing more. */
   void close();
 

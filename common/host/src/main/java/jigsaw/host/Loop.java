@@ -14,6 +14,14 @@ public interface Loop extends Executor {
   /** Runs the task on this loop after the delay. Any thread may call this. */
   Timer schedule(long delayMicros, Runnable task);
 
+  /**
+   * Reads a few of this loop's {@linkplain Link#setPolled polled links}, each in its turn, and says
+   * whether others may have something too. Only for the loop's own thread.
+   */
+  default boolean pollLinks() {
+    return false;
+  }
+
   /** Epoch milliseconds; on a node, the cluster's. May drift and step either way. */
   long wallMs();
 

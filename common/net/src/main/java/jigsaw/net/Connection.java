@@ -1,5 +1,6 @@
 package jigsaw.net;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -30,6 +31,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private byte[] binding = {};
   private @Nullable ByteBuf unflushed;
   private @Nullable List<byte[]> readWhileMoving;
+  private boolean polled;
+
+  /** Whether it is on its way between its loop's two sets of sockets, and cannot write. */
+  private boolean switching;
+
   private boolean closed;
 
   Connection(Channel channel, NettyLoop loop, Handler handler) {
@@ -85,6 +91,30 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   }
 
   @Override
+  public void setPolled(boolean on) {
+    polled = on;
+    EventLoop wanted = polled ? loop.polledEvents() : loop.events();
+    if (closed || switching || channel.eventLoop().equals(wanted)) {
+      return;
+    }
+    switching = true;
+    channel
+        .deregister()
+        .addListener(_ -> wanted.register(channel).addListener(_ -> loop.run(this::endSwitch)));
+  }
+
+  private void endSwitch() {
+    switching = false;
+    // Also what the socket had not taken before.
+    channel.flush();
+    flush();
+    if (closed) {
+      ChannelFuture _ = channel.close();
+    }
+    setPolled(polled);
+  }
+
+  @Override
   public void send(byte[] frame) {
     if (closed) {
       return;
@@ -107,7 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   void flush() {
     ByteBuf bytes = unflushed;
-    if (bytes == null) {
+    if (bytes == null || switching) {
       return;
     }
     unflushed = null;
@@ -133,8 +163,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   public void close() {
     if (!closed) {
       closed = true;
-      flush();
-      ChannelFuture _ = channel.close();
+      if (!switching) {
+        flush();
+        ChannelFuture _ = channel.close();
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package jigsaw.net;
 
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
@@ -19,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class NettyLoop implements Loop {
   private static final ThreadLocal<NettyLoop> CURRENT = new ThreadLocal<>();
 
-  private final EventLoop events;
+  /** About a tenth of a millisecond's work. */
+  private static final int SOCKETS_PER_POLL = 8;
+
+  private final SingleThreadEventLoop events;
   private final WallClock clock;
   private final NameLookups names;
   private final Consumer<Throwable> onFailure;
+  private @Nullable ManualIoEventLoop polledEvents;
   private volatile boolean stopped;
 
   NettyLoop(
@@ -70,6 +76,28 @@ final class NettyLoop implements Loop {
 
   EventLoop events() {
     return events;
+  }
+
+  /** A second set of sockets on the same thread, which never waits for them. Only for it. */
+  EventLoop polledEvents() {
+    if (polledEvents == null) {
+      ManualIoEventLoop created =
+          new ManualIoEventLoop(Thread.currentThread(), Transport.ioHandlers(SOCKETS_PER_POLL));
+      events.addShutdownHook(
+          () -> {
+            Future<?> stopping = created.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            while (!stopping.isDone()) {
+              created.runNow();
+            }
+          });
+      polledEvents = created;
+    }
+    return polledEvents;
+  }
+
+  @Override
+  public boolean pollLinks() {
+    return polledEvents != null && polledEvents.runNow() >= SOCKETS_PER_POLL;
   }
 
   @Override

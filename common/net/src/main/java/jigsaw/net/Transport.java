@@ -1,5 +1,6 @@
 package jigsaw.net;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -23,6 +24,13 @@ public final class Transport {
 
   public static IoHandlerFactory ioHandlers() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** Epoll handles at most so many sockets in one run. Selectors handle all that are ready. */
+  static IoHandlerFactory ioHandlers(int mostSockets) {
+    return EPOLL
+        ? EpollIoHandler.newFactory(mostSockets, DefaultSelectStrategyFactory.INSTANCE)
+        : NioIoHandler.newFactory();
   }
 
   public static Channel newSocket() {

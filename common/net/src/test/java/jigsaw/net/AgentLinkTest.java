@@ -1,5 +1,7 @@
 package jigsaw.net;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 import static jigsaw.net.Sockets.LOOPBACK;
 import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +39,7 @@ class AgentLinkTest {
   private final Loop stripe = host.newLoop("stripe");
   private final Loop agentLoop = host.newLoop("agent");
   private final BlockingQueue<byte[]> bindings = new LinkedBlockingQueue<>();
+  private final AtomicReference<Link> dialled = new AtomicReference<>();
   private int port;
   private long knownPlacement = 7;
 
@@ -64,6 +67,9 @@ class AgentLinkTest {
               return handler(
                   frame -> {
                     assertThat(Thread.currentThread().getName()).isEqualTo("stripe");
+                    if (frame.length == 1) {
+                      link.setPolled(frame[0] == 1);
+                    }
                     link.send(frame);
                   },
                   () -> {});
@@ -97,6 +103,26 @@ class AgentLinkTest {
     ready.set(true);
     Thread.sleep(200);
     assertThat(next(dialProperly())).isEqualTo(next(bindings));
+  }
+
+  @Test
+  void aPolledLinkWaitsForThePollAndLosesNothingOnItsWayBack() throws Exception {
+    byte[] large = new byte[Link.MAX_FRAME_BYTES];
+    List<byte[]> frames = List.of(new byte[] {1}, large, new byte[] {1}, large, new byte[] {0}, large);
+    BlockingQueue<byte[]> heard = dial(sockets.authority.trust(), "n1", frames.subList(0, 3));
+    assertThat(next(heard)).isEqualTo(next(bindings));
+    assertThat(next(heard)).isEqualTo(large);
+    assertThat(next(heard)).isEqualTo(frames.get(2));
+
+    agentLoop.execute(() -> frames.subList(3, 6).forEach(dialled.get()::send));
+    assertThat(heard.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    while (heard.size() < 2) {
+      stripe.execute(stripe::pollLinks);
+      Thread.sleep(1);
+    }
+    for (byte[] frame : frames.subList(3, 6)) {
+      assertThat(next(heard)).isEqualTo(frame);
+    }
   }
 
   @Test
@@ -152,6 +178,7 @@ class AgentLinkTest {
             0,
             agentLoop,
             link -> {
+              dialled.set(link);
               bindings.add(link.binding());
               frames.forEach(link::send);
             },

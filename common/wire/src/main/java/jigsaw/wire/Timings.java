@@ -67,6 +67,9 @@ public final class Timings {
   /** A stripe's tick. A routine batch waits for one at its receiver, and one at each partner. */
   public static final long STRIPE_TICK_MS = 25;
 
+  /** A routine frame is durable within this, unless the nodes are far apart or behind. */
+  public static final long ROUTINE_DURABLE_MS = 3 * STRIPE_TICK_MS;
+
   /** An urgent batch that is not durable by then goes to the second partner too. */
   public static final long HEDGE_MS = 3;
 

@@ -1,5 +1,6 @@
 package jigsaw.squad;
 
+import jigsaw.squad.ingest.LinkPoller;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,7 @@ final class Stripe implements PeerChannels.Listener {
   private final Reconciler reconciler;
   private final EvidencePager evidence;
   private final Sessions sessions;
+  private final LinkPoller poller;
   private final Checkpointer checkpointer;
   private final StatusCollector statusCollector;
   private final BaseExchange bases;
@@ -99,6 +101,7 @@ final class Stripe implements PeerChannels.Listener {
       Placement placement) {
     this.context = context;
     this.placement = placement;
+    poller = new LinkPoller(context, this::afterPolling);
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);
@@ -221,6 +224,11 @@ final class Stripe implements PeerChannels.Listener {
 
   private void tick() {
     context.loop().schedule(TICK_MICROS, this::tick);
+    poller.tick();
+  }
+
+  /** All that the polled links have brought shares one sync, and one message to each peer. */
+  private void afterPolling() {
     replication.tick();
     channels.tick();
     roles.tick(ticks % TICKS_PER_SUMMARY == 0, sessions.lagMs());
@@ -228,7 +236,7 @@ final class Stripe implements PeerChannels.Listener {
       summaries.sendRound();
       reconfirmer.tick();
     }
-    sessions.tick();
+    sessions.tick(poller.busyMs());
     summaries.tick();
     repair.tick(replication.isBusyWithReplay());
     reconciler.tick();

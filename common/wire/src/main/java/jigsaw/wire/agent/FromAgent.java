@@ -10,8 +10,11 @@ import jigsaw.core.log.Marker;
 
 /** A frame that an agent sends. The first on a link is {@link Hello}; the rest follow Welcome. */
 public sealed interface FromAgent {
-  /** The protocol's latest version. Version 2 has no times in pings and pongs, and no Pace. */
-  int VERSION = 3;
+  /**
+   * The protocol's latest version. Version 3 has no Polling and no urgent markers. Version 2 also
+   * has no times in pings and pongs, and no Pace.
+   */
+  int VERSION = 4;
 
   int OLDEST_VERSION = 2;
 
@@ -19,6 +22,8 @@ public sealed interface FromAgent {
   int PING = 0x02;
   int ASK = 0x03;
   int TIMED_PING = 0x0A;
+  int POLLING = 0x0B;
+  int URGENT_MARKERS = 0x0C;
 
   /** The lowest bit of this tag says replay lane, and the next says urgent. */
   int EVENTS = 0x04;
@@ -43,9 +48,9 @@ public sealed interface FromAgent {
     return version;
   }
 
-  /** Whether the frame holds urgent events, without reading them. */
+  /** Whether the frame holds urgent events or markers, without reading them. */
   static boolean isUrgent(byte[] frame) {
-    return frame.length > 0 && (frame[0] & ~1) == EVENTS + 2;
+    return frame.length > 0 && ((frame[0] & ~1) == EVENTS + 2 || frame[0] == URGENT_MARKERS);
   }
 
   /** The time of the frame's first event, without reading the rest; 0 if it has no such event. */
@@ -87,7 +92,8 @@ public sealed interface FromAgent {
           case ASK -> new Ask(in.index(), in.index());
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
-          case MARKERS, MARKERS + 1 -> new Markers(lane, in.list(from -> Marker.read(agent, from)));
+          case POLLING -> new Polling(in.bool());
+          case MARKERS, MARKERS + 1, URGENT_MARKERS -> new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
           default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
         };
     if (in.remaining() > 0) {
@@ -144,6 +150,17 @@ public sealed interface FromAgent {
   }
 
   /**
+   * Says whether the node may read this link only on its tick, as urgent frames take another. It
+   * needs no credit.
+   */
+  record Polling(boolean allowed) implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(2).u8(POLLING).bool(allowed).toBytes();
+    }
+  }
+
+  /**
    * Events, in any order and perhaps sent before.
    *
    * @param urgent acknowledge at once; the acknowledgement of others may be held
@@ -157,12 +174,20 @@ public sealed interface FromAgent {
     }
   }
 
-  /** Markers, in any order, perhaps sent before and perhaps ahead of their events. */
-  record Markers(Lane lane, List<Marker> markers) implements FromAgent {
+  /**
+   * Markers, in any order, perhaps sent before and perhaps ahead of their events.
+   *
+   * @param urgent they may prove a crowd; only for the live lane
+   */
+  record Markers(Lane lane, boolean urgent, List<Marker> markers) implements FromAgent {
+    public Markers(Lane lane, List<Marker> markers) {
+      this(lane, false, markers);
+    }
+
     @Override
     public byte[] encode() {
       return new ByteWriter(128)
-          .u8(MARKERS + lane.ordinal())
+          .u8(urgent && lane == Lane.LIVE ? URGENT_MARKERS : MARKERS + lane.ordinal())
           .list(markers, Marker::write)
           .toBytes();
     }

@@ -58,6 +58,8 @@ class ProtocolExamplesTest {
           HELLO,
           "ask",
           ASK,
+          "polling",
+          new FromAgent.Polling(true),
           "ping",
           new FromAgent.Ping(T),
           "events",
@@ -66,7 +68,7 @@ class ProtocolExamplesTest {
           new FromAgent.Markers(Lane.REPLAY, List.of(MARKER)));
   private static final Map<String, ToAgent> TO_AGENT =
       Map.ofEntries(
-          Map.entry("welcome", new ToAgent.Welcome(3, T, CREDIT)),
+          Map.entry("welcome", new ToAgent.Welcome(4, T, CREDIT)),
           Map.entry("refused", new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "starting")),
           Map.entry("ack", new ToAgent.Ack(RangeSet.of(1, 3), RangeSet.of(WINDOW, WINDOW), CREDIT)),
           Map.entry(

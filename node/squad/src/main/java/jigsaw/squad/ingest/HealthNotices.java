@@ -46,10 +46,10 @@ final class HealthNotices {
     return pace;
   }
 
-  void tick(long nowMs) {
+  void tick(long nowMs, long unreadMs) {
     long sinceTickMs = Math.max(0, nowMs - lastTickMs);
     lastTickMs = nowMs;
-    meter.tick(nowMs, sinceTickMs);
+    meter.tick(nowMs, Math.max(sinceTickMs, unreadMs));
     stripe.count(Counters.Name.BEHIND_MS, meter.lagMs() > 0 ? sinceTickMs : 0);
     long freshestMs = Long.MIN_VALUE / 2;
     long stalestMs = nowMs;

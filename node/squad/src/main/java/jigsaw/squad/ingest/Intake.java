@@ -255,7 +255,7 @@ final class Intake implements StreamEntry.Outcome {
     }
     int bytes = frame.length;
     uncheckedBytes += bytes;
-    boolean urgent = lane == Lane.LIVE && session.isInCrowd();
+    boolean urgent = lane == Lane.LIVE && (sent.urgent() || session.isInCrowd());
     signatures.check(lane, urgent, due, bySigned -> takeChecked(session, bySigned, bytes, urgent));
     return sent.markers().size();
   }

@@ -45,6 +45,7 @@ public final class Session {
   private long lastRoutineMs = Long.MIN_VALUE / 2;
   private long promptUntilMs;
   private ToAgent.Pace toldPace = ToAgent.Pace.KEEPING_UP;
+  private boolean polled;
   private boolean open = true;
 
   Session(
@@ -92,6 +93,13 @@ public final class Session {
     send(new ToAgent.Pong(clusterMs));
   }
 
+  /** An agent allows it only on a quick link, and then sends its urgent frames to another node. */
+  void setPolled(boolean allowed) {
+    polled = allowed;
+    leastDelayMs = allowed ? 0 : leastDelayMs;
+    link.setPolled(allowed);
+  }
+
   void bePrompt() {
     promptUntilMs = stripe.nowMs() + Timings.ACK_PROMPT_MS;
   }
@@ -100,9 +108,9 @@ public final class Session {
     return nowMs >= promptUntilMs || (hearsPace() && toldPace.lagMs() > 0);
   }
 
-  /** An agent that sends its routine frames here has no need to hear of another node. */
+  /** An agent that sends all its frames here has no need to hear of another node. */
   void nudgeIfStandby(int node, long nowMs) {
-    if (nowMs - lastRoutineMs >= Timings.ACK_HOLD_MS || nowMs < promptUntilMs) {
+    if (polled || nowMs - lastRoutineMs >= Timings.ACK_HOLD_MS || nowMs < promptUntilMs) {
       send(new ToAgent.Nudge(node));
     }
   }
@@ -157,7 +165,7 @@ public final class Session {
       notices.meter.addReplay(bytes);
     }
     // Live markers wait for their signatures, and hold no event up.
-    if (tag != FromAgent.MARKERS && (first || notices.meter.lagMs() > 0)) {
+    if (tag != FromAgent.MARKERS && tag != FromAgent.URGENT_MARKERS && (first || notices.meter.lagMs() > 0)) {
       notices.meter.time(this, lane, receivedBytes[index], lastFrameMs);
     }
     if (tag == FromAgent.EVENTS) {

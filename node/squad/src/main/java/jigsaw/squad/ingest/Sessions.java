@@ -130,9 +130,10 @@ public final class Sessions {
     return notices.meter.lagMs();
   }
 
-  public void tick() {
+  /** Takes for how long the polled links have waited to be read. */
+  public void tick(long unreadMs) {
     long nowMs = stripe.nowMs();
-    notices.tick(nowMs);
+    notices.tick(nowMs, unreadMs);
     acknowledgements.tick(nowMs);
   }
 
@@ -187,6 +188,8 @@ public final class Sessions {
     Lane lane = (tag & 1) == 0 ? Lane.LIVE : Lane.REPLAY;
     if (tag == FromAgent.PING || tag == FromAgent.TIMED_PING) {
       pong(session, frame);
+    } else if (tag == FromAgent.POLLING) {
+      followPolling(session, frame);
     } else if (tag == FromAgent.ASK) {
       brief(session, frame);
     } else if (tag < FromAgent.EVENTS) {
@@ -216,6 +219,14 @@ public final class Sessions {
           session,
           (FromAgent.Ask) FromAgent.decode(session.agent.index, frame),
           placement.version());
+    } catch (MalformedException e) {
+      breach(session, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void followPolling(Session session, byte[] frame) {
+    try {
+      session.setPolled(((FromAgent.Polling) FromAgent.decode(session.agent.index, frame)).allowed());
     } catch (MalformedException e) {
       breach(session, String.valueOf(e.getMessage()));
     }

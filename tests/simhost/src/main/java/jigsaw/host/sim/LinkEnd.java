@@ -17,6 +17,8 @@ final class LinkEnd implements Link {
   private Loop loop;
   private Consumer<byte[]> onFrame = frame -> {};
   private Runnable onClose = () -> {};
+  private boolean stepQueued;
+  private boolean polled;
   private boolean closed;
 
   LinkEnd(
@@ -46,6 +48,11 @@ final class LinkEnd implements Link {
   @Override
   public byte[] binding() {
     return binding.clone();
+  }
+
+  @Override
+  public void setPolled(boolean on) {
+    polled = on;
   }
 
   @Override
@@ -93,7 +100,16 @@ final class LinkEnd implements Link {
   /** Runs the step on this end's loop, after earlier ones, unless the link is closed by then. */
   void whileOpen(Runnable step) {
     inbox.add(step);
-    if (inbox.size() == 1) {
+    if (!stepQueued) {
+      queueStep();
+    }
+  }
+
+  private void queueStep() {
+    stepQueued = true;
+    if (polled && loop instanceof SimLoop poller) {
+      poller.whenPolled(this::step);
+    } else {
       loop.execute(this::step);
     }
   }
@@ -108,8 +124,9 @@ final class LinkEnd implements Link {
       network.refused(malformed);
       fail();
     }
+    stepQueued = false;
     if (!inbox.isEmpty()) {
-      loop.execute(this::step);
+      queueStep();
     }
   }
 }

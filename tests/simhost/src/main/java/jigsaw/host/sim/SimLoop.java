@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 /** A thread. It wakes after a random few microseconds, so seeds differ in how loops interleave. */
 final class SimLoop implements Loop {
   private static final int MAX_WAKE_MICROS = 40;
+  private static final int LINKS_PER_POLL = 3;
 
   private final World world;
   private final SimHost host;
   private final SplittableRandom random;
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private final Runnable drain = this::drain;
+  private final ArrayDeque<Runnable> polls = new ArrayDeque<>();
   private long busyUntilMicros;
   private boolean waking;
 
@@ -37,6 +39,19 @@ final class SimLoop implements Loop {
     Scheduled timer = new Scheduled(task);
     world.at(world.nowMicros() + Math.max(0, delayMicros), timer);
     return timer;
+  }
+
+  /** Runs the task at a later {@link #pollLinks}. */
+  void whenPolled(Runnable task) {
+    polls.add(task);
+  }
+
+  @Override
+  public boolean pollLinks() {
+    for (int left = Math.min(LINKS_PER_POLL, polls.size()); left > 0; left--) {
+      polls.remove().run();
+    }
+    return !polls.isEmpty();
   }
 
   @Override

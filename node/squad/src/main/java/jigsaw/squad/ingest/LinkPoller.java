@@ -1,0 +1,45 @@
+package jigsaw.squad.ingest;
+
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Scheduler;
+import jigsaw.squad.state.StripeContext;
+
+/** Reads a stripe's polled links on each tick, a few at a time so that urgent frames can pass. */
+public final class LinkPoller {
+  private final StripeContext stripe;
+  private final Runnable afterwards;
+  private final Scheduler.Job step = this::step;
+  private boolean polling;
+  private long sinceMs;
+
+  /** Runs {@code afterwards} once for each tick: when all links are read, or at the next tick. */
+  public LinkPoller(StripeContext stripe, Runnable afterwards) {
+    this.stripe = stripe;
+    this.afterwards = afterwards;
+  }
+
+  public void tick() {
+    if (polling) {
+      afterwards.run();
+      return;
+    }
+    polling = true;
+    sinceMs = stripe.nowMs();
+    stripe.scheduler().run(Priority.LIVE, step);
+  }
+
+  /** For how long frames have come as fast as they were read. */
+  public long busyMs() {
+    return polling ? stripe.nowMs() - sinceMs : 0;
+  }
+
+  private int step() {
+    polling = stripe.loop().pollLinks();
+    if (polling) {
+      stripe.scheduler().defer(Priority.LIVE, step);
+    } else {
+      afterwards.run();
+    }
+    return 0;
+  }
+}

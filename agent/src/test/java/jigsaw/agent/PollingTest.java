@@ -30,7 +30,7 @@ class PollingTest {
     squad.withholding.add(0);
     Event routine = rig.step();
     while (squad.arrivalsOf(routine.seq()).isEmpty()) {
-      rig.idle(5);
+      rig.world.runFor(5);
     }
     Event urgent = rig.cross();
     rig.idle(20);

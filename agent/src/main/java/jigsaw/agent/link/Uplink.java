@@ -1,6 +1,5 @@
 package jigsaw.agent.link;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -17,6 +16,7 @@ import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one agent's synced events and signed markers to its replicas until they are acknowledged.

@@ -1,7 +1,7 @@
 package jigsaw.net;
 
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;

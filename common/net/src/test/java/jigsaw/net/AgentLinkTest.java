@@ -1,7 +1,5 @@
 package jigsaw.net;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.TimeUnit;
 import static jigsaw.net.Sockets.LOOPBACK;
 import static jigsaw.net.Sockets.next;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +18,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
@@ -108,7 +108,8 @@ class AgentLinkTest {
   @Test
   void aPolledLinkWaitsForThePollAndLosesNothingOnItsWayBack() throws Exception {
     byte[] large = new byte[Link.MAX_FRAME_BYTES];
-    List<byte[]> frames = List.of(new byte[] {1}, large, new byte[] {1}, large, new byte[] {0}, large);
+    List<byte[]> frames =
+        List.of(new byte[] {1}, large, new byte[] {1}, large, new byte[] {0}, large);
     BlockingQueue<byte[]> heard = dial(sockets.authority.trust(), "n1", frames.subList(0, 3));
     assertThat(next(heard)).isEqualTo(next(bindings));
     assertThat(next(heard)).isEqualTo(large);

@@ -1,6 +1,5 @@
 package jigsaw.squad;
 
-import jigsaw.squad.ingest.LinkPoller;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import jigsaw.host.Loop;
 import jigsaw.squad.checkpoint.Checkpoint;
 import jigsaw.squad.checkpoint.Checkpointer;
 import jigsaw.squad.checkpoint.SnapshotShipping;
+import jigsaw.squad.ingest.LinkPoller;
 import jigsaw.squad.ingest.Sessions;
 import jigsaw.squad.ingest.Signatures;
 import jigsaw.squad.peer.Peer;

@@ -93,7 +93,8 @@ public sealed interface FromAgent {
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
           case POLLING -> new Polling(in.bool());
-          case MARKERS, MARKERS + 1, URGENT_MARKERS -> new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
+          case MARKERS, MARKERS + 1, URGENT_MARKERS ->
+              new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
           default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
         };
     if (in.remaining() > 0) {

@@ -165,7 +165,9 @@ public final class Session {
       notices.meter.addReplay(bytes);
     }
     // Live markers wait for their signatures, and hold no event up.
-    if (tag != FromAgent.MARKERS && tag != FromAgent.URGENT_MARKERS && (first || notices.meter.lagMs() > 0)) {
+    if (tag != FromAgent.MARKERS
+        && tag != FromAgent.URGENT_MARKERS
+        && (first || notices.meter.lagMs() > 0)) {
       notices.meter.time(this, lane, receivedBytes[index], lastFrameMs);
     }
     if (tag == FromAgent.EVENTS) {

@@ -226,7 +226,8 @@ public final class Sessions {
 
   private void followPolling(Session session, byte[] frame) {
     try {
-      session.setPolled(((FromAgent.Polling) FromAgent.decode(session.agent.index, frame)).allowed());
+      session.setPolled(
+          ((FromAgent.Polling) FromAgent.decode(session.agent.index, frame)).allowed());
     } catch (MalformedException e) {
       breach(session, String.valueOf(e.getMessage()));
     }

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -115,7 +116,8 @@ class AgentLinkTest {
     assertThat(next(heard)).isEqualTo(large);
     assertThat(next(heard)).isEqualTo(frames.get(2));
 
-    agentLoop.execute(() -> frames.subList(3, 6).forEach(dialled.get()::send));
+    agentLoop.execute(
+        () -> frames.subList(3, 6).forEach(Objects.requireNonNull(dialled.get())::send));
     assertThat(heard.poll(100, TimeUnit.MILLISECONDS)).isNull();
     while (heard.size() < 2) {
       stripe.execute(stripe::pollLinks);

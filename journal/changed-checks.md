@@ -107,10 +107,3 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | black-box `prompt` | needs no case in `revoke-*` | Right: two machines are out. Those scripts say little of promise 4 |
 | black-box `run`, `keys` | a fault must follow the first acknowledgement; a revoked key keeps its link; a drain may wait for agents | Stricter, stricter, and as the operations page says |
 | black-box cases and `keys` | protocols 2 and 3 in place of 1 and 2; guards join one window later; a revocation may answer "already revoked" | This reader's own. The limits are the same |
-
-## After 0.3.0
-
-| check | change | verdict |
-|---|---|---|
-| the simulation's `Robot.spans` | as in 0.2.0 again: an `off` excuses nothing after its `until` | Stricter. Seeds 30 and 95 failed with it until a crash during an `off` became doubt |
-| `FeedsTest`, `ReturnFromOffTest` | a power cut during an `off` with no numbers was to lose nothing, and the return was safe once answered | The first demanded the fault. The same assertions now hold for a clean stop and for numbers, and an unanswered return must be logged or blind |

@@ -49,7 +49,7 @@ Clocks were set by libfaketime. The MAVLink packets were made up; no autopilot w
 | names under `LC_ALL=C` | "unknown agent", "unknown place" | understood | `LocaleTest` |
 | a pause of 4 s | the site is lost from then on | Clear | `FeedsTest.markersWaitThroughAPauseAfterWhichOnlyThePositionIsInDoubt` |
 | a kill, or a late start, with numbered lines | lost | Clear | `FeedsTest.numbersShowThatALateStartAndARestartLostNothing`; `BackDatedDayTest` |
-| `off` with no time, then SIGTERM and a restart | refused, and lost | Clear | `ReturnFromOffTest.aCleanStopWhileOffLosesNothing` |
+| `off` with no time, then SIGTERM and a restart | refused, and lost | Clear | `FeedsTest.anOffWithNoUntilCoversAPowerCut` |
 | the same with SIGKILL and no numbers | refused, and lost | lost, [by choice](robot-time-and-delay.md#wrong-guesses) | `ReturnFromOffTest` |
 | a second open of the spool, then a collection | another process records into it | that process is refused | `AgentRunTest.aRefusedSecondOpenLeavesTheSpoolLocked` |
 | 4 m outside with 2 m of noise, played by `swarm` | 7 incidents, Clear between | one, "at most 0.8 m inside", and no Clear | `GroupingTest.aFlickeringBreachIsOneIncidentUntilItStaysAway`; `CloseCallsTest` |
@@ -59,7 +59,6 @@ Clocks were set by libfaketime. The MAVLink packets were made up; no autopilot w
 | input | 0.3.0 | now | test |
 |---|---|---|---|
 | a camera that is dead from the start | Clear, as in 0.2.0 | lost, with a message | `UnheardCameraTest` |
-| a power cut just after the return from `off` | the picture is gone, with no doubt | logged or blind | `ReturnFromOffTest`: four cases failed |
 | a trace with a position or a `blind` before `starts` | refused | carried over, alike by `check` and a cluster | `EarlyLinesTest`: three cases failed |
 | a near miss at a site or a zone | never says when it ends | has `until` | `ToleranceTest.aNearMissSaysWhenItLeavesTheLookback` failed |
 

@@ -41,11 +41,15 @@ wait, or nothing would ever flow, so it records doubt.
 - That every silence is a pause. A socket's client that hangs up may have died with actions unreported, so that silence is
   still loss.
 - That an `off` always covers a restart. If the disk fails on the robot's return, the last stored event is still the `off`.
-  A power cut within one sync of the return leaves the same spool. Release 0.3.0 answered that event only once it was synced,
-  and assumed that robots wait for the answer; the simulation's do not, and its check was eased to pass. No spool can tell that
-  cut from a battery pulled during the `off`, so both are now doubt. An `off` outlasts a restart only if the spool was closed
-  (a file that the next run deletes first), its `until` is still ahead, or the feed has numbers. The price: a robot with no
-  numbers must stop its agent before its battery is pulled.
+  A file that exists from an `off` until a write fails tells the two apart, since a full disk still lets it be deleted. A
+  power cut within the one sync after the first event that follows an `off` still lost it, so that event is now answered only
+  once it is synced. A robot that acts before that answer breaks its `off`, and no log can show it.
+
+  After 0.3.0 the other side was built and landed (`14a58a5`): any unclean restart during an `off` was doubt, unless the feed had numbers
+  or `until` was still ahead. It let the simulation's check be as strict as in 0.2.0, since no spool can tell a battery pulled during the
+  `off` from a cut just after the return. It was taken out again within the hour. Every ordinary battery swap of a robot with no numbers
+  left the sites near it Unknown for six hours, where the contract says that such an agent "does nothing until its next event" and that
+  nothing is lost. An `off` is the robot's promise, like its limits. A robot that cannot await one answer should number its lines.
 - That a run which never had the cluster's time leaves only its own actions in doubt. Seed 44 of `RobotFaultsPropertyTest` lost
   a picture there, and the gap in the numbers was dated by the wrong clock too. All of that time is now blind.
 - That the quickest of four pongs is good enough. In seed 974 all four had sat out one jam, and a picture was dated 49 s late.

@@ -1,6 +1,7 @@
 package jigsaw.agent;
 
 import java.util.List;
+import java.util.function.Consumer;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
@@ -138,21 +139,23 @@ public final class Agent {
   }
 
   /** Takes a robot's line, whose times are on its steady clock. */
-  Receipt take(Line line) {
+  void take(Line line, Consumer<Receipt> answer) {
+    // A restart takes an off at its word, so the robot must not hear that it has ended too soon.
+    boolean endsOff = log.isOff() && line.kind() == Line.Kind.EVENT;
     boolean wasSure = time.isSure();
     Receipt receipt = time.take(line);
-    boolean full = receipt.equals(Receipt.FULL);
-    noteRoom(full);
-    if (full && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
-      log.doubtOff();
-    }
+    noteRoom(receipt.equals(Receipt.FULL));
     if (!log.staging().isEmpty()) {
-      stagedAlarm.ringWithin(STAGED_SYNC_MS);
+      stagedAlarm.ringWithin(log.isOff() ? 0 : STAGED_SYNC_MS);
     }
     if (!wasSure) {
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
-    return receipt;
+    if (endsOff && receipt.refusal() == null) {
+      group.spool().whenSynced(true, () -> answer.accept(receipt));
+    } else {
+      answer.accept(receipt);
+    }
   }
 
   /** Whether lines wait for the cluster's time or for another feed. */

@@ -157,7 +157,6 @@ final class Feeds {
 
   private void hearFirst(boolean numbered, long timeMs) {
     heard = true;
-    log.trustOffBeyond(startMs);
     if (missedStart(numbered, timeMs)) {
       blindUntil(Math.min(Math.max(timeMs, startMs), clockMs.getAsLong()));
     }

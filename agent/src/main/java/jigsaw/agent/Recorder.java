@@ -85,7 +85,6 @@ final class Recorder {
     refusedMs = Math.max(refusedMs, timeMs);
     // The lost event would have ended any off, so that off proves nothing from here on.
     log.retract(Math.max(timeMs, log.floorMs()));
-    log.doubtOff();
   }
 
   /**
@@ -134,7 +133,7 @@ final class Recorder {
     }
   }
 
-  /** The event that ends an off always fits, so that a return loses nothing. */
+  /** The event that ends an off always fits, since a restart takes an off at its word. */
   boolean hasRoomFor(Event event) {
     return hasRoom() || (spool.accepting() && log.isOff() && event.type() != EventType.OFF);
   }
@@ -187,8 +186,8 @@ final class Recorder {
     markThrough(timeMs);
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
-    if (event.type() == EventType.OFF) {
-      // A robot often cuts its power right after an off, so this one cannot wait for a batch.
+    if (event.type() == EventType.OFF || last.type() == EventType.OFF) {
+      // A restart takes an off at its word, and a robot often cuts its power right after one.
       spool.whenSynced(true, () -> {});
     }
     appended.accept(numbered, monitor.observe(numbered));

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
@@ -155,7 +156,7 @@ public final class RobotAgent implements AutoCloseable {
     return recordNow(Event.off(0, e7(lat), e7(lon), until.toEpochMilli()));
   }
 
-  /** Promises to stay here and do nothing until the next event, also after {@link #close}. */
+  /** Promises to stay here and do nothing until the next event, even across a restart. */
   public long off(double lat, double lon) {
     return recordNow(Event.off(0, e7(lat), e7(lon), Event.NO_UNTIL));
   }
@@ -228,7 +229,7 @@ public final class RobotAgent implements AutoCloseable {
       take(Line.of(Line.Kind.LOST, 0).onArrival());
       return Receipt.refused(String.valueOf(e.getMessage()));
     }
-    return ask(() -> agent.take(line));
+    return await(answer -> agent.take(line, answer));
   }
 
   private long seqOf(Receipt receipt) {
@@ -246,10 +247,14 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   private <T> T ask(Supplier<T> question) {
+    return await(answer -> answer.accept(question.get()));
+  }
+
+  private <T> T await(Consumer<Consumer<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     try {
       if (!stopped.isDone()) {
-        loop.execute(() -> answer.complete(question.get()));
+        loop.execute(() -> question.accept(answer::complete));
       }
       CompletableFuture.anyOf(answer, stopped).join();
     } catch (CompletionException e) {

@@ -194,6 +194,18 @@ class FeedsTest {
   }
 
   @Test
+  void anOffWithNoUntilCoversAPowerCut() {
+    robot.work(8);
+    robot.tell(Line.of(Event.off(0, LAT, LON, Event.NO_UNTIL)).onArrival());
+    robot.world.runFor(100);
+    robot.reboot(600_000, 0);
+    robot.work(12);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    assertNothingLost(robot);
+  }
+
+  @Test
   void anOffDoesNotCoverWhatAFailedDiskRefused() {
     robot.work(8);
     robot.tell(Line.of(Event.off(0, LAT, LON, Event.NO_UNTIL)).onArrival());

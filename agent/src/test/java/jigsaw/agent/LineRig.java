@@ -106,13 +106,6 @@ final class LineRig {
     rig.robot.restart();
   }
 
-  /** Stops the agent as a shutdown does, before the power goes. */
-  void shutDown(long downMs) {
-    rig.onLoop(() -> rig.group().close(() -> {}));
-    world.runFor(1000);
-    reboot(downMs, 0);
-  }
-
   List<Event> stored(EventType type) {
     return squad.events.values().stream().filter(event -> event.type() == type).toList();
   }

@@ -132,7 +132,7 @@ final class Rig implements GroupListener {
   /** Leaves the line for a loop that may be standing still. */
   void post(Line line, List<Receipt> receipts) {
     Line steady = line.shifted(Objects.requireNonNull(clock).steadyMinusSystemMs());
-    Objects.requireNonNull(loop).execute(() -> receipts.add(agent().take(steady)));
+    Objects.requireNonNull(loop).execute(() -> agent().take(steady, receipts::add));
   }
 
   /** Takes a line whose times are by the robot's system clock. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
@@ -54,6 +55,7 @@ public final class Spool {
   private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
   private boolean stopped;
+  private boolean sound;
 
   /**
    * Recovers the folder, blocking the calling thread. The loop must not use the spool meanwhile.
@@ -77,7 +79,8 @@ public final class Spool {
             + files.recover(
                 snapshot -> SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
-    if (!files.takeClosedMark()) {
+    sound = files.isSound();
+    if (!sound) {
       logs.forEach(SpooledLog::doubtOff);
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
@@ -109,6 +112,12 @@ public final class Spool {
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();
     }
+    if (event.type() == EventType.OFF
+        && !sound
+        && logs.stream().noneMatch(SpooledLog::offInDoubt)) {
+      sound = true;
+      writer.execute(() -> attempt(files::declareSound));
+    }
     return numbered;
   }
 
@@ -138,7 +147,6 @@ public final class Spool {
   /** Stores everything, with what is acknowledged and marked complete, then runs the task. */
   public void close(Runnable closed) {
     boolean healthy = !stopped;
-    boolean whole = logs.stream().noneMatch(SpooledLog::offInDoubt);
     stop();
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
     long next = generation + 1;
@@ -148,10 +156,8 @@ public final class Spool {
             compactor.execute(
                 () -> {
                   attempt(files::closeLog);
-                  if (healthy
-                      && attempt(() -> files.writeSnapshot(next, snapshot.get()))
-                      && whole) {
-                    attempt(files::markClosed);
+                  if (healthy) {
+                    attempt(() -> files.writeSnapshot(next, snapshot.get()));
                   }
                   loop.execute(closed);
                 }));
@@ -271,6 +277,11 @@ public final class Spool {
 
   /** A disk error stops the spool, not the robot's process. Any thread may call this. */
   private void fail(UncheckedIOException failure) {
+    try {
+      files.declareUnsound();
+    } catch (UncheckedIOException also) {
+      failure.addSuppressed(also);
+    }
     loop.execute(
         () -> {
           stop();

@@ -21,8 +21,8 @@ final class SpoolFiles {
   private static final String SNAPSHOT = "snapshot-";
   private static final String LOG = "log-";
 
-  /** There only between a run that stored all that it was told and the next. */
-  private static final String CLOSED = "closed";
+  /** There from an off until a write fails. Even a full disk lets a file be deleted. */
+  private static final String SOUND = "sound";
 
   /**
    * Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them.
@@ -97,19 +97,21 @@ final class SpoolFiles {
     file.write(end, Blocks.syncedStamp());
   }
 
-  void markClosed() {
-    disk.open(CLOSED).close();
+  /** Whether no write has failed since the last off. */
+  boolean isSound() {
+    return disk.list().contains(SOUND);
+  }
+
+  void declareSound() {
+    disk.open(SOUND).close();
     disk.syncFolder();
   }
 
-  /** Whether the last run closed the spool. From now on, a crash is seen as one. */
-  boolean takeClosedMark() {
-    boolean closed = disk.list().contains(CLOSED);
-    if (closed) {
-      disk.delete(CLOSED);
+  void declareUnsound() {
+    if (isSound()) {
+      disk.delete(SOUND);
       disk.syncFolder();
     }
-    return closed;
   }
 
   void closeLog() {

@@ -66,13 +66,8 @@ public final class SpooledLog {
   }
 
   /** The event that ended an off may have been lost. */
-  public void doubtOff() {
+  void doubtOff() {
     offInDoubt = last().type() == EventType.OFF;
-  }
-
-  /** An off whose until lies after that time has itself ruled out any loss before it. */
-  public void trustOffBeyond(long timeMs) {
-    offInDoubt &= last().value() <= timeMs;
   }
 
   boolean offInDoubt() {

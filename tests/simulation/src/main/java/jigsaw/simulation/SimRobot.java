@@ -140,7 +140,7 @@ final class SimRobot implements GroupListener {
       if (!clockWentBack
           && !action.equals(sent.get(action.seq()))
           && action.timeMs() < stage.mission().endsMs()
-          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs()))) {
+          && sent.values().stream().noneMatch(event -> spans(event, sent, action.timeMs()))) {
         stage
             .invariantChecker()
             .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, action);
@@ -148,10 +148,13 @@ final class SimRobot implements GroupListener {
     }
   }
 
-  private static boolean spans(Event event, long timeMs) {
+  /** An off lasts to the agent's next event, if that is later than its until. */
+  private static boolean spans(Event event, Map<Long, Event> log, long timeMs) {
+    Event next = log.get(event.seq() + 1);
+    boolean stillOff = event.type() == EventType.OFF && (next == null || timeMs <= next.timeMs());
     return (event.type() == EventType.BLIND || event.type() == EventType.OFF)
         && event.timeMs() <= timeMs
-        && timeMs <= event.value();
+        && (timeMs <= event.value() || stillOff);
   }
 
   /** A dishonest script dates some actions back, but they happen in order. */

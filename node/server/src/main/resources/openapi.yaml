@@ -39,6 +39,7 @@ paths:
       summary: What this node says of itself
       parameters:
         - {name: clocks, in: query, description: Add clock_offsets_ms, schema: {type: boolean}}
+        - {name: recent, in: query, description: What it says of its squads and agents may be 10 s old, schema: {type: boolean}}
       responses:
         "200": {description: The node, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -113,6 +114,14 @@ paths:
                 properties:
                   nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/attention:
+    get:
+      summary: The blockers, the shards and the nodes' health, without the counts that need the whole ledger
+      responses:
+        "200":
+          description: Those fields of /v1/cluster. Unless whole is true, a shard's blockers are missing
+          content: {application/json: {schema: {type: object, required: [whole, blockers, shards, nodes, problems, short_of_copies]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cursor:
     get:
       summary: A place in the feed
@@ -128,6 +137,7 @@ paths:
       summary: Verdict records as they are decided, without end
       parameters:
         - {name: cursor, in: query, description: By default now, schema: {type: string}}
+        - {name: pause, in: query, description: "Waits this long after each write, up to 500ms", schema: {type: string}, example: 200ms}
       responses:
         "200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}
         default: {$ref: "#/components/responses/Error"}

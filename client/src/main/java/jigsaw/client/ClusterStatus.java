@@ -1,25 +1,14 @@
 package jigsaw.client;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.text.Json;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Joins the mission's status, which any node gives, with what each node says of itself. */
 final class ClusterStatus {
-  private static final int COPIES = 3;
 
   private final NodeRequests requests;
   private final Roster roster;
@@ -33,10 +22,11 @@ final class ClusterStatus {
   }
 
   ObjectNode gather(Failover failover) {
-    List<CompletableFuture<ObjectNode>> asked =
-        IntStream.range(0, requests.nodes().size())
-            .mapToObj(n -> CompletableFuture.supplyAsync(() -> node(n), Thread::startVirtualThread))
-            .toList();
+    NodeReports nodes =
+        new NodeReports(
+            requests.nodes(),
+            roster,
+            node -> requests.get(node, NodeRequests.target("node", "clocks", "true")));
     try {
       failover.ask(List.of(), this::fetchMission);
     } catch (UnreachableException e) {
@@ -44,14 +34,7 @@ final class ClusterStatus {
         throw e;
       }
     }
-    ObjectNode status = Objects.requireNonNull(mission);
-    List<ObjectNode> nodes = asked.stream().map(CompletableFuture::join).toList();
-    status.set("problems", takeProblems(nodes));
-    status.set("short_of_copies", takeShortages(nodes));
-    status.set("clock_offsets_ms", takeClocks(nodes));
-    markDrained(nodes);
-    status.putArray("nodes").addAll(nodes);
-    return status;
+    return nodes.addTo(Objects.requireNonNull(mission));
   }
 
   private boolean fetchMission(int node) throws IOException {
@@ -61,67 +44,5 @@ final class ClusterStatus {
       throw new IOException("it cannot reach every shard");
     }
     return true;
-  }
-
-  private ObjectNode node(int node) {
-    try {
-      return requests.get(node, NodeRequests.target("node", "clocks", "true"));
-    } catch (IOException | RefusedException e) {
-      return Json.MAPPER
-          .createObjectNode()
-          .put("node", requests.nodes().get(node).name())
-          .put("state", "unreachable")
-          .put("reason", String.valueOf(e.getMessage()));
-    }
-  }
-
-  private static ArrayNode takeProblems(List<ObjectNode> nodes) {
-    Problems problems = new Problems();
-    for (ObjectNode node : nodes) {
-      problems.addFrom(node);
-      node.remove("problems");
-    }
-    return problems.toJson();
-  }
-
-  /** A squad has no more copies than its best replica counts, nor than there are that answer. */
-  private ArrayNode takeShortages(List<ObjectNode> nodes) {
-    Map<String, List<Integer>> counts = new HashMap<>();
-    for (ObjectNode node : nodes) {
-      for (JsonNode squad : node.path("squads")) {
-        counts
-            .computeIfAbsent(squad.path("squad").asString(), name -> new ArrayList<>())
-            .add(squad.path("copies").asInt());
-      }
-      node.remove("squads");
-    }
-    ArrayNode shortages = Json.MAPPER.createArrayNode();
-    for (int squad = 0; squad < roster.squadCount(); squad++) {
-      List<Integer> counted = counts.getOrDefault(roster.squadName(squad), List.of());
-      int copies = counted.isEmpty() ? 0 : Math.min(counted.size(), Collections.max(counted));
-      if (copies < COPIES) {
-        shortages.addObject().put("squad", roster.squadName(squad)).put("copies", copies);
-      }
-    }
-    return shortages;
-  }
-
-  /** Transit makes a clock look slow, so the largest offset is the truest. */
-  private static ObjectNode takeClocks(List<ObjectNode> nodes) {
-    Map<String, Long> offsets = new TreeMap<>();
-    for (ObjectNode node : nodes) {
-      node.path("clock_offsets_ms")
-          .forEachEntry((agent, ms) -> offsets.merge(agent, ms.asLong(), Math::max));
-      node.remove("clock_offsets_ms");
-    }
-    ObjectNode clocks = Json.MAPPER.createObjectNode();
-    offsets.forEach(clocks::put);
-    return clocks;
-  }
-
-  private static void markDrained(List<ObjectNode> nodes) {
-    List<JsonNode> drained =
-        nodes.stream().flatMap(node -> node.path("drained").valueStream()).toList();
-    nodes.forEach(node -> node.put("drained", drained.contains(node.path("node"))));
   }
 }

@@ -117,7 +117,7 @@ export class Board {
     while (!this.stopped) {
       try {
         cursor ||= await this.load();
-        for await (const line of stream("feed", { cursor })) {
+        for await (const line of stream("feed", { cursor, pause: "200ms" })) {
           if (this.stopped) return;
           cursor = line.heartbeat?.cursor ?? line.cursor ?? cursor;
           retryMs = FIRST_RETRY_MS;

@@ -1,8 +1,10 @@
 // Places as rows, and the page of a rule.
 
-import { LIMITS, keyOf } from "./board.js";
+import { Failure, ask } from "./api.js";
+import { LIMITS, SHARD_AWAY, keyOf } from "./board.js";
 import { ruleNow } from "./header.js";
 import { answered, badge, facts, hint, section } from "./parts.js";
+import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { pagedRows } from "./rows.js";
 import { age, clock } from "./time.js";
@@ -10,7 +12,7 @@ import { STATES, causeWords, counted, figure, someOf } from "./words.js";
 
 /** @import { Row } from "./parts.js" */
 /** @import { Present } from "./present.js" */
-/** @import { Place } from "./types.js" */
+/** @import { Place, Totals } from "./types.js" */
 
 /** Those at risk first. @param {Present} now */
 export function unknownPlaces(now) {
@@ -64,6 +66,19 @@ export function ruleWords(
   }
 }
 
+/** These take a reading of the whole ledger, so they are asked for seldom. */
+function totals() {
+  return poll(["totals"], {
+    async load() {
+      /** @type {Totals} */
+      const status = await ask("status");
+      if (status.rules.some((rule) => rule.unavailable)) throw new Failure(SHARD_AWAY);
+      return status;
+    },
+    pauseMs: () => 10_000,
+  });
+}
+
 /** @param {Present} now @param {string} rule */
 export function rulePage(now, rule) {
   if (!ruleWords(now, rule)) return [h("h2", null, rule), hint("The mission has no such rule.")];
@@ -75,7 +90,7 @@ export function rulePage(now, rule) {
     h("p", null, badge(state), text),
     section(
       "Since the mission began",
-      answered(now.status, ({ rules }) => {
+      answered(totals(), ({ rules }) => {
         const sofar = rules.find((one) => one.rule === rule);
         return facts([
           ["Violation", counted(sofar?.violation ?? 0, "verdict")],

@@ -34,10 +34,9 @@ function health() {
   return poll(["health"], {
     async load() {
       /** @type {Status} */
-      const status = await ask("cluster");
+      const status = await ask("attention");
       // A busy shard can answer at first and then fail the count.
-      const counted = status.rules.every((rule) => !rule.unavailable);
-      if (counted && status.shards.every((shard) => shard.available))
+      if (status.whole && status.shards.every((shard) => shard.available))
         Object.assign(whole, { value: status, answeredAt: performance.now() });
       return status;
     },
@@ -70,7 +69,7 @@ function situation(board) {
       const late = [...inService.values()].filter((agent) => agent.sealed_ms < dueMs);
       return { agents: inService, late, warnings };
     },
-    pauseMs: ({ agents }) => 2000 + agents.size / 2,
+    pauseMs: ({ agents }) => 2000 + agents.size,
   });
 }
 

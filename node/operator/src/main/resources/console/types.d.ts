@@ -91,7 +91,7 @@ export interface Blocker {
   places_at_least?: boolean;
   missing: Missing[];
 }
-export interface Status {
+export interface Totals {
   rules: {
     rule: string;
     answer: string;
@@ -102,6 +102,9 @@ export interface Status {
     unavailable: number;
     contradicted: number;
   }[];
+}
+export interface Status {
+  whole: boolean;
   blockers: Blocker[];
   shards: { shard: number; available: boolean }[];
   problems: { agent: string; cause: string }[];

@@ -83,6 +83,7 @@ class MissionTierTest {
     assertThat(status.blockers())
         .extracting(MissionStatus.Blocker::agent, MissionStatus.Blocker::places)
         .containsExactly(tuple(2, 2));
+    assertThat(cluster.await(cluster.queries().awaited()).blockers()).isEqualTo(status.blockers());
     assertThat(status.rules().getFirst())
         .isEqualTo(new MissionStatus.Rule(PostedFleet.SITES, Answer.UNKNOWN, 54, 0, 6, 0, 0, 0));
 
@@ -103,6 +104,7 @@ class MissionTierTest {
     cluster.world.machine(3).crash();
     cluster.world.machine(4).crash();
     cluster.world.runFor(2000);
+    assertThat(cluster.await(cluster.queries().awaited()).whole()).isFalse();
     var page = cluster.verdicts(5, Selection.ALL);
     assertThat(page.verdicts()).hasSize(PostedFleet.POSTS).allMatch(run -> run.place() % 2 == 0);
     assertThat(page.unavailable())

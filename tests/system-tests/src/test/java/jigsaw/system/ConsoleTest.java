@@ -268,9 +268,9 @@ class ConsoleTest {
   void aStatusWhoseCountFailedDoesNotReadAsNobodyToChase() {
     Page page = chromium.newPage(1280, 720);
     page.route(
-        "**/v1/cluster*",
+        "**/v1/attention*",
         route -> {
-          String status = route.fetch().text().replace("\"unavailable\":0", "\"unavailable\":5");
+          String status = route.fetch().text().replace("\"whole\":true", "\"whole\":false");
           route.fulfill(new Route.FulfillOptions().setBody(status));
         });
     signIn(page, "list=chase");

@@ -37,6 +37,9 @@ public interface MissionQueries {
 
   CompletableFuture<MissionStatus> status();
 
+  /** The status's blockers alone. The cost does not grow with the mission's age. */
+  CompletableFuture<AwaitedAgents> awaited();
+
   /** Fails with {@link UnavailableException}. */
   CompletableFuture<Situation> situation();
 }

@@ -25,6 +25,7 @@ final class PageBuilder {
   private static final int PAGE_PLACES = 8192;
 
   private record Copy(
+      int index,
       Verdict.Subject span,
       Verdict.Subject bare,
       List<Verdict> open,
@@ -36,6 +37,7 @@ final class PageBuilder {
   private final int shard;
   private final List<Selector.Place> chosen;
   private final List<Copy> copies = new ArrayList<>();
+  private int nextIndex;
   private int copiedMissing;
   private boolean fenced;
 
@@ -45,49 +47,71 @@ final class PageBuilder {
     this.selector = selector;
     this.shard = shard;
     this.chosen = selector.chosen(scan.selection(), shard);
+    this.nextIndex = scan.from().index();
   }
 
   /** Copies the page's next place, and says whether more remain. */
   boolean copyNext(ShardView state) {
     fenced = state.decider().isFenced();
     if (hasRoom()) {
-      Selector.Place place = chosen.get(nextIndex());
+      int index = nextIndex++;
+      Selector.Place place = chosen.get(index);
       long fromMs =
-          Math.max(selector.fromMs(scan.selection()), copies.isEmpty() ? scan.from().fromMs() : 0);
-      Verdict.Subject span =
-          selector.inForce(place, fromMs, selector.toMs(scan.selection(), state.timeMs()));
-      Verdict.Subject bare = withoutBlockers(span);
-      List<Verdict> open =
-          selector.isOwner(shard, place)
-              ? open(state.decider(), span, bare, state.timeMs())
-              : List.of();
-      open.forEach(record -> copiedMissing += record.missing().size());
-      copies.add(
-          new Copy(span, bare, open, state.ledger().settled(place.rule(), place.place(), fromMs)));
+          Math.max(
+              selector.fromMs(scan.selection()),
+              index == scan.from().index() ? scan.from().fromMs() : 0);
+      long toMs = selector.toMs(scan.selection(), state.timeMs());
+      if (scan.detail() != ShardQuery.Detail.OVERDUE) {
+        Supplier<List<Verdict>> settled =
+            state.ledger().settled(place.rule(), place.place(), fromMs);
+        copy(index, selector.inForce(place, fromMs, toMs), state, settled);
+      } else if (selector.isOwner(shard, place)) {
+        fromMs = Math.max(fromMs, openFromMs(place, state.decider()));
+        Verdict.Subject span =
+            selector.inForce(place, fromMs, Math.min(toMs, scan.selection().blockersToMs()));
+        if (span.fromMs() < span.toMs()) {
+          copy(index, span, state, List::of);
+        }
+      }
     }
     return hasRoom();
+  }
+
+  /** An agent's own seal matters only once the places' blockers are too many to list. */
+  private long openFromMs(Selector.Place place, Decider decider) {
+    if (place.rule() != Verdict.LIMITS) {
+      return decider.view().settledThroughMs(place.rule(), place.place());
+    }
+    return copiedMissing < limits.blockersListed() ? Mission.NO_END : 0;
+  }
+
+  private void copy(
+      int index, Verdict.Subject span, ShardView state, Supplier<List<Verdict>> settled) {
+    Verdict.Subject bare = withoutBlockers(span);
+    List<Verdict> open =
+        selector.isOwner(shard, chosen.get(index))
+            ? open(state.decider(), span, bare, state.timeMs())
+            : List.of();
+    open.forEach(record -> copiedMissing += record.missing().size());
+    copies.add(new Copy(index, span, bare, open, settled));
   }
 
   /** Reads the ledger and writes the {@link ScanPage}. */
   void write(ByteWriter out) {
     RecordCodec page = new RecordCodec();
-    for (int i = 0; i < copies.size(); i++) {
+    for (Copy copy : copies) {
       long reachedMs = 0;
-      for (Verdict run : runsOf(copies.get(i))) {
+      for (Verdict run : runsOf(copy)) {
         if (page.sizeBytes() >= limits.bytes() && run.fromMs() >= reachedMs) {
-          ScanPage.write(
-              fenced, page, new ScanPage.Resume(scan.from().index() + i, run.fromMs()), out);
+          ScanPage.write(fenced, page, new ScanPage.Resume(copy.index, run.fromMs()), out);
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
-        page.add(limits.allEvents() ? run : withFewEvents(run, copies.get(i).span));
+        page.add(limits.allEvents() ? run : withFewEvents(run, copy.span));
       }
     }
     ScanPage.write(
-        fenced,
-        page,
-        nextIndex() < chosen.size() ? new ScanPage.Resume(nextIndex(), 0) : null,
-        out);
+        fenced, page, nextIndex < chosen.size() ? new ScanPage.Resume(nextIndex, 0) : null, out);
   }
 
   /** Keeps one range for each agent of a Violation that goes on, and no other events. */
@@ -102,14 +126,10 @@ final class PageBuilder {
             : List.of());
   }
 
-  private int nextIndex() {
-    return scan.from().index() + copies.size();
-  }
-
   private boolean hasRoom() {
-    return copies.size() < PAGE_PLACES
+    return (copies.size() < PAGE_PLACES || !limits.allEvents())
         && copiedMissing < limits.blockersThatEndIt()
-        && nextIndex() < chosen.size();
+        && nextIndex < chosen.size();
   }
 
   private List<Verdict> open(

@@ -17,6 +17,9 @@ record PageLimits(int bytes, int blockersThatEndIt, int blockersListed, boolean 
   static final PageLimits FOR_STATUS = new PageLimits(2 << 20, UNLIMITED, 300_000, false);
 
   static PageLimits of(ShardQuery.Detail detail) {
-    return detail == ShardQuery.Detail.FOR_STATUS ? FOR_STATUS : FOR_QUERIES;
+    return switch (detail) {
+      case FULL, WITH_SEALS -> FOR_QUERIES;
+      case FOR_STATUS, OVERDUE -> FOR_STATUS;
+    };
   }
 }

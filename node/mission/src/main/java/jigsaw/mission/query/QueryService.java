@@ -122,6 +122,18 @@ public final class QueryService implements MissionQueries {
   }
 
   @Override
+  public CompletableFuture<AwaitedAgents> awaited() {
+    CompletableFuture<AwaitedAgents> awaited = new CompletableFuture<>();
+    heads(
+        shards ->
+            summarise(
+                selector -> new BlockerTally(selector.mission(), shards, loop.wallMs()),
+                ShardQuery.Detail.OVERDUE,
+                awaited));
+    return awaited;
+  }
+
+  @Override
   public CompletableFuture<Situation> situation() {
     return IntStream.range(0, start.positions().size())
         .mapToObj(this::look)

@@ -43,7 +43,9 @@ sealed interface ShardQuery {
     /** Each agent's limits also get a Clear as far as it is sealed, and an Unknown after that. */
     WITH_SEALS,
     /** With seals, and with few events. */
-    FOR_STATUS
+    FOR_STATUS,
+    /** As for the status, but only of windows that have ended and are open. It reads no ledger. */
+    OVERDUE
   }
 
   default void write(ByteWriter out) {

@@ -1,23 +1,16 @@
 package jigsaw.mission.query;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import org.jspecify.annotations.Nullable;
 
 /** Counts a scan of the whole mission into its status. */
 final class StatusTally implements ScanReducer<MissionStatus> {
-  /** A window is counted once it has been over this long, when its markers should have come. */
-  private static final long GRACE_MS = 2000;
-
   private static final class Counts {
     long clear;
     long violation;
@@ -34,36 +27,17 @@ final class StatusTally implements ScanReducer<MissionStatus> {
     }
   }
 
-  private static final class Blocking {
-    final Map<Long, Missing> missing = new TreeMap<>();
-    Selector.@Nullable Place lastPlace;
-    int places;
-  }
-
   private final Mission mission;
-  private final List<MissionStatus.Shard> shards;
   private final long endedMs;
   private final MissionStatus.Latest latest;
   private final Map<Integer, Counts> counts = new HashMap<>();
   private final Map<Integer, Integer> firstNamed = new HashMap<>();
-  private final Map<Integer, Blocking> blocking = new TreeMap<>();
-
-  private final Map<Integer, List<Missing>> unsealed = new TreeMap<>();
-  private long countedMissing;
+  private final BlockerTally blockers;
 
   StatusTally(Mission mission, List<MissionStatus.Shard> shards, long wallMs) {
     this.mission = mission;
-    this.shards = shards;
-    // A shard's time stands still between entries, so only the wall clock can tell the grace is
-    // over.
-    long nowMs =
-        shards.stream()
-            .filter(MissionStatus.Shard::available)
-            .mapToLong(MissionStatus.Shard::timeMs)
-            .max()
-            .orElse(wallMs);
-    boolean over = wallMs - GRACE_MS >= mission.endOf(mission.windowOf(nowMs) - 1);
-    this.endedMs = mission.startOf(mission.windowOf(over ? nowMs : nowMs - GRACE_MS));
+    this.blockers = new BlockerTally(mission, shards, wallMs);
+    this.endedMs = blockers.endedMs();
     this.latest =
         new MissionStatus.Latest(
             Math.min(endedMs, mission.endOf(mission.lastWindow())),
@@ -73,11 +47,12 @@ final class StatusTally implements ScanReducer<MissionStatus> {
 
   @Override
   public Selection selection() {
-    return Selection.ALL.withBlockersTo(endedMs);
+    return blockers.selection();
   }
 
   @Override
   public void add(VerdictScan.Page page) {
+    blockers.add(page);
     page.verdicts().forEach(this::add);
     page.verdicts().stream()
         .filter(run -> run.toMs() >= latest.endMs())
@@ -102,21 +77,6 @@ final class StatusTally implements ScanReducer<MissionStatus> {
       rule.unknown += ended;
       rule.lost += verdict.evidence() == Evidence.LOST ? ended : 0;
     }
-    countedMissing += verdict.missing().size();
-    if (ended > 0 && !verdict.settled() && verdict.rule() == Verdict.LIMITS) {
-      unsealed.put(verdict.place(), Runs.missingBefore(verdict, toMs));
-    } else if (ended > 0 && !verdict.settled()) {
-      Selector.Place place = new Selector.Place(verdict.rule(), verdict.place());
-      for (Missing missing : Runs.missingBefore(verdict, toMs)) {
-        if (missing.cause() == Missing.Cause.DECLARED_LOST) {
-          continue;
-        }
-        Blocking agent = blocking.computeIfAbsent(missing.agent(), key -> new Blocking());
-        agent.missing.put(missing.first(), missing);
-        agent.places += place.equals(agent.lastPlace) ? 0 : 1;
-        agent.lastPlace = place;
-      }
-    }
   }
 
   @Override
@@ -127,21 +87,9 @@ final class StatusTally implements ScanReducer<MissionStatus> {
         rules.add(countsOf(rule).toRule(rule));
       }
     }
-    List<MissionStatus.Blocker> blockers = new ArrayList<>();
-    boolean cut = countedMissing >= PageLimits.FOR_STATUS.blockersListed();
-    if (cut) {
-      unsealed.keySet().removeAll(blocking.keySet());
-      unsealed.forEach(
-          (agent, missing) -> blockers.add(new MissionStatus.Blocker(agent, missing, 0, true)));
-    }
-    blocking.forEach(
-        (agent, found) ->
-            blockers.add(
-                new MissionStatus.Blocker(
-                    agent, List.copyOf(found.missing.values()), found.places, cut)));
-    blockers.sort(Comparator.comparingInt(MissionStatus.Blocker::places).reversed());
     rules.add(countsOf(Verdict.LIMITS).toRule(Verdict.LIMITS));
-    return new MissionStatus(rules, blockers, shards, latest);
+    AwaitedAgents awaited = blockers.finish();
+    return new MissionStatus(rules, awaited.blockers(), awaited.shards(), latest);
   }
 
   private Counts countsOf(int rule) {

@@ -1,11 +1,10 @@
 package jigsaw.operator.alert;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,7 +28,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Dispatcher {
   private static final long ROUND_MS = 250;
   private static final long COMPARE_EVERY_MS = 1000;
-  private static final long CHECK_NODES_EVERY_MS = 2000;
+
+  /** While a sender is able, the later members have nothing of their own to tell it. */
+  private static final long ASK_LATER_EVERY_MS = 10_000;
+
+  private static final long CHECK_NODES_EVERY_MS = 4000;
   private static final long SAVE_EVERY_MS = 10_000;
 
   private final int self;
@@ -43,6 +46,10 @@ public final class Dispatcher {
   private final Map<Integer, Long> copiedThrough = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
   private final LongSupplier clockMs;
+
+  private record Routes(long revision, List<AlertRoute> all) {}
+
+  private volatile Routes known = new Routes(-1, List.of());
 
   /** The routes that no earlier member was serving when the others were last asked. */
   private volatile List<AlertRoute> own = List.of();
@@ -66,11 +73,10 @@ public final class Dispatcher {
   public ObjectNode describe(long after) {
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode routes = document.putArray("routes");
-    for (AlertRoute route : AlertRoute.in(configuration.get())) {
+    for (AlertRoute route : routesIn(configuration.get())) {
       AlertSender alertSender = alertSenders.get(route);
       String failure = alertSender == null ? "" : alertSender.failure();
-      boolean able = (alertSender == null || alertSender.isAble()) && tracker.isCurrent();
-      routes.add(route.describe().put("failure", failure).put("able", able));
+      routes.add(route.describe().put("failure", failure).put("able", isAble(route)));
     }
     deliveries.describeAfter(after, document);
     return document;
@@ -95,12 +101,18 @@ public final class Dispatcher {
     saved.load(deliveries::restore);
     long savedMark = deliveries.mark();
     long savedAtMs = 0;
+    long askedLaterMs = 0;
     while (true) {
       Configuration now = configuration.get();
-      List<AlertRoute> routes = routesOf(now);
-      Set<String> served =
-          routes.isEmpty() ? Set.of() : askOthers(now.placement().controlMembers());
-      own = routes.stream().filter(route -> !served.contains(route.name())).toList();
+      List<Integer> members = now.placement().controlMembers();
+      List<AlertRoute> left = unserved(routesOf(now), members);
+      boolean steady = left.equals(own) && left.stream().allMatch(this::isAble);
+      if (!left.isEmpty()
+          && (!steady || Math.abs(clockMs.getAsLong() - askedLaterMs) > ASK_LATER_EVERY_MS)) {
+        members.stream().filter(member -> member > self).forEach(this::copyFrom);
+        askedLaterMs = left.stream().allMatch(this::isAble) ? clockMs.getAsLong() : 0;
+      }
+      own = left;
       if (deliveries.mark() != savedMark
           && System.currentTimeMillis() - savedAtMs > SAVE_EVERY_MS) {
         savedMark = deliveries.mark();
@@ -111,10 +123,10 @@ public final class Dispatcher {
     }
   }
 
-  /** Checks the nodes, while there is a route to tell, until the thread is interrupted. */
+  /** Checks the nodes, while this one sends to a route, until the thread is interrupted. */
   public void watchNodes() throws InterruptedException {
     while (true) {
-      if (routesOf(configuration.get()).isEmpty()) {
+      if (own.isEmpty()) {
         nodes.forget();
       } else {
         nodes.check(cluster.get(), clockMs.getAsLong());
@@ -124,13 +136,27 @@ public final class Dispatcher {
   }
 
   private List<AlertRoute> routesOf(Configuration now) {
-    return now.placement().controlMembers().contains(self) ? AlertRoute.in(now) : List.of();
+    return now.placement().controlMembers().contains(self) ? routesIn(now) : List.of();
+  }
+
+  private List<AlertRoute> routesIn(Configuration now) {
+    Routes held = known;
+    if (held.revision != now.revision()) {
+      held = new Routes(now.revision(), AlertRoute.in(now));
+      known = held;
+    }
+    return held.all;
+  }
+
+  private boolean isAble(AlertRoute route) {
+    AlertSender sender = alertSenders.get(route);
+    return (sender == null || sender.isAble()) && tracker.isCurrent();
   }
 
   private void startRounds(List<AlertRoute> routes, Configuration now) {
     long nowMs = clockMs.getAsLong();
     // A shard that is away must not silence the others' breaches, nor the news of dead nodes.
-    List<Incident> incidents = tracker.isCaughtUp() ? tracker.incidents() : List.of();
+    List<Incident> incidents = tracker.isCaughtUp() ? tracker.recentIncidents() : List.of();
     AlertInputs news =
         new AlertInputs(
             incidents, tracker.acknowledgements(), nodes.nodes(nowMs), tracker.isCurrent(), nowMs);
@@ -151,16 +177,17 @@ public final class Dispatcher {
         now.placement().nodes().get(self).consoleAddress());
   }
 
-  private Set<String> askOthers(List<Integer> members) {
-    Set<String> served = new HashSet<>();
-    for (int member : members) {
-      for (JsonNode route : member == self ? Json.MAPPER.missingNode() : copyFrom(member)) {
-        if (member < self && route.path("able").asBoolean()) {
-          served.add(route.path("name").asString());
+  /** The routes that no earlier member is able to serve. It asks only as many as it must. */
+  private List<AlertRoute> unserved(List<AlertRoute> routes, List<Integer> members) {
+    List<AlertRoute> left = new ArrayList<>(routes);
+    for (int member : members.stream().filter(one -> one < self).sorted().toList()) {
+      for (JsonNode theirs : left.isEmpty() ? Json.MAPPER.missingNode() : copyFrom(member)) {
+        if (theirs.path("able").asBoolean()) {
+          left.removeIf(route -> route.name().equals(theirs.path("name").asString()));
         }
       }
     }
-    return served;
+    return List.copyOf(left);
   }
 
   /** Takes over a member's deliveries and returns its routes; none if it does not answer. */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.operator.incident.Incident;
+import jigsaw.operator.incident.IncidentAcknowledgements;
+import org.jspecify.annotations.Nullable;
 
 /** Works out what one route has not been told yet. It does no I/O. */
 final class PendingAlerts {
@@ -18,6 +20,11 @@ final class PendingAlerts {
   /** When this node last told the receiver of each alert that fires. */
   private final Map<String, Long> toldMs = new HashMap<>();
 
+  /** By id, the closed incidents whose end the receiver has, as they were then. Most are. */
+  private final Map<String, Incident> done = new HashMap<>();
+
+  private @Nullable IncidentAcknowledgements toldNotes;
+
   PendingAlerts(AlertRoute route, Deliveries deliveries) {
     this.route = route;
     this.deliveries = deliveries;
@@ -26,8 +33,12 @@ final class PendingAlerts {
   /** Oldest first. */
   List<Alert> due(AlertInputs news) {
     List<Alert> due = new ArrayList<>();
+    if (!news.acknowledgements().equals(toldNotes) || done.size() > 2 * news.incidents().size()) {
+      toldNotes = news.acknowledgements();
+      done.clear();
+    }
     for (Incident incident : news.incidents().reversed()) {
-      if (route.carries(incident)) {
+      if (!incident.equals(done.get(incident.id())) && route.carries(incident)) {
         addIncident(incident, news, due);
       }
     }
@@ -67,6 +78,9 @@ final class PendingAlerts {
       if (!tooYoung && (closedMs == 0 || closedMs >= route.addedMs())) {
         due.add(Alert.firing(incident, episode));
       }
+    }
+    if (closedMs != 0 && episode == 1 && has(id, false)) {
+      done.put(incident.id(), incident);
     }
   }
 

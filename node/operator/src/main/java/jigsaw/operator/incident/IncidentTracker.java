@@ -24,11 +24,13 @@ import jigsaw.wire.Cursor;
 /** Keeps this node's incident book up with the feed. Any thread may read it. */
 public final class IncidentTracker {
   /** Nobody waits on these pages, so they are fetched seldom and full. */
-  private static final long PAUSE_MS = 100;
+  private static final long PAUSE_MS = 200;
 
   private static final int BACKLOG_RECORDS = 1000;
   private static final long SAVE_EVERY_MS = 30_000;
   private static final long STALE_AFTER_MS = 5000;
+
+  private static final int LISTED_EACH_MS = 20;
 
   private final MissionQueries queries;
   private final Supplier<Mission> mission;
@@ -37,6 +39,9 @@ public final class IncidentTracker {
   private final LongSupplier clockMs;
   private final SavedState saved;
   private IncidentBook book = new IncidentBook();
+  private List<Incident> listed = List.of();
+  private long listedAtMs;
+  private boolean listOutdated = true;
   private volatile Cursor cursor;
   private volatile long caughtUpAtMs;
   private volatile long currentAtMs;
@@ -79,8 +84,20 @@ public final class IncidentTracker {
 
   /** Newest first, with those that have been merged into others. */
   public synchronized List<Incident> incidents() {
-    // A book that has stopped hearing cannot know that a wait goes on.
-    return book.incidents(currentAtMs);
+    if (listOutdated) {
+      // A book that has stopped hearing cannot know that a wait goes on.
+      listed = book.incidents(currentAtMs);
+      listedAtMs = clockMs.getAsLong();
+      listOutdated = false;
+    }
+    return listed;
+  }
+
+  /** The same, and older as the list gets longer, so that asking often costs a bounded share. */
+  public synchronized List<Incident> recentIncidents() {
+    return Math.abs(clockMs.getAsLong() - listedAtMs) < listed.size() / LISTED_EACH_MS
+        ? listed
+        : incidents();
   }
 
   public IncidentAcknowledgements acknowledgements() {
@@ -133,6 +150,7 @@ public final class IncidentTracker {
       }
     }
     cursor = page.cursor();
+    listOutdated = true;
     return items;
   }
 

@@ -3,11 +3,14 @@ package jigsaw.server.http;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.client.PackedRecords;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.files.text.Durations;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.Feed;
@@ -17,6 +20,12 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The live feed, and the cursors at its two ends. */
 final class FeedEndpoints {
+  /** A feed lapses once its reader has stayed away for a second. */
+  private static final long LONGEST_PAUSE_MS = 500;
+
+  /** No pause follows a page this full, or a backlog would never be worked off. */
+  private static final int BACKLOG_RECORDS = 4000;
+
   private final MissionQueries queries;
   private final Supplier<VerdictJson> json;
   private final Supplier<Tokens> tokens;
@@ -43,7 +52,11 @@ final class FeedEndpoints {
    * comes.
    */
   void feed(Context request, Reply reply) throws IOException {
-    Parameters parameters = new Parameters(request, "cursor", "format");
+    Parameters parameters = new Parameters(request, "cursor", "format", "pause");
+    long pauseMs = parameters.parse("pause", Durations::parse, 0L);
+    if (pauseMs > LONGEST_PAUSE_MS) {
+      throw ApiException.badRequest("pause: it can be 500ms at most");
+    }
     String given = parameters.text("cursor");
     boolean packed = isPacked(parameters.text("format"));
     Cursor after;
@@ -56,6 +69,7 @@ final class FeedEndpoints {
     }
     Feed.Page page = new Feed.Page(List.of(), after, List.of());
     List<Integer> toldUnavailable = List.of();
+    Tokens admittedBy = null;
     while (true) {
       // A part at a time, so that a reader which stalls holds little that is unpacked.
       for (Feed.Part part : page.parts()) {
@@ -72,8 +86,14 @@ final class FeedEndpoints {
         toldUnavailable = page.unavailableShards();
       }
       reply.flush();
+      if (page.parts().stream().mapToInt(part -> part.block().count()).sum() < BACKLOG_RECORDS) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMs));
+      }
       page = Reply.awaitSilently(feed.next());
-      tokens.get().admit(request);
+      if (!tokens.get().equals(admittedBy)) {
+        admittedBy = tokens.get();
+        admittedBy.admit(request);
+      }
     }
   }
 

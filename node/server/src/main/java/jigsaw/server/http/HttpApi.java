@@ -107,10 +107,13 @@ public final class HttpApi implements AutoCloseable {
     ReaderLimit feedReaders = new ReaderLimit(MAX_FEED_READERS, "the feed");
     ReaderLimit queryReaders = new ReaderLimit(MAX_QUERY_READERS, "verdicts and evidence");
     Supplier<Roster> roster = Derived.ofMission(current, Roster::new);
+    RecentTierStatus recent = new RecentTierStatus(services.squads());
     Supplier<NodeEndpoints> self =
         new Derived<>(
             current,
-            now -> new NodeEndpoints(node.name(), now.mission(), roster.get(), services, disk));
+            now ->
+                new NodeEndpoints(
+                    node.name(), now.mission(), roster.get(), services, recent, disk));
     AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
     Overviews overviews = new Overviews(services, operator.tracker());
     ApiDescription description = new ApiDescription();
@@ -161,6 +164,8 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/map", () -> operator::map);
     get.accept("/v1/situation", () -> operator::situation);
     get.accept("/v1/cluster", () -> operator::cluster);
+    AttentionEndpoint attention = new AttentionEndpoint(queries, operator.client(), roster, status);
+    get.accept("/v1/attention", () -> attention::attention);
     get.accept("/v1/time", () -> operator::time);
     IncidentEndpoints incidents =
         new IncidentEndpoints(operator.tracker(), queries, selections, services.clusterTimeMs());

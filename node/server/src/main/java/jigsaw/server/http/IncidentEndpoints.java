@@ -4,8 +4,10 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -15,12 +17,19 @@ import jigsaw.mission.query.MissionQueries;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import jigsaw.operator.incident.IncidentTracker;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Lists incidents and acknowledges them. */
 final class IncidentEndpoints {
   private static final Duration LAG_PATIENCE = Duration.ofSeconds(2);
 
+  private static final int MOST_DESCRIBED = 20_000;
+
+  private record Described(Incident incident, IncidentAcknowledgements notes, JsonNode text) {}
+
+  private final Map<String, Described> described = new ConcurrentHashMap<>();
   private final IncidentTracker tracker;
   private final MissionQueries queries;
   private final Supplier<Selections> selections;
@@ -52,7 +61,21 @@ final class IncidentEndpoints {
             .toList();
     ObjectNode document = Json.MAPPER.createObjectNode().put("now_ms", clockMs.getAsLong());
     document.set("open", Incident.countByKind(all.stream().filter(notes::isOpen).toList()));
-    reply.document(paging.put(chosen, notes::describe, "incidents", document));
+    reply.document(paging.put(chosen, one -> textOf(one, notes), "incidents", document));
+  }
+
+  /** Consoles ask for the same open incidents every second, and few have changed. */
+  private JsonNode textOf(Incident incident, IncidentAcknowledgements notes) {
+    Described held = described.get(incident.id());
+    if (held == null || !held.notes.equals(notes) || !held.incident.equals(incident)) {
+      if (described.size() >= MOST_DESCRIBED) {
+        described.clear();
+      }
+      RawValue text = new RawValue(notes.describe(incident).toString());
+      held = new Described(incident, notes, Json.MAPPER.getNodeFactory().rawValueNode(text));
+      described.put(incident.id(), held);
+    }
+    return held.text;
   }
 
   AdminEndpoints.Action acknowledge() {

@@ -10,6 +10,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
+import jigsaw.mission.query.AwaitedAgents;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.operator.status.Overview;
 import jigsaw.wire.Placement;
@@ -49,9 +50,19 @@ final class MissionStatusEndpoint {
     document.set("now", now.describe(region));
     document.put("answer", answerOf(status.rules()));
     document.putArray("rules").addAll(status.rules().stream().map(this::rule).toList());
-    document.putArray("blockers").addAll(status.blockers().stream().map(this::blocker).toList());
-    document.putArray("shards").addAll(status.shards().stream().map(this::shard).toList());
-    reply.document(document);
+    reply.document(add(status.blockers(), status.shards(), document));
+  }
+
+  ObjectNode describe(AwaitedAgents awaited) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("whole", awaited.whole());
+    return add(awaited.blockers(), awaited.shards(), document);
+  }
+
+  private ObjectNode add(
+      List<MissionStatus.Blocker> blockers, List<MissionStatus.Shard> shards, ObjectNode document) {
+    document.putArray("blockers").addAll(blockers.stream().map(this::blocker).toList());
+    document.putArray("shards").addAll(shards.stream().map(this::shard).toList());
+    return document;
   }
 
   private static String answerOf(List<MissionStatus.Rule> rules) {

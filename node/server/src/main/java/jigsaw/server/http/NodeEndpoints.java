@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;
@@ -25,10 +27,17 @@ final class NodeEndpoints {
   private final Mission mission;
   private final Roster roster;
   private final NodeServices services;
+  private final RecentTierStatus recent;
   private final DiskForecast disk;
 
   NodeEndpoints(
-      String name, Mission mission, Roster roster, NodeServices services, DiskForecast disk) {
+      String name,
+      Mission mission,
+      Roster roster,
+      NodeServices services,
+      RecentTierStatus recent,
+      DiskForecast disk) {
+    this.recent = recent;
     this.disk = disk;
     this.name = name;
     this.mission = mission;
@@ -46,9 +55,12 @@ final class NodeEndpoints {
 
   void node(Context request, Reply reply) throws IOException {
     ObjectNode document = describe(services.awaited().get());
+    Parameters parameters = new Parameters(request, "clocks", "recent");
+    Supplier<CompletableFuture<TierStatus>> source =
+        parameters.flag("recent").orElse(false) ? recent : services.squads();
     TierStatus tier;
     try {
-      tier = Reply.awaitSilently(services.squads().get());
+      tier = Reply.awaitSilently(source.get());
     } catch (ApiException stillRecovering) {
       reply.document(document.put("state", "waiting"));
       return;
@@ -63,7 +75,7 @@ final class NodeEndpoints {
     services.neededFromMs().get().ifPresent(ms -> document.put("needed_from", Times.format(ms)));
     document.put("disk_free_bytes", disk.freeBytes());
     disk.daysLeft().ifPresent(days -> document.put("days_left", Math.floor(days * 10) / 10));
-    if (new Parameters(request, "clocks").parse("clocks", Boolean::parseBoolean, false)) {
+    if (parameters.parse("clocks", Boolean::parseBoolean, false)) {
       ObjectNode clocks = document.putObject("clock_offsets_ms");
       tier.agents().stream()
           .filter(agent -> agent.lastHeardMs() > 0)

@@ -47,7 +47,7 @@ final class OperatorEndpoints implements AutoCloseable {
   private final LongSupplier clockMs;
   private final String self;
   private final ConfirmedAnswers confirmed;
-  private final Batched<ObjectNode> situation;
+  private final Batched<String> situation;
   private final Batched<ObjectNode> status;
   private final IncidentTracker tracker;
   private final Dispatcher dispatcher;
@@ -83,7 +83,8 @@ final class OperatorEndpoints implements AutoCloseable {
             () -> {
               Situation found = queries.situation().join();
               return FleetPicture.situation(
-                  current.get().mission(), names.get(), found, clockMs.getAsLong());
+                      current.get().mission(), names.get(), found, clockMs.getAsLong())
+                  .toString();
             });
     Supplier<IncidentAcknowledgements> notes =
         new Derived<>(current, now -> new IncidentAcknowledgements(now.audit()));
@@ -149,7 +150,7 @@ final class OperatorEndpoints implements AutoCloseable {
   }
 
   void situation(Context request, Reply reply) throws IOException {
-    reply.document(reply.awaitDocument(situation.get()));
+    reply.documentText(reply.awaitDocument(situation.get()));
   }
 
   void cluster(Context request, Reply reply) throws IOException {

@@ -2,6 +2,7 @@ package jigsaw.server.http;
 
 import java.util.List;
 import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The part of a long list that a request asks for. */
@@ -21,7 +22,7 @@ record Paging(int offset, int limit) {
 
   /** Adds that part to the document, with the total and the next offset. */
   <T> ObjectNode put(
-      List<T> all, Function<T, ObjectNode> describe, String name, ObjectNode document) {
+      List<T> all, Function<T, ? extends JsonNode> describe, String name, ObjectNode document) {
     document.putArray(name).addAll(all.stream().skip(offset).limit(limit).map(describe).toList());
     long next = (long) offset + limit;
     return document

@@ -68,7 +68,11 @@ final class Reply {
   }
 
   void document(ObjectNode document) throws IOException {
-    begin(DOCUMENT).write(bytesOf(document.toString()));
+    documentText(document.toString());
+  }
+
+  void documentText(String json) throws IOException {
+    begin(DOCUMENT).write(bytesOf(json));
   }
 
   void line(String line) throws IOException {

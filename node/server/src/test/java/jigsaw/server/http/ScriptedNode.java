@@ -22,6 +22,7 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
+import jigsaw.mission.query.AwaitedAgents;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.mission.query.MissionStatus;
@@ -204,6 +205,12 @@ final class ScriptedNode implements MissionQueries, Administration {
             ? new EvidencePage.Unavailable("it is reconciling")
             : new EvidencePage.Events(
                 events.stream().filter(e -> e.seq() >= fromSeq).limit(EVIDENCE_PAGE).toList()));
+  }
+
+  @Override
+  public CompletableFuture<AwaitedAgents> awaited() {
+    return CompletableFuture.completedFuture(
+        new AwaitedAgents(status.blockers(), status.shards(), true));
   }
 
   @Override

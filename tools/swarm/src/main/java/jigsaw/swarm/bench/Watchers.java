@@ -30,7 +30,7 @@ final class Watchers implements AutoCloseable {
 
   private static final String ALERTS = "alerts";
   private static final List<String> EXPECTED =
-      List.of(ALERTS, "cluster", "feed", "incidents", "map", "situation", "time", "verdicts");
+      List.of(ALERTS, "attention", "feed", "incidents", "map", "situation", "time", "verdicts");
 
   private final ClusterClient client;
   private final HttpServer webhook;
@@ -88,10 +88,10 @@ final class Watchers implements AutoCloseable {
 
   private void open(int node, long atMs) {
     repeat(atMs, RELOAD_MS, () -> load(node));
-    repeat(atMs, 1000, () -> read(node, "feed"));
+    repeat(atMs, 1000, () -> read(node, "feed", "pause", "200ms"));
     repeat(atMs, 3000, () -> read(node, "time"));
-    repeat(atMs, 2000 + client.mission().agents().size() / 2, () -> read(node, "situation"));
-    repeat(atMs, 4000, () -> read(node, "cluster"));
+    repeat(atMs, 2000 + client.mission().agents().size(), () -> read(node, "situation"));
+    repeat(atMs, 4000, () -> read(node, "attention"));
     repeat(atMs, 1000, () -> read(node, "incidents", "open", "true", "limit", "20000"));
   }
 

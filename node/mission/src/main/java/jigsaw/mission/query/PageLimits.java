@@ -14,7 +14,7 @@ record PageLimits(int bytes, int blockersThatEndIt, int blockersListed, boolean 
   static final PageLimits FOR_QUERIES = new PageLimits(512 << 10, 100_000, UNLIMITED, true);
 
   /** The status must be quick even when a silent fleet blocks millions of times over. */
-  static final PageLimits FOR_STATUS = new PageLimits(2 << 20, UNLIMITED, 300_000, false);
+  static final PageLimits FOR_STATUS = new PageLimits(2 << 20, UNLIMITED, 50_000, false);
 
   static PageLimits of(ShardQuery.Detail detail) {
     return switch (detail) {

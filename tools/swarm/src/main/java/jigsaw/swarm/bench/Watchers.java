@@ -22,7 +22,7 @@ import jigsaw.files.text.Json;
  * People who watch a run: a console that is open on each node, and a webhook that takes every
  * alert. The requests and their shortest pauses are those of the console's first page.
  */
-final class Watchers implements AutoCloseable {
+public final class Watchers implements AutoCloseable {
   private static final long RELOAD_MS = 60_000;
 
   /** The console takes a verdict as due this long after its window's end. */
@@ -42,7 +42,7 @@ final class Watchers implements AutoCloseable {
   }
 
   /** The pages open one after another, from {@code fromMs} on, and each reloads once a minute. */
-  Watchers(ClusterFolder folder, long fromMs) throws IOException {
+  public Watchers(ClusterFolder folder, long fromMs) throws IOException {
     client = new ClusterClient(folder);
     webhook = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     webhook.createContext(

@@ -345,6 +345,8 @@ public final class Agent {
     public void hinted(long hotRules) {
       if (monitor.setHotRules(hotRules)) {
         batcher.flush(true);
+      } else {
+        batcher.onHintWithdrawn();
       }
       boolean wasInCrowd = inCrowd;
       inCrowd = (hotRules & group.rulebook().presenceRules()) != 0;

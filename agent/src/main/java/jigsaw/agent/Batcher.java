@@ -29,6 +29,8 @@ final class Batcher {
   /** What is this far behind the present belongs to the replay lane. */
   private static final long LIVE_AGE_MS = 3000;
 
+  private static final long HINT_LINGER_MS = 300;
+
   /**
    * Events and markers that wait for a sync. Later ones of the same urgency and lane join them
    * until that sync begins.
@@ -77,6 +79,10 @@ final class Batcher {
   private @Nullable Urgency timedFor;
 
   private long newestMs;
+
+  /** A piece that is stamped before this is urgent, with a hint or without. */
+  private long eagerUntilMs;
+
   private int syncsAwaited;
 
   Batcher(GroupParts group, Uplink uplink) {
@@ -89,11 +95,21 @@ final class Batcher {
     return nothingGathered() && syncsAwaited == 0;
   }
 
-  void add(Event event, Urgency urgency) {
+  /** Pieces stay urgent a little longer, as a place that cools often heats again at once. */
+  void onHintWithdrawn() {
+    eagerUntilMs = group.presentMs() + HINT_LINGER_MS;
+  }
+
+  void add(Event event, Urgency judged) {
 
     firstSeq = event.seq() - count++;
     newestMs = Math.max(newestMs, event.timeMs());
-    uplink.flag(event.seq(), urgency);
+    uplink.flag(event.seq(), judged);
+    if (judged == Urgency.NOW && uplink.paceMs() == 0) {
+      // The hint that this event may earn takes a round trip, and the next pieces cannot wait.
+      eagerUntilMs = Math.max(eagerUntilMs, event.timeMs() + uplink.roundTripMs() * 3 / 2);
+    }
+    Urgency urgency = judged == Urgency.SOON && event.timeMs() < eagerUntilMs ? Urgency.NOW : judged;
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }

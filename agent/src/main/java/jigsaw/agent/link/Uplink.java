@@ -152,6 +152,12 @@ public final class Uplink {
     return link == null ? 0 : link.detector.lagMs();
   }
 
+  /** The active link's, or 0 with none. */
+  public long roundTripMs() {
+    ReplicaLink link = links.active();
+    return link == null ? 0 : link.detector.roundTripMs();
+  }
+
   /** Whether some item has been neither acknowledged nor rejected for good. */
   public boolean awaitsAnswers() {
     return !unanswered.isEmpty();

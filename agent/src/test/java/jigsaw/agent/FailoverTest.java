@@ -131,6 +131,21 @@ class FailoverTest {
   }
 
   @Test
+  void aDeadNodesAgentsSpreadTheirCallsForAStandbyOverTenSeconds() {
+    long early = 0;
+    for (int seed = 1; seed <= 12; seed++) {
+      Rig own = new Rig(seed);
+      own.idle(5000);
+      own.world.machine(0).kill();
+      own.idle(4500);
+      early += own.agent().linkCount() - 1;
+      own.idle(6000);
+      assertThat(own.agent().linkCount()).isEqualTo(2);
+    }
+    assertThat(early).isBetween(1L, 8L);
+  }
+
+  @Test
   void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
     rig.world.machine(2).kill();

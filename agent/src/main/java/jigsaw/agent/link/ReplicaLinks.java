@@ -55,6 +55,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private long holdDownMs;
 
   private long standbyFromMs = FailureDetector.NEVER;
+  private long standbySpreadMs = Timings.STANDBY_SPREAD_MS;
   private long lastHandshakeMs;
 
   private long hurriedFromMs = FailureDetector.NEVER;
@@ -174,6 +175,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     boolean welcome = message instanceof ToAgent.Welcome;
     if (welcome) {
       redialerOf(link).succeeded();
+      standbySpreadMs = Timings.STANDBY_SPREAD_MS;
       lastHandshakeMs = Alarm.nowMs(loop) - link.dialledMs;
       ReplicaLink replaced = linkTo(link.node);
       if (replaced != null) {
@@ -202,6 +204,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   @Override
   public void broke(ReplicaLink link) {
+    standbySpreadMs = open.contains(link) ? Timings.BROKEN_SPREAD_MS : standbySpreadMs;
     end(link, false);
   }
 
@@ -296,7 +299,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       standbyFromMs =
           nowMs
               + 2 * lastHandshakeMs
-              + random.nextLong(Timings.STANDBY_SPREAD_MS / 4, Timings.STANDBY_SPREAD_MS);
+              + random.nextLong(Timings.STANDBY_SPREAD_MS / 4, standbySpreadMs);
     }
     if (!active.health().answers() || active.gate.holding()) {
       hurriedFromMs = Math.min(hurriedFromMs, nowMs + lastHandshakeMs);

@@ -49,8 +49,11 @@ public final class Timings {
   /** A replica that was left gets its agents back over one to two times this, once it is well. */
   public static final long HOLD_DOWN_MS = 12_000;
 
-  /** When a node dies, thousands of agents want a new standby. They call within this. */
+  /** An agent with one link calls a standby within this. */
   public static final long STANDBY_SPREAD_MS = 4000;
+
+  /** The same after a node has closed a link. If it died, thousands of agents call. */
+  public static final long BROKEN_SPREAD_MS = 10_000;
 
   /** After calling a replica for this long in vain, an agent calls the next one as well. */
   public static final long NEXT_CALL_MS = 1500;
@@ -114,7 +117,7 @@ public final class Timings {
     require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");
     require(3 * AGENT_HEARTBEAT_MS < LINK_IDLE_MS, "a quiet link outlives two late heartbeats");
     require(ACCUSE_AGAIN_MS < HOLD_DOWN_MS, "a peer can be named again before agents return");
-    require(STANDBY_SPREAD_MS < HOLD_DOWN_MS, "agents have a standby before they move again");
+    require(BROKEN_SPREAD_MS < HOLD_DOWN_MS, "agents have a standby before they move again");
   }
 
   private Timings() {}

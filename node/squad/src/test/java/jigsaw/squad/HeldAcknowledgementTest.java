@@ -116,6 +116,17 @@ class HeldAcknowledgementTest {
   }
 
   @Test
+  void aReplicaThatIsBackFromACutNamesNoPeerThatItHasYetToHear() {
+    TestLink idle = settled(0);
+    world.network().dropIf((from, to, topic, message) -> to == 0);
+    world.runFor(3000);
+    world.network().dropIf((from, to, topic, message) -> to == 0 && from == 2);
+    world.runFor(500);
+
+    assertThat(idle.nudges).isEmpty();
+  }
+
+  @Test
   void anAgentOfVersionTwoIsNudgedAndGetsNoPace() {
     TestLink link =
         cluster.dial(

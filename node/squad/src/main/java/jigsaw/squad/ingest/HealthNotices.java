@@ -30,6 +30,9 @@ final class HealthNotices {
   /** By node, when it was last named. */
   private final Map<Integer, Long> accusedMs = new HashMap<>();
 
+  /** When it was last cut off. Its peers then return one by one, and the later one is not silent. */
+  private long outOfTouchMs = Long.MIN_VALUE / 2;
+
   private ToAgent.Pace pace = ToAgent.Pace.KEEPING_UP;
   private long lastTickMs = Long.MAX_VALUE / 2;
 
@@ -62,12 +65,13 @@ final class HealthNotices {
     // A loop that was held up has its peers' messages unread.
     boolean listening = sinceTickMs < Timings.BEHIND_MS;
     follow(listening ? nowMs - freshestMs > 2 * Timings.BEHIND_MS : pace.cutOff());
+    outOfTouchMs = pace.cutOff() ? nowMs : outOfTouchMs;
     // Measured against another peer, so that a node that is cut off names nobody.
     long silentBeforeMs = freshestMs - Timings.PEER_SILENCE_MS;
     if (listening && stalestMs < silentBeforeMs && meter.lagMs() <= Timings.LEAST_LAG_MS) {
       for (SquadReplica squad : replicas.squads()) {
         for (Peer peer : squad.peers) {
-          if (peer.lastHeardMs < silentBeforeMs) {
+          if (peer.lastHeardMs < silentBeforeMs && peer.lastHeardMs > outOfTouchMs) {
             accuse(peer, nowMs);
           }
         }

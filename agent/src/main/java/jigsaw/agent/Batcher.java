@@ -109,7 +109,8 @@ final class Batcher {
       // The hint that this event may earn takes a round trip, and the next pieces cannot wait.
       eagerUntilMs = Math.max(eagerUntilMs, event.timeMs() + uplink.roundTripMs() * 3 / 2);
     }
-    Urgency urgency = judged == Urgency.SOON && event.timeMs() < eagerUntilMs ? Urgency.NOW : judged;
+    Urgency urgency =
+        judged == Urgency.SOON && event.timeMs() < eagerUntilMs ? Urgency.NOW : judged;
     if (urgency != Urgency.NOW && timedFor != null && timedFor.compareTo(urgency) >= 0) {
       return;
     }

@@ -1,9 +1,9 @@
 package jigsaw.agent;
-import jigsaw.wire.agent.ToAgent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.core.log.Event;
+import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {

@@ -99,11 +99,20 @@ final class March implements GroupListener {
     world.runFor((CELLS_IN_A_ROW + 6) * STEP_MS * STEPS_IN_A_CELL);
   }
 
-  /** The time of the robot's last event that the node holds as durable. */
+  /** Through when the node holds the robot's events as durable, with no gap. */
   long durableThroughMs(int node, int robot) {
-    CompletableFuture<EvidencePage> page = node(node).squads().evidence(robot, 1);
-    world.runUntil(page::isDone, 20);
-    return ((EvidencePage.Events) page.resultNow()).events().getLast().timeMs();
+    long throughMs = 0;
+    for (long seq = 1; ; ) {
+      CompletableFuture<EvidencePage> page = node(node).squads().evidence(robot, seq);
+      world.runUntil(page::isDone, 5);
+      if (!(page.getNow(null) instanceof EvidencePage.Events(List<Event> events))
+          || events.isEmpty()
+          || events.getFirst().seq() != seq) {
+        return throughMs;
+      }
+      seq = events.getLast().seq() + 1;
+      throughMs = events.getLast().timeMs();
+    }
   }
 
   @Override

@@ -30,7 +30,9 @@ final class HealthNotices {
   /** By node, when it was last named. */
   private final Map<Integer, Long> accusedMs = new HashMap<>();
 
-  /** When it was last cut off. Its peers then return one by one, and the later one is not silent. */
+  /**
+   * When it was last cut off. Its peers then return one by one, and the later one is not silent.
+   */
   private long outOfTouchMs = Long.MIN_VALUE / 2;
 
   private ToAgent.Pace pace = ToAgent.Pace.KEEPING_UP;

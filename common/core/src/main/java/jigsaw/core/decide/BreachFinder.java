@@ -304,6 +304,20 @@ final class BreachFinder {
     return joined(proved);
   }
 
+  /**
+   * Judges the changed windows before {@code limit}, and returns false at the first that needs
+   * {@link #judge}.
+   */
+  boolean staysUnbroken(long limit) {
+    for (long window = changed.nextPresent(0); window < limit; window = changed.nextPresent(0)) {
+      if (window < residentFrom || (!broken.contains(window) && state.judge(window) != null)) {
+        return false;
+      }
+      changed.remove(window, window);
+    }
+    return true;
+  }
+
   /** The first window whose proof is gathered, and waits only for a recall. */
   long firstGathered(long settledTo) {
     for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {

@@ -108,6 +108,12 @@ public final class Decider {
     }
   }
 
+  /** Takes facts and breaches, which count once and in any order, ahead of their stream. */
+  public void acceptUrgent(Report report) {
+    report.breaches().forEach(limits::accept);
+    report.facts().forEach(placeDeciders::accept);
+  }
+
   private AgentSpec limitsDuring(Doubt doubt) {
     RosterHistory rosterHistory = mission.rosterHistory(doubt.agent());
     return decidesAs < 3
@@ -196,9 +202,16 @@ public final class Decider {
     return !workQueue.isEmpty();
   }
 
-  /** Does that much routine work. A place with nothing to say takes four units. */
-  public List<Verdict> doTasks(long workUnits) {
-    return decide(now.nowMs(), workUnits, false);
+  /**
+   * Does that much routine work. A place with nothing to say takes four units.
+   *
+   * @param announces if not, the Unknowns that are due wait for the next window's, if there is one
+   */
+  public List<Verdict> doTasks(long workUnits, boolean announces) {
+    runner.withholdUnknowns(!announces && now.overdue() <= mission.lastWindow());
+    List<Verdict> records = decide(now.nowMs(), workUnits, false);
+    runner.withholdUnknowns(false);
+    return records;
   }
 
   private List<Verdict> decide(long nowMs, long workUnits, boolean asVersionOne) {
@@ -224,11 +237,14 @@ public final class Decider {
     // Facts touch places by the hundred, whose routine work must still wait its turn.
     int waiting = WorkQueue.ANNOUNCE | (decidesAs > 2 && workUnits == 0 ? WorkQueue.SETTLE : 0);
     for (int i = touched.nextSetBit(0); i >= 0; i = touched.nextSetBit(i + 1)) {
+      if (decidesAs > 3 && placeDeciders.staysUnbroken(i, now.before(runner.fenceWindow()))) {
+        continue;
+      }
       int tasks = workQueue.take(i);
       workQueue.add(i, tasks & waiting);
       runner.attend(i, tasks & ~waiting, now, keptFrom, asVersionOne, records);
     }
-    touched.clear();
+    placeDeciders.clearTouched();
     for (long left = workUnits; left > 0 && !workQueue.isEmpty(); ) {
       int i = workQueue.next();
       left -= runner.attend(i, workQueue.take(i), now, keptFrom, asVersionOne, records);

@@ -61,16 +61,19 @@ final class Pager {
     return savedTo;
   }
 
-  void merge(Fact fact) {
+  /** Returns false if the fact is late, or so far on that older state may have to be paged out. */
+  boolean merge(Fact fact) {
     long savedToMs = mission.startOf(savedTo);
     boolean old = fact.firstThroughMs() < savedToMs;
     if (old && breaches.state().knows(fact)) {
-      return;
+      return false;
     }
     noteInputAt(fact.fromMs());
     if (breaches.merge(fact) < savedToMs || old) {
       keepLate(fact);
+      return false;
     }
+    return latestWindow - breaches.residentFrom() <= OPEN_WINDOWS_HELD + pageWindows + 1;
   }
 
   /** A replay of old evidence must not be paged out for being old, so age counts from the input. */

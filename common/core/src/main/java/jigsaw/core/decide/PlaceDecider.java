@@ -71,12 +71,13 @@ final class PlaceDecider {
     settlement.decideAs(version, squadCount);
   }
 
-  void accept(Fact fact) {
+  /** Returns false if the fact has to do with the archive. */
+  boolean accept(Fact fact) {
     if (settlement.former() == null) {
-      pager.merge(fact);
-    } else {
-      findings.mergeAsFormerly(fact);
+      return pager.merge(fact);
     }
+    findings.mergeAsFormerly(fact);
+    return false;
   }
 
   /** What is to be read from the archive, if anything. */

@@ -24,6 +24,8 @@ final class PlaceDeciderRunner {
   /** Nothing is decided from this window on, while a change of the mission may be on its way. */
   private long fenceWindow = Long.MAX_VALUE;
 
+  private boolean withholding;
+
   PlaceDeciderRunner(
       PlaceDeciders placeDeciders, LimitsDecider limits, WorkQueue workQueue, Archive archive) {
     this.placeDeciders = placeDeciders;
@@ -44,7 +46,9 @@ final class PlaceDeciderRunner {
     int earlier = records.size();
     placeDecider.decide(now.before(fenceWindow), (tasks & WorkQueue.SETTLE) != 0, limits, records);
     if ((tasks & WorkQueue.ANNOUNCE) != 0) {
-      placeDecider.announce(now, records);
+      if (!withholding) {
+        placeDecider.announce(now, records);
+      }
       placeDecider.passed(keptFrom, asVersionOne);
     }
     finish(i, now, records);
@@ -117,6 +121,10 @@ final class PlaceDeciderRunner {
       left -= placeDeciders.get(i).prepare(window) ? 1 : 0;
     }
     return left == 0;
+  }
+
+  void withholdUnknowns(boolean withhold) {
+    withholding = withhold;
   }
 
   long fenceWindow() {

@@ -35,6 +35,9 @@ final class PlaceDeciders {
   /** Those with input that has not been decided on. */
   private final BitSet touched = new BitSet();
 
+  /** Those of them whose only input is facts that memory has all the past for. */
+  private final BitSet onlyLiveFacts = new BitSet();
+
   /** Those that a snapshot has yet to encode. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
 
@@ -90,14 +93,27 @@ final class PlaceDeciders {
     unsaved.keepAll();
   }
 
-  /** The live set, which the caller clears once it has decided on them. */
+  /** The live set. */
   BitSet touched() {
     return touched;
   }
 
+  void clearTouched() {
+    touched.clear();
+    onlyLiveFacts.clear();
+  }
+
+  /** Whether a touched place needs no decision. Nearly all facts leave theirs so. */
+  boolean staysUnbroken(int number, WindowProgress now) {
+    return onlyLiveFacts.get(number) && toChange(number).findings().staysUnbroken(now.foreseen());
+  }
+
   void accept(Fact fact) {
-    if (owns(fact.rule(), fact.place())) {
-      touch(numberOf(fact.rule(), fact.place())).accept(fact);
+    int number = numberOf(fact.rule(), fact.place());
+    if (number != NOT_OWNED) {
+      boolean live = toChange(number).accept(fact);
+      onlyLiveFacts.set(number, live && (onlyLiveFacts.get(number) || !touched.get(number)));
+      touched.set(number);
     }
   }
 
@@ -145,6 +161,7 @@ final class PlaceDeciders {
 
   private PlaceDecider touch(int number) {
     touched.set(number);
+    onlyLiveFacts.clear(number);
     return toChange(number);
   }
 
@@ -155,12 +172,13 @@ final class PlaceDeciders {
   /** Saves each place decider as it is now, followed by its tasks. */
   void write(DeferredWriter out, byte[] tasks) {
     BitSet wasTouched = (BitSet) touched.clone();
+    BitSet wasLive = (BitSet) onlyLiveFacts.clone();
     unsaved =
         out.later(
             all.size(),
             (to, number) -> {
               all.get(number).write(to);
-              to.u8(tasks[number]).bool(wasTouched.get(number));
+              to.u8(tasks[number]).bool(wasTouched.get(number)).bool(wasLive.get(number));
             });
   }
 
@@ -176,6 +194,7 @@ final class PlaceDeciders {
           all.get(number).restore(in, version);
           tasks.accept(number, in.u8());
           touched.set(number, in.bool());
+          onlyLiveFacts.set(number, version > 3 && in.bool());
         }
       }
     }

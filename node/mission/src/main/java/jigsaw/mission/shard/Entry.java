@@ -13,15 +13,20 @@ import jigsaw.wire.report.StreamPosition;
 /**
  * One entry of a shard's log: its input since the last one, then a decision at this time.
  *
+ * @param urgent facts and breaches that go ahead of their reports, which bring them again
  * @param workUnits how much routine work follows that
+ * @param announces whether that work gives the Unknowns that are due
  */
 record Entry(
     long timeMs,
+    Report urgent,
     List<StreamReport> reports,
     List<EventResponse> eventResponses,
     List<Recall.Part> recalled,
-    long workUnits) {
+    long workUnits,
+    boolean announces) {
   static final int FIRST_FORMAT = 1;
+  static final Report NOTHING_URGENT = Report.of(List.of());
 
   /** An entry says by its format how it is decided. */
   private static final int FORMAT = Decider.VERSION;
@@ -70,13 +75,13 @@ record Entry(
   }
 
   byte[] toBytes() {
-    return new ByteWriter(512)
-        .u8(FORMAT)
-        .varint(timeMs)
-        .list(reports, StreamReport::write)
+    ByteWriter out = new ByteWriter(512).u8(FORMAT).varint(timeMs);
+    urgent.write(out);
+    return out.list(reports, StreamReport::write)
         .list(eventResponses, EventResponse::write)
         .list(recalled, Recall.Part::write)
         .varint(workUnits)
+        .bool(announces)
         .toBytes();
   }
 
@@ -85,9 +90,11 @@ record Entry(
     int format = in.versionUpTo(FORMAT, "an entry of a shard's log");
     return new Entry(
         in.varint(),
+        format < 4 ? NOTHING_URGENT : Report.read(rules, in),
         in.list(from -> StreamReport.read(format, rules, from)),
         in.list(from -> EventResponse.read(from, format)),
         format < 3 ? List.of() : in.list(Recall.Part::read),
-        format < 3 ? 0 : in.varint());
+        format < 3 ? 0 : in.varint(),
+        format < 4 || in.bool());
   }
 }

@@ -24,7 +24,7 @@ final class EventRequester {
   private static final long FIRST_RETRY_NANOS = 100_000_000;
   private static final long LAST_RETRY_NANOS = 1_000_000_000;
 
-  /** A request about a window that begins more than this far ahead is retried less often. */
+  /** A window that begins more than this far ahead is in no hurry for its proof. */
   private static final long LEISURE_MS = 1000;
 
   private static final long LEISURELY_RETRY_NANOS = 400_000_000;
@@ -53,7 +53,11 @@ final class EventRequester {
   private final Stripes stripes;
   private final Loop loop;
   private final Map<Key, Open> open = new LinkedHashMap<>();
-  private final Deque<EventResponse> ready = new ArrayDeque<>();
+
+  /** The responses that prove a window which has begun, or is about to. */
+  final ResponseQueue urgent = new ResponseQueue();
+
+  final ResponseQueue routine = new ResponseQueue();
 
   EventRequester(int shard, ShardState state, Stripes stripes, Loop loop) {
     this.shard = shard;
@@ -92,20 +96,6 @@ final class EventRequester {
     }
   }
 
-  boolean hasProofs() {
-    return !ready.isEmpty();
-  }
-
-  /** The next event responses to commit, until they name that many ranges of events. */
-  List<EventResponse> take(int enoughRanges) {
-    List<EventResponse> taken = new ArrayList<>();
-    for (int ranges = 0; !ready.isEmpty() && ranges < enoughRanges; ) {
-      taken.add(ready.remove());
-      ranges += 4 + taken.getLast().events().size();
-    }
-    return taken;
-  }
-
   void committed(EventResponse eventResponse) {
     Objects.requireNonNull(open.get(keyOf(eventResponse))).uncommitted--;
   }
@@ -121,7 +111,7 @@ final class EventRequester {
     }
     for (EventResponse eventResponse : one.pending.eventResponses()) {
       if (one.early || state.decider().needs(eventResponse)) {
-        ready.add(eventResponse);
+        (isLeisurely(eventResponse.window()) ? routine : urgent).add(eventResponse);
         one.uncommitted++;
       }
     }
@@ -139,13 +129,14 @@ final class EventRequester {
     if (one == null || (!early && hasFailedEarly(one, eventRequest))) {
       one = new Open(eventRequest, early);
       open.put(key, one);
-      boolean leisurely =
-          state.config().rules().mission().startOf(eventRequest.window())
-              > state.timeMs() + LEISURE_MS;
       send(eventRequest);
-      retryAfter(one, leisurely ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
+      retryAfter(one, isLeisurely(eventRequest.window()) ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
     }
     return key;
+  }
+
+  private boolean isLeisurely(long window) {
+    return state.config().rules().mission().startOf(window) > state.timeMs() + LEISURE_MS;
   }
 
   /** Committed state may know of more squads, which can make up for one that is silent. */

@@ -60,7 +60,9 @@ final class LeaderNotices {
       return;
     }
     regularHintNanos = nowNanos;
-    findStripes();
+    if (refresh || stripes.placement().get().version() != placementVersion) {
+      findStripes();
+    }
     if (refresh) {
       refreshAtNanos = nowNanos + REFRESH_NANOS;
       stripes.send(everyStripe, leader);

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.report.EventResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,22 +13,19 @@ import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 
-/** One spell as a shard's leader: turns reports, event responses and the time into log entries. */
+/**
+ * One spell as a shard's leader: turns reports, event responses and the time into log entries. What
+ * would show a Violation gets a small entry of its own at once. All else goes in short slices, one
+ * at a time, so that an urgent entry finds at most one ahead of it on any member.
+ */
 final class Leadership {
-  /** How long input that is not urgent waits for company. */
-  private static final long LINGER_MICROS = 30_000;
-
-  /** More does not linger, because an urgent report that joined it would wait for all of it. */
-  private static final int LINGERING_BYTES = 10 << 10;
-
   /** Enough that an urgent entry waits for no earlier commit, even between distant nodes. */
   private static final int MAX_ENTRIES_IN_FLIGHT = 32;
 
-  private static final int ENTRY_BYTES = 512 << 10;
-  private static final int ENTRY_RANGES = 32 << 10;
   private static final long MAX_SLEEP_MS = 100;
+  private static final long POLL_MICROS = 200;
 
-  private record Proposal(Entry entry, List<ReportSequencer.Waiting> taken, long atNanos) {}
+  private record Proposal(Entry entry, RoutineQueue.@Nullable Slice slice, long atNanos) {}
 
   private final Group group;
   private final Loop loop;
@@ -43,22 +41,16 @@ final class Leadership {
   private final Stripes stripes;
   private final int shard;
   private final long term;
-  private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
-  private long reportBytes;
+  private final RoutineQueue routine;
   private int entriesInFlight;
-  private boolean tasksInFlight;
+  private boolean sliceInFlight;
   private long proposedTimeMs;
-
-  /** A moving mean, over the entries without routine work. */
-  private long commitNanos;
 
   /** It falls at once and rises slowly, so it follows the distance and not the load. */
   private long quickestCommitNanos;
 
-  private boolean pressed;
   private boolean considering;
   private boolean ended;
-  private Loop.@Nullable Timer linger;
   private Loop.@Nullable Timer alarm;
   private long alarmForMs;
 
@@ -81,6 +73,7 @@ final class Leadership {
     this.term = self.term();
     this.input = new InputReader(state);
     this.lookahead = new Lookahead(state);
+    this.routine = new RoutineQueue(state);
     this.eventRequester = new EventRequester(shard, state, stripes, loop);
     this.recalls = new Recalls(state, loop, archive, this::considerSoon);
     this.intake = new ReportSequencer(self.shard(), input, state, stripes, this::enqueue);
@@ -127,20 +120,9 @@ final class Leadership {
 
   private void enqueue(ReportSequencer.Waiting arrived) {
     Report news = state.decider().view().withoutKnown(arrived.report().report());
-    reports.add(arrived.with(news));
-    reportBytes += arrived.bytes();
+    routine.add(arrived.with(news), timeMs());
     lookahead.add(news);
-    pressed |= reportBytes > LINGERING_BYTES;
     considerSoon();
-    if (linger == null) {
-      linger =
-          loop.schedule(
-              LINGER_MICROS,
-              () -> {
-                pressed = true;
-                consider();
-              });
-    }
   }
 
   /** Waits only for the messages that have already arrived. */
@@ -160,50 +142,56 @@ final class Leadership {
       return;
     }
     long nowMs = timeMs();
-    pressed |= lookahead.weigh(nowMs, notices::heat, eventRequester::askEarly);
+    lookahead.weigh(nowMs, notices::heat, eventRequester::askEarly);
+    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
+        && (lookahead.hasUrgent() || !eventRequester.urgent.isEmpty() || timeIsDue(nowMs))) {
+      proposeUrgent(nowMs);
+    }
     notices.sendNews();
-    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
-      long dueMs = state.decider().nextDueMs();
-      boolean timeIsDue = nowMs >= dueMs && proposedTimeMs < dueMs;
-      boolean tasksAreDue = !tasksInFlight && nowMs >= tasksDueMs(nowMs);
-      if (!pressed
-          && !timeIsDue
-          && !tasksAreDue
-          && !eventRequester.hasProofs()
-          && !recalls.hasParts()) {
-        return;
-      }
-      propose(nowMs, tasksAreDue ? state.pace().workUnits(commitNanos) : 0);
+    if (lookahead.takeOverflowed() || recalls.hasParts()) {
+      routine.dueBy(0);
+    } else if (!eventRequester.routine.isEmpty()) {
+      routine.expectInput(nowMs);
+    }
+    if (!sliceInFlight && nowMs >= routine.dueMs(nowMs)) {
+      proposeSlice(nowMs);
+    }
+    if (nextAlarmMs(nowMs) < alarmForMs) {
+      setAlarm(nowMs);
     }
   }
 
-  private long tasksDueMs(long nowMs) {
-    return state.decider().hasTasks()
-        ? Pace.resumesMs(state.config().rules().mission(), nowMs)
-        : Long.MAX_VALUE;
+  private boolean timeIsDue(long nowMs) {
+    long dueMs = state.decider().nextDueMs();
+    return nowMs >= dueMs && proposedTimeMs < dueMs;
   }
 
-  private void propose(long nowMs, long workUnits) {
-    List<ReportSequencer.Waiting> taken = new ArrayList<>();
-    List<Entry.StreamReport> news = new ArrayList<>();
-    for (int bytes = 0; !reports.isEmpty() && bytes < ENTRY_BYTES; ) {
-      ReportSequencer.Waiting next = reports.remove();
-      taken.add(next);
-      news.add(next.report());
-      bytes += next.bytes();
-      reportBytes -= next.bytes();
-    }
-    pressed = !reports.isEmpty();
-    if (linger != null) {
-      linger.cancel();
-      linger = null;
-    }
+  private void proposeUrgent(long nowMs) {
+    List<EventResponse> proofs = eventRequester.urgent.take();
+    propose(
+        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, true), null);
+  }
+
+  private void proposeSlice(long nowMs) {
+    RoutineQueue.Slice slice = routine.take(nowMs, quickestCommitNanos);
+    sliceInFlight = true;
+    propose(
+        new Entry(
+            nowMs,
+            Entry.NOTHING_URGENT,
+            slice.reports().stream().map(ReportSequencer.Waiting::report).toList(),
+            eventRequester.routine.take(),
+            recalls.takeParts(),
+            slice.workUnits(),
+            slice.announces()),
+        slice);
+  }
+
+  private void propose(Entry entry, RoutineQueue.@Nullable Slice slice) {
+    routine.noteLateness(entry.timeMs());
     entriesInFlight++;
-    tasksInFlight |= workUnits > 0;
-    proposedTimeMs = nowMs;
-    Entry entry =
-        new Entry(nowMs, news, eventRequester.take(ENTRY_RANGES), recalls.takeParts(), workUnits);
-    Proposal proposal = new Proposal(entry, taken, loop.monotonicNanos());
+    proposedTimeMs = entry.timeMs();
+    Proposal proposal = new Proposal(entry, slice, loop.monotonicNanos());
     group.propose(entry.toBytes(), committed -> onOutcome(committed, proposal));
   }
 
@@ -216,24 +204,20 @@ final class Leadership {
       return;
     }
     entriesInFlight--;
-    if (proposal.entry.workUnits() > 0) {
-      tasksInFlight = false;
-    } else {
-      long tookNanos = loop.monotonicNanos() - proposal.atNanos;
-      commitNanos += (tookNanos - commitNanos) / 8;
-      quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
-      quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
-    }
-    proposal.entry.reports().forEach(report -> lookahead.committed(report.report()));
+    long tookNanos = loop.monotonicNanos() - proposal.atNanos;
+    quickestCommitNanos += (tookNanos - quickestCommitNanos) / 64;
+    quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
+    lookahead.committed(proposal.entry);
     proposal.entry.eventResponses().forEach(eventRequester::committed);
     eventRequester.update();
     recalls.update();
-    notices.update(loop.monotonicNanos(), quickestCommitNanos);
-    intake.onCommitted(proposal.taken);
-    considerSoon();
-    if (nextAlarmMs(timeMs()) < alarmForMs) {
-      setAlarm();
+    if (proposal.slice != null) {
+      sliceInFlight = false;
+      routine.applied();
+      intake.onCommitted(proposal.slice.reports());
+      notices.update(loop.monotonicNanos(), quickestCommitNanos);
     }
+    considerSoon();
   }
 
   /** A shard's time never goes back, so a clock that nobody has confirmed must not set it. */
@@ -243,8 +227,7 @@ final class Leadership {
 
   private void wake() {
     if (!ended) {
-      // The alarm is set by the earlier time, so that nothing falls due unseen in between.
-      setAlarm();
+      alarmForMs = Long.MAX_VALUE;
       eventRequester.update();
       recalls.update();
       consider();
@@ -252,21 +235,28 @@ final class Leadership {
     }
   }
 
-  /** What is due already has been proposed, and its commit brings the next step. */
+  /**
+   * What is due already has been proposed, or waits for a commit. It wakes often enough for retries
+   * and for a clock that steps.
+   */
   private long nextAlarmMs(long nowMs) {
     long dueMs = state.decider().nextDueMs();
-    long tasksMs = tasksDueMs(nowMs);
+    long sliceMs = routine.dueMs(nowMs);
     return Math.min(
-        dueMs > nowMs ? dueMs : Long.MAX_VALUE, tasksMs > nowMs ? tasksMs : Long.MAX_VALUE);
+        Math.min(dueMs > nowMs ? dueMs : Long.MAX_VALUE, nowMs + MAX_SLEEP_MS),
+        sliceMs > nowMs ? sliceMs : Long.MAX_VALUE);
   }
 
-  /** Wakes when the decider is due, and often enough for retries and for a clock that steps. */
-  private void setAlarm() {
+  private void setAlarm(long nowMs) {
     if (alarm != null) {
       alarm.cancel();
     }
-    long nowMs = timeMs();
-    alarmForMs = Math.min(nextAlarmMs(nowMs), nowMs + MAX_SLEEP_MS);
-    alarm = loop.schedule((alarmForMs - nowMs) * 1000, this::wake);
+    alarmForMs = nextAlarmMs(nowMs);
+    long delayMicros = (alarmForMs - nowMs) * 1000;
+    if (alarmForMs == state.decider().nextDueMs()) {
+      // The clock gives whole milliseconds, and Violations wait for a window's first.
+      delayMicros = Math.max(delayMicros - 1000, POLL_MICROS);
+    }
+    alarm = loop.schedule(delayMicros, this::wake);
   }
 }

@@ -1,5 +1,9 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Breach;
+import jigsaw.core.decide.Hints;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,21 +25,35 @@ import jigsaw.core.rule.PlaceState;
 /**
  * Weighs facts as they reach the leader, before they are committed. They are durable at their squad
  * already, so a hint or an event request may rest on them, though no verdict may. This is the one
- * place where the mission tier decides what is urgent: most facts are not, and share a later
- * commit.
+ * place where the mission tier decides what is urgent: most facts are not, and wait for their turn.
  */
 final class Lookahead {
-  /** A place with more uncommitted facts is committed: each look would go through them all. */
+  /** A place with more uncommitted facts is not weighed: each look would go through them all. */
   private static final int MOST_WEIGHED = 256;
 
+  /** An urgent entry stays small. The rest comes with its reports. */
+  private static final int MOST_URGENT = 256;
+
+  /** One place's facts that the leader has taken, and whose reports are not yet committed. */
+  private static final class Pending {
+    final long key;
+    final List<Fact> facts = new ArrayList<>(2);
+    boolean unweighed;
+
+    /** From when its facts are picked for an urgent entry until that is committed. */
+    boolean sentAhead;
+
+    Pending(long key) {
+      this.key = key;
+    }
+  }
+
   private final ShardState state;
-
-  /** By {@link HotPlaces#key}, the facts that the leader has taken and not yet committed. */
-  private final Map<Long, List<Fact>> uncommitted = new HashMap<>();
-
-  private final Set<Long> unweighed = new LinkedHashSet<>();
-  private final Set<Long> broken = new HashSet<>();
-  private boolean pressed;
+  private final List<Pending[]> byRule = new ArrayList<>();
+  private final List<Pending> unweighed = new ArrayList<>();
+  private final List<Fact> urgentFacts = new ArrayList<>();
+  private final List<Breach> urgentBreaches = new ArrayList<>();
+  private boolean overflowed;
 
   Lookahead(ShardState state) {
     this.state = state;
@@ -43,64 +61,106 @@ final class Lookahead {
 
   /** Takes a report without what committed state has already. */
   void add(Report news) {
-    pressed |= !news.breaches().isEmpty();
+    if (hasRoomFor(news.breaches().size())) {
+      urgentBreaches.addAll(news.breaches());
+    }
     for (Fact fact : news.facts()) {
       if (!(fact instanceof Near)) {
-        Long place = placeOf(fact);
-        uncommitted.computeIfAbsent(place, _ -> new ArrayList<>(4)).add(fact);
-        unweighed.add(place);
+        Pending place = pendingAt(fact.rule(), fact.place());
+        place.facts.add(fact);
+        if (!place.unweighed) {
+          place.unweighed = true;
+          unweighed.add(place);
+        }
       }
     }
   }
 
-  /**
-   * Gives the places that have become hot and the totals that need their events named, and returns
-   * whether a commit now would show a Violation.
-   */
-  boolean weigh(long nowMs, LongConsumer hot, Consumer<EventRequest> requestEvents) {
-    boolean urgent = pressed;
-    pressed = false;
-    for (Long place : unweighed) {
-      List<Fact> facts = uncommitted.get(place);
-      if (facts == null || facts.size() > MOST_WEIGHED) {
-        urgent |= facts != null;
+  /** Gives the places that have become hot, and the totals that need their events named. */
+  void weigh(long nowMs, LongConsumer hot, Consumer<EventRequest> requestEvents) {
+    Hints hints = state.decider().hints();
+    for (Pending place : unweighed) {
+      place.unweighed = false;
+      overflowed |= place.facts.size() > MOST_WEIGHED;
+      if (place.facts.isEmpty() || place.facts.size() > MOST_WEIGHED) {
         continue;
       }
-      Forecast forecast = state.decider().hints().forecast(facts, nowMs);
+      Forecast forecast = hints.forecast(place.facts, nowMs);
       if (forecast.hot()) {
-        hot.accept(place);
+        hot.accept(place.key);
       }
       for (PlaceState.Finding finding : forecast.findings()) {
         switch (finding) {
-          case PlaceState.Proved _ -> urgent |= broken.add(place);
+          case PlaceState.Proved _ -> sendAhead(place);
           case PlaceState.Counted(EventRequest eventRequest) -> requestEvents.accept(eventRequest);
         }
       }
     }
     unweighed.clear();
+  }
+
+  boolean hasUrgent() {
+    return !urgentFacts.isEmpty() || !urgentBreaches.isEmpty();
+  }
+
+  /** What would show a Violation now, with the totals that these responses prove. */
+  Report takeUrgent(List<EventResponse> proofs) {
+    proofs.forEach(proof -> sendAhead(pendingAt(proof.rule(), proof.place())));
+    Report urgent =
+        new Report(List.copyOf(urgentFacts), List.of(), List.copyOf(urgentBreaches), List.of());
+    urgentFacts.clear();
+    urgentBreaches.clear();
     return urgent;
   }
 
-  boolean hasUncommitted(long place) {
-    return uncommitted.containsKey(place);
+  /** Whether, since the last call, something that may be urgent has been left to its report. */
+  boolean takeOverflowed() {
+    boolean taken = overflowed;
+    overflowed = false;
+    return taken;
   }
 
-  /** Takes the reports in the order in which they were added. */
-  void committed(Report news) {
-    for (Fact fact : news.facts()) {
-      if (!(fact instanceof Near)) {
-        Long place = placeOf(fact);
-        List<Fact> facts = Objects.requireNonNull(uncommitted.get(place));
-        facts.removeFirst();
-        broken.remove(place);
-        if (facts.isEmpty()) {
-          uncommitted.remove(place);
+  boolean hasUncommitted(long place) {
+    return !pendingAt(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).facts.isEmpty();
+  }
+
+  /** Takes the entries in their order. */
+  void committed(Entry entry) {
+    entry.urgent().facts().forEach(fact -> pendingAt(fact.rule(), fact.place()).sentAhead = false);
+    for (Entry.StreamReport news : entry.reports()) {
+      for (Fact fact : news.report().facts()) {
+        if (!(fact instanceof Near)) {
+          pendingAt(fact.rule(), fact.place()).facts.removeFirst();
         }
       }
     }
   }
 
-  private static long placeOf(Fact fact) {
-    return HotPlaces.key(fact.rule(), fact.place());
+  private void sendAhead(Pending place) {
+    if (!place.sentAhead && !place.facts.isEmpty() && hasRoomFor(place.facts.size())) {
+      place.sentAhead = true;
+      urgentFacts.addAll(place.facts);
+    }
+  }
+
+  private boolean hasRoomFor(int items) {
+    boolean room = urgentFacts.size() + urgentBreaches.size() + items <= MOST_URGENT;
+    overflowed |= !room;
+    return room;
+  }
+
+  private Pending pendingAt(int rule, int place) {
+    while (byRule.size() <= rule) {
+      byRule.add(new Pending[0]);
+    }
+    Pending[] places = byRule.get(rule);
+    if (place >= places.length) {
+      places = Arrays.copyOf(places, Math.max(place + 1, 2 * places.length));
+      byRule.set(rule, places);
+    }
+    if (places[place] == null) {
+      places[place] = new Pending(HotPlaces.key(rule, place));
+    }
+    return places[place];
   }
 }

@@ -163,6 +163,7 @@ final class ShardState implements ShardView {
     decider.decideAs(encoded[0]);
     timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.begin(timeMs), timeMs, show);
+    decider.acceptUrgent(entry.urgent());
     entry.reports().forEach(this::accept);
     entry.eventResponses().forEach(decider::accept);
     entry.recalled().forEach(decider::accept);
@@ -174,7 +175,7 @@ final class ShardState implements ShardView {
         show);
     if (entry.workUnits() > 0) {
       long startNanos = nanos.getAsLong();
-      ledger.append(decider.doTasks(entry.workUnits()), timeMs, show);
+      ledger.append(decider.doTasks(entry.workUnits(), entry.announces()), timeMs, show);
       if (decider.hasTasks()) {
         pace.measured(entry.workUnits(), nanos.getAsLong() - startNanos);
       }

@@ -1,0 +1,130 @@
+package jigsaw.mission.shard;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.report.Report;
+import jigsaw.core.spec.Mission;
+
+/** The reports and tasks that no Violation waits for: when a leader proposes them, and how many. */
+final class RoutineQueue {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** How long a report waits for company. */
+  private static final long LINGER_MS = 30;
+
+  private static final int ENTRY_BYTES = 512 << 10;
+
+  /** An entry takes at least this share of the waiting reports, so that a backlog drains. */
+  private static final int BACKLOG_DIVISOR = 4;
+
+  /** The start of a window is left to the Violations that carry on into it. */
+  private static final long QUIET_MS = 100;
+
+  /** While markers keep coming, most places would be found blocked, and be tried again and again. */
+  private static final long MARKER_GAP_MS = 50;
+
+  private static final long MOST_MARKER_WAIT_MS = 700;
+
+  /** A shard that is this late has been down, and its whole fleet is calling in. */
+  private static final long OUTAGE_MS = 2000;
+
+  private static final long CALLING_MS_PER_AGENT = 2;
+  private static final long MOST_CALLING_MS = 15_000;
+
+  /** What one entry takes. */
+  record Slice(List<ReportSequencer.Waiting> reports, long workUnits, boolean announces) {}
+
+  private final ShardState state;
+  private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
+  private long waitingItems;
+  private long inputDueMs = NEVER;
+  private long coverageMs;
+  private long tasksSinceMs = NEVER;
+  private long announcesFromMs;
+
+  RoutineQueue(ShardState state) {
+    this.state = state;
+  }
+
+  void add(ReportSequencer.Waiting arrived, long nowMs) {
+    reports.add(arrived);
+    waitingItems += itemsOf(arrived);
+    if (!arrived.report().report().coverage().isEmpty()) {
+      coverageMs = nowMs;
+    }
+    dueBy(waitingItems >= 2 * state.pace().leastUnits() ? 0 : nowMs + LINGER_MS);
+  }
+
+  /** Asks for an entry that has other routine input. */
+  void expectInput(long nowMs) {
+    dueBy(nowMs + LINGER_MS);
+  }
+
+  void dueBy(long timeMs) {
+    inputDueMs = Math.min(inputDueMs, timeMs);
+  }
+
+  /** Call it before the time is proposed. */
+  void noteLateness(long nowMs) {
+    if (nowMs - OUTAGE_MS > state.decider().nextDueMs()) {
+      long callingMs = CALLING_MS_PER_AGENT * mission().agents().size();
+      announcesFromMs = nowMs + Math.min(callingMs, MOST_CALLING_MS);
+    }
+  }
+
+  /** When the next slice is due, or {@link #NEVER}. */
+  long dueMs(long nowMs) {
+    // A clock that is unconfirmed, or steps back, must not hold a report.
+    boolean useless = nowMs == 0 || inputDueMs > nowMs + LINGER_MS;
+    return useless && inputDueMs != NEVER ? 0 : Math.min(inputDueMs, tasksDueMs(nowMs));
+  }
+
+  /** The work is in the units of {@link Decider#doTasks}; an item of a report counts as one. */
+  Slice take(long nowMs, long quickestCommitNanos) {
+    boolean tasksAreDue = nowMs >= tasksDueMs(nowMs);
+    tasksSinceMs = tasksAreDue ? Math.min(tasksSinceMs, nowMs) : NEVER;
+    long units = state.pace().units(quickestCommitNanos, tasksAreDue ? nowMs - tasksSinceMs : 0);
+    long mostItems = Math.max(units, waitingItems / BACKLOG_DIVISOR);
+    List<ReportSequencer.Waiting> taken = new ArrayList<>();
+    long items = 0;
+    for (int bytes = 0; !reports.isEmpty() && items < mostItems && bytes < ENTRY_BYTES; ) {
+      ReportSequencer.Waiting next = reports.remove();
+      taken.add(next);
+      bytes += next.bytes();
+      items += itemsOf(next);
+    }
+    waitingItems -= items;
+    inputDueMs = reports.isEmpty() ? NEVER : 0;
+    return new Slice(
+        taken, tasksAreDue ? Math.max(units / 2, units - items) : 0, nowMs >= announcesFromMs);
+  }
+
+  /** Call it when a slice has been applied. */
+  void applied() {
+    if (!state.decider().hasTasks()) {
+      tasksSinceMs = NEVER;
+    }
+  }
+
+  private long tasksDueMs(long nowMs) {
+    if (!state.decider().hasTasks()) {
+      return NEVER;
+    }
+    Mission mission = mission();
+    long startMs = mission.startOf(mission.windowOf(nowMs));
+    long latestMs = startMs + Math.min(MOST_MARKER_WAIT_MS, mission.windowMs() / 2);
+    return Math.clamp(coverageMs + MARKER_GAP_MS, startMs + QUIET_MS, latestMs);
+  }
+
+  private Mission mission() {
+    return state.config().rules().mission();
+  }
+
+  private static int itemsOf(ReportSequencer.Waiting waiting) {
+    Report report = waiting.report().report();
+    return 1 + report.facts().size() + report.coverage().size() + report.doubts().size();
+  }
+}

@@ -1,5 +1,8 @@
 package jigsaw.core.decide;
 
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.rule.Rule;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -47,6 +50,9 @@ public final class Hints {
   private final List<Box> shardArea;
   private final BitSet maybeHot = new BitSet();
   private final BitSet maybeFull = new BitSet();
+  private final BitSet maybeAnticipated = new BitSet();
+  private final BitSet zones = new BitSet();
+  private final BitSet cells = new BitSet();
 
   /** The places found crowded in the present second. Counting is too slow to do for each report. */
   private final BitSet crowded = new BitSet();
@@ -61,6 +67,11 @@ public final class Hints {
     this.placeDeciders = placeDeciders;
     this.coverage = coverage;
     this.shardArea = shardArea;
+    for (int i = 0; i < placeDeciders.all().size(); i++) {
+      Rule rule = rulebook.rules().get(HotPlaces.ruleOf(placeDeciders.get(i).hotKey()));
+      zones.set(i, rule.raisesEventRequests());
+      cells.set(i, rule.countsPresence());
+    }
   }
 
   void advanceTo(long nowMs) {
@@ -70,11 +81,12 @@ public final class Hints {
   void mayBeHot(BitSet changedPlaces) {
     maybeHot.or(changedPlaces);
     maybeFull.or(changedPlaces);
+    maybeAnticipated.or(changedPlaces);
   }
 
   void anyMayBeHot() {
-    maybeHot.set(0, placeDeciders.all().size());
-    maybeFull.set(0, placeDeciders.all().size());
+    mayBeHot(zones);
+    mayBeHot(cells);
   }
 
   /** The squads whose outlines are not enough here, so that each agent's entry is needed. */
@@ -107,7 +119,7 @@ public final class Hints {
     // A place that these facts break needs no more pieces, unless the next window is near.
     boolean open = findings.isEmpty() || mission.windowOf(nowMs + LEAD_MS) > last;
     boolean hot = open && !crowded.get(number) && ahead.nearLimit(nowMs);
-    if (hot && isCrowded(ahead, nowMs)) {
+    if (hot && isCrowded(ahead.activeSquads(nowMs))) {
       crowded.set(number);
     }
     return new Forecast(hot && !crowded.get(number), findings);
@@ -121,6 +133,10 @@ public final class Hints {
     }
     Set<Long> hot = new HashSet<>();
     for (int i = maybeHot.nextSetBit(0); i >= 0; i = maybeHot.nextSetBit(i + 1)) {
+      if (!zones.get(i) && !cells.get(i)) {
+        maybeHot.clear(i);
+        continue;
+      }
       PlaceDecider placeDecider = placeDeciders.get(i);
       PlaceState place = placeDecider.findings().state();
       // A broken place stays near its limit for a whole lookback, and this runs often.
@@ -129,7 +145,7 @@ public final class Hints {
       }
       if (!place.nearLimit(nowMs)) {
         maybeHot.clear(i);
-      } else if (isCrowded(place, nowMs)) {
+      } else if (isCrowded(place.activeSquads(nowMs))) {
         crowded.set(i);
       } else {
         hot.add(placeDecider.hotKey());
@@ -143,6 +159,7 @@ public final class Hints {
     long nowMs = decidedMs;
     Set<Long> full = new HashSet<>();
     int occupants = 0;
+    maybeFull.and(cells);
     for (int i = maybeFull.nextSetBit(0); i >= 0; i = maybeFull.nextSetBit(i + 1)) {
       PlaceDecider placeDecider = placeDeciders.get(i);
       int inside = placeDecider.findings().state().occupantsIfFull();
@@ -155,6 +172,29 @@ public final class Hints {
       }
     }
     return new HotPlaces(full);
+  }
+
+  /** The requests that would prove the likely breaches of the seconds that hold these two times. */
+  public List<EventRequest> anticipated(long nowMs, long soonMs) {
+    List<EventRequest> requests = new ArrayList<>();
+    maybeAnticipated.and(zones);
+    for (int i = maybeAnticipated.nextSetBit(0); i >= 0; i = maybeAnticipated.nextSetBit(i + 1)) {
+      PlaceDecider placeDecider = placeDeciders.get(i);
+      PlaceState zone = placeDecider.findings().state();
+      boolean likely = false;
+      for (long second = nowMs / 1000; second <= soonMs / 1000; second++) {
+        EventRequest request = zone.anticipate((second + 1) * 1000);
+        likely |= request != null;
+        if (request != null
+            && placeDecider.isInForce(request.window())
+            && !placeDecider.findings().isBroken(request.window())
+            && !isCrowded(request.squads().stream().mapToInt(squad -> squad))) {
+          requests.add(request);
+        }
+      }
+      maybeAnticipated.set(i, likely);
+    }
+    return requests;
   }
 
   /** What is held back may break a window that has just ended, even if the next is broken. */
@@ -170,8 +210,8 @@ public final class Hints {
     return false;
   }
 
-  private boolean isCrowded(PlaceState place, long nowMs) {
-    return place.activeSquads(nowMs).map(squad -> roster.members(squad).size()).sum()
+  private boolean isCrowded(IntStream squads) {
+    return squads.map(squad -> roster.members(squad).size()).sum()
         > MOST_HINTED_AGENTS;
   }
 }

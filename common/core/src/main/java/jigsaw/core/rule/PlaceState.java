@@ -58,6 +58,14 @@ public interface PlaceState {
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
 
+  /**
+   * The request that would prove a breach in the second that ends then, if a few more pieces like
+   * the latest large ones would make one. Otherwise null.
+   */
+  default @Nullable EventRequest anticipate(long toMs) {
+    return null;
+  }
+
   /** How many agents are in the place, if one more would break the rule, or else 0. */
   default int occupantsIfFull() {
     return 0;

@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import jigsaw.core.report.EventRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -107,6 +108,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   @Override
   public boolean nearLimit(long nowMs) {
     return logged.nearLimit(nowMs);
+  }
+
+  @Override
+  public @Nullable EventRequest anticipate(long toMs) {
+    return logged.anticipate(toMs);
   }
 
   @Override

@@ -52,6 +52,7 @@ final class EventRequester {
   private final ShardState state;
   private final Stripes stripes;
   private final Loop loop;
+  private final AnticipatedProofs anticipated;
   private final Map<Key, Open> open = new LinkedHashMap<>();
 
   /** The responses that prove a window which has begun, or is about to. */
@@ -64,6 +65,7 @@ final class EventRequester {
     this.state = state;
     this.stripes = stripes;
     this.loop = loop;
+    anticipated = new AnticipatedProofs(state);
   }
 
   /** Asks about a total that is not committed yet. */
@@ -72,7 +74,8 @@ final class EventRequester {
   }
 
   /** Follows the committed state, and asks again where that is due. */
-  void update() {
+  void update(long nowMs) {
+    anticipated.update(nowMs, this::send);
     Set<Key> committed = new HashSet<>();
     for (EventRequest eventRequest : state.decider().eventRequests()) {
       committed.add(ask(eventRequest, false));
@@ -89,6 +92,7 @@ final class EventRequester {
   }
 
   void accept(EventResponse eventResponse) {
+    anticipated.accept(eventResponse);
     Open one = open.get(keyOf(eventResponse));
     if (one != null && eventResponse.toMs() == one.pending.eventRequest().toMs()) {
       one.pending.accept(eventResponse);
@@ -129,7 +133,11 @@ final class EventRequester {
     if (one == null || (!early && hasFailedEarly(one, eventRequest))) {
       one = new Open(eventRequest, early);
       open.put(key, one);
-      send(eventRequest);
+      anticipated.responsesTo(eventRequest).forEach(one.pending::accept);
+      offerProof(one);
+      if (one.uncommitted == 0) {
+        send(eventRequest);
+      }
       retryAfter(one, isLeisurely(eventRequest.window()) ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
     }
     return key;

@@ -209,7 +209,7 @@ final class Leadership {
     quickestCommitNanos = Math.min(quickestCommitNanos, tookNanos);
     lookahead.committed(proposal.entry);
     proposal.entry.eventResponses().forEach(eventRequester::committed);
-    eventRequester.update();
+    eventRequester.update(timeMs());
     recalls.update();
     if (proposal.slice != null) {
       sliceInFlight = false;
@@ -228,7 +228,7 @@ final class Leadership {
   private void wake() {
     if (!ended) {
       alarmForMs = Long.MAX_VALUE;
-      eventRequester.update();
+      eventRequester.update(timeMs());
       recalls.update();
       consider();
       notices.update(loop.monotonicNanos(), quickestCommitNanos);

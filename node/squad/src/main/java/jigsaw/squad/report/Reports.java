@@ -43,6 +43,7 @@ public final class Reports implements FoldSink {
   private final long[] hintedMs;
   private final boolean[] hinted;
   private final Coalesced sendUrgent;
+  final StandingRequests standing = new StandingRequests();
   private Placement placement;
   private HotPlaces hot = HotPlaces.NONE;
   private HotPlaces hotOrFull = HotPlaces.NONE;
@@ -59,7 +60,10 @@ public final class Reports implements FoldSink {
     Arrays.fill(hintedMs, stripe.nowMs() - Timings.HOT_LIFE_MS);
     this.hinted = new boolean[placement.shardCount()];
     this.placement = placement;
-    this.sendUrgent = new Coalesced(stripe.loop(), () -> streams.forEach(ReportStream::send));
+    this.sendUrgent = new Coalesced(stripe.loop(), () -> {
+ standing.answerDue();
+ streams.forEach(ReportStream::send);
+});
     for (int shard = 0; shard < placement.shardCount(); shard++) {
       streams.add(
           new ReportStream(
@@ -259,6 +263,7 @@ public final class Reports implements FoldSink {
     ReportStream stream = streamOf(fact);
     if (isUrgent(fact)) {
       stream.urgent.fact(fact);
+      standing.noteUrgent(fact);
       sendUrgent.request();
     } else {
       stream.lazy.fact(fact);

@@ -117,11 +117,14 @@ public final class ShardInbox implements Peers.Receiver {
         && (recent.size() > MOST_QUESTIONS || nowMs - recent.getFirst().askedMs > MEMORY_MS)) {
       recent.removeFirst();
     }
+    long wallMs = stripe.loop().wallMs();
+    reports.standing.expire(wallMs);
     for (int squad : eventRequest.squads()) {
       SquadReplica replica = replicas.squad(squad);
       Question question = new Question(node, shard, eventRequest, squad);
       if (replica != null && replica.fold != null) {
         answerSoon(question);
+        reports.standing.add(eventRequest, squad, wallMs, () -> answer(question));
       }
       if (replica != null && (replica.fold == null || replica.backlog != null)) {
         recent.add(new Asked(question, nowMs));

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds up one squad's emissions, and names the events behind its totals when asked. */
 final class EmissionReducer implements Reducer {
   /** Event requests that look back further than this, or come this late, are answered from disk. */
-  private static final long MOST_LOOKBACK_SECONDS = 300;
+  static final long MOST_LOOKBACK_SECONDS = 300;
 
   private static final long LATENESS_SECONDS = 30;
   private static final long MOST_BACKLOG_SECONDS = 600;

@@ -30,6 +30,11 @@ final class ZoneState implements PlaceState {
    */
   private static final int MARGIN_SECONDS = 3;
 
+  /** A breach is anticipated this long after a large emission, if so many more would make it. */
+  private static final int ANTICIPATED_SECONDS = 10;
+
+  private static final int ANTICIPATED_EMISSIONS = 3;
+
   private static final int MINUTE = MinuteTotals.SECONDS;
   private static final int HOUR = 60 * MINUTE;
 
@@ -50,6 +55,11 @@ final class ZoneState implements PlaceState {
   /** The same for the latest large emissions. Only hints read it, so it is not saved. */
   private final NavigableMap<Long, MinuteTotals> large = new TreeMap<>();
 
+  private long lastLargeSecond;
+
+  /** The most that one squad's large emissions have lately come to in a second. */
+  private long largest;
+
   ZoneState(BudgetRule rule, int zone) {
     this.rule = rule;
     this.mission = rule.mission();
@@ -67,6 +77,9 @@ final class ZoneState implements PlaceState {
       hours.remove(total.second() - total.second() % HOUR);
       changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
       if (total.large() > 0) {
+        boolean lapsed = total.second() > lastLargeSecond + ANTICIPATED_SECONDS;
+        largest = Math.max(lapsed ? 0 : largest, total.large());
+        lastLargeSecond = Math.max(lastLargeSecond, total.second());
         large
             .computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals())
             .raise(total.squad(), (int) (total.second() % MINUTE), total.large());
@@ -89,13 +102,31 @@ final class ZoneState implements PlaceState {
   @Override
   public @Nullable Finding judge(long window) {
     long to = firstSecondReaching(budget, mission.startOf(window), mission.endOf(window));
-    if (to == NO_SECOND) {
+    return to == NO_SECOND ? null : new Counted(requestUpTo(to));
+  }
+
+  @Override
+  public @Nullable EventRequest anticipate(long toMs) {
+    long to = toMs / 1000;
+    if (to > lastLargeSecond + ANTICIPATED_SECONDS
+        || lookbackSeconds > EmissionReducer.MOST_LOOKBACK_SECONDS) {
       return null;
     }
+    long left = budget - sum(to - lookbackSeconds, to);
+    return left > 0 && left <= Amounts.times(largest, ANTICIPATED_EMISSIONS)
+        ? requestUpTo(to)
+        : null;
+  }
+
+  private EventRequest requestUpTo(long to) {
     long from = to - lookbackSeconds;
-    return new Counted(
-        new EventRequest(
-            rule.index(), zone, window, from * 1000, to * 1000, squadsEmitting(from, to)));
+    return new EventRequest(
+        rule.index(),
+        zone,
+        mission.windowOf(to * 1000 - 1),
+        from * 1000,
+        to * 1000,
+        squadsEmitting(from, to));
   }
 
   private List<Integer> squadsEmitting(long from, long to) {

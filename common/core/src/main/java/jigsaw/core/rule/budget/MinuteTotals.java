@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.rule.SortedLongMap;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -11,9 +12,10 @@ import jigsaw.core.rule.Amounts;
 final class MinuteTotals {
   static final int SECONDS = 60;
 
-  private final NavigableMap<Integer, long[]> squads = new TreeMap<>();
+  private final SortedLongMap<long[]> squads = new SortedLongMap<>();
   private final long[] sums = new long[SECONDS];
   private long sum;
+  private int lastSecond;
 
   /** Whether its squads' totals are shared with another, and must be copied to be raised. */
   private boolean draft;
@@ -29,9 +31,10 @@ final class MinuteTotals {
       return this;
     }
     MinuteTotals copy = new MinuteTotals();
-    copy.squads.putAll(squads);
+    copy.squads.putAll(squads, 0, squads.size());
     System.arraycopy(sums, 0, copy.sums, 0, SECONDS);
     copy.sum = sum;
+    copy.lastSecond = lastSecond;
     copy.draft = true;
     return copy;
   }
@@ -43,7 +46,10 @@ final class MinuteTotals {
 
   /** Takes the larger of the squad's totals, and says whether that is the new one. */
   boolean raise(int squad, int second, long total) {
-    long[] totals = squads.computeIfAbsent(squad, _ -> new long[SECONDS]);
+    long[] totals = squads.get(squad);
+    if (totals == null) {
+      totals = squads.put(squad, new long[SECONDS]);
+    }
     long gain = total - totals[second];
     if (gain <= 0) {
       return false;
@@ -53,6 +59,7 @@ final class MinuteTotals {
       squads.put(squad, totals);
     }
     totals[second] = total;
+    lastSecond = Math.max(lastSecond, second);
     sums[second] = Amounts.plus(sums[second], gain);
     sum = Amounts.plus(sum, gain);
     return true;
@@ -62,41 +69,37 @@ final class MinuteTotals {
    * The sum over {@code [from, to)}, counted from this minute's start; either may lie outside it.
    */
   long sum(long from, long to) {
-    return from <= 0 && to >= SECONDS ? sum : sum(sums, from, to);
+    return from <= 0 && to > lastSecond ? sum : sum(sums, from, Math.min(to, lastSecond + 1));
   }
 
   void addSquadsEmitting(long from, long to, Set<Integer> emitting) {
-    squads.forEach(
-        (squad, totals) -> {
-          if (sum(totals, from, to) > 0) {
-            emitting.add(squad);
-          }
-        });
+    for (int i = 0; i < squads.size(); i++) {
+      if (sum(squads.valueAt(i), from, to) > 0) {
+        emitting.add((int) squads.keyAt(i));
+      }
+    }
   }
 
   /** Gives the totals above zero in {@code [from, to)}. */
   void forEach(long from, long to, Totals each) {
-    squads.forEach(
-        (squad, totals) -> {
-          for (int second = Math.clamp(from, 0, SECONDS);
-              second < Math.min(to, SECONDS);
-              second++) {
-            if (totals[second] > 0) {
-              each.accept(squad, second, totals[second]);
-            }
-          }
-        });
+    for (int i = 0; i < squads.size(); i++) {
+      long[] totals = squads.valueAt(i);
+      for (int second = Math.clamp(from, 0, SECONDS); second < Math.min(to, SECONDS); second++) {
+        if (totals[second] > 0) {
+          each.accept((int) squads.keyAt(i), second, totals[second]);
+        }
+      }
+    }
   }
 
   void write(ByteWriter out) {
     out.varint(squads.size());
-    squads.forEach(
-        (squad, totals) -> {
-          out.varint(squad);
-          for (long total : totals) {
-            out.varint(total);
-          }
-        });
+    for (int i = 0; i < squads.size(); i++) {
+      out.varint(squads.keyAt(i));
+      for (long total : squads.valueAt(i)) {
+        out.varint(total);
+      }
+    }
   }
 
   static MinuteTotals read(ByteReader in) {

@@ -1,5 +1,6 @@
 package jigsaw.core.rule.budget;
 
+import jigsaw.core.rule.SortedLongMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +46,15 @@ final class ZoneState implements PlaceState {
   private final long lookbackSeconds;
 
   /** Keyed by the minute's first second. */
-  private final NavigableMap<Long, MinuteTotals> minutes = new TreeMap<>();
+  private final SortedLongMap<MinuteTotals> minutes = new SortedLongMap<>();
 
   /** Sums of {@link #minutes} that a long lookback has asked for, by the hour's first second. */
-  private final NavigableMap<Long, Hour> hours = new TreeMap<>();
+  private final SortedLongMap<Hour> hours = new SortedLongMap<>();
 
   private record Hour(long sum, List<Integer> squads) {}
 
   /** The same for the latest large emissions. Only hints read it, so it is not saved. */
-  private final NavigableMap<Long, MinuteTotals> large = new TreeMap<>();
+  private final SortedLongMap<MinuteTotals> large = new SortedLongMap<>();
 
   private long lastLargeSecond;
 
@@ -71,21 +72,25 @@ final class ZoneState implements PlaceState {
   @Override
   public void merge(Fact fact, Span changed) {
     SquadTotal total = (SquadTotal) fact;
-    MinuteTotals minute =
-        minutes.computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals());
-    if (minute.raise(total.squad(), (int) (total.second() % MINUTE), total.total())) {
-      hours.remove(total.second() - total.second() % HOUR);
+    if (raise(minutes, total, total.total())) {
+      hours.removeKeys(total.second() - HOUR + 1, total.second() + 1);
       changed.accept(total.second() * 1000, rule.lastAffectedMs(total.second() * 1000));
       if (total.large() > 0) {
         boolean lapsed = total.second() > lastLargeSecond + ANTICIPATED_SECONDS;
         largest = Math.max(lapsed ? 0 : largest, total.large());
         lastLargeSecond = Math.max(lastLargeSecond, total.second());
-        large
-            .computeIfAbsent(minuteOf(total.second()), _ -> new MinuteTotals())
-            .raise(total.squad(), (int) (total.second() % MINUTE), total.large());
-        large.headMap(large.lastKey() - MINUTE).clear();
+        raise(large, total, total.large());
+        large.removeKeys(Long.MIN_VALUE, large.keyAt(large.size() - 1) - MINUTE);
       }
     }
+  }
+
+  private static boolean raise(SortedLongMap<MinuteTotals> minutes, SquadTotal at, long amount) {
+    MinuteTotals minute = minutes.get(minuteOf(at.second()));
+    if (minute == null) {
+      minute = minutes.put(minuteOf(at.second()), new MinuteTotals());
+    }
+    return minute.raise(at.squad(), (int) (at.second() % MINUTE), amount);
   }
 
   @Override
@@ -142,9 +147,10 @@ final class ZoneState implements PlaceState {
   }
 
   private void addSquadsByMinute(long from, long to, Set<Integer> squads) {
-    minutes
-        .subMap(minuteOf(from), to)
-        .forEach((start, minute) -> minute.addSquadsEmitting(from - start, to - start, squads));
+    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+      long start = minutes.keyAt(i);
+      minutes.valueAt(i).addSquadsEmitting(from - start, to - start, squads);
+    }
   }
 
   @Override
@@ -188,12 +194,17 @@ final class ZoneState implements PlaceState {
       return null;
     }
     ZoneState ahead = new ZoneState(rule, zone);
-    ahead.minutes.putAll(minutes);
-    ahead.hours.putAll(hours);
-    large.forEach((start, minute) -> ahead.large.put(start, minute.draft()));
+    ahead.minutes.putAll(minutes, 0, minutes.size());
+    ahead.hours.putAll(hours, 0, hours.size());
+    for (int i = 0; i < large.size(); i++) {
+      ahead.large.put(large.keyAt(i), large.valueAt(i).draft());
+    }
     for (Fact fact : unmerged) {
-      ahead.minutes.computeIfPresent(
-          minuteOf(((SquadTotal) fact).second()), (_, minute) -> minute.draft());
+      long start = minuteOf(((SquadTotal) fact).second());
+      MinuteTotals minute = ahead.minutes.get(start);
+      if (minute != null) {
+        ahead.minutes.put(start, minute.draft());
+      }
       ahead.merge(fact, (_, _) -> {});
     }
     return ahead;
@@ -222,16 +233,10 @@ final class ZoneState implements PlaceState {
     long from = fromMs / 1000;
     long to = toMs / 1000;
     List<Fact> facts = new ArrayList<>();
-    minutes
-        .subMap(minuteOf(from), to)
-        .forEach(
-            (start, minute) ->
-                minute.forEach(
-                    from - start,
-                    to - start,
-                    (squad, second, total) ->
-                        facts.add(
-                            new SquadTotal(ruleIndex, place, squad, start + second, total, 0))));
+    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+      long start = minutes.keyAt(i);
+      minutes.valueAt(i).forEach(from - start, to - start, (squad, second, total) -> facts.add(new SquadTotal(ruleIndex, place, squad, start + second, total, 0)));
+    }
     return facts;
   }
 
@@ -239,13 +244,16 @@ final class ZoneState implements PlaceState {
   public void forget(long fromMs, long toMs) {
     long to = minuteOf(toMs / 1000 - lookbackSeconds);
     long from = Math.min(fromMs / 1000, to);
-    minutes.subMap(from, to).clear();
-    hours.subMap(from - HOUR, to).clear();
+    minutes.removeKeys(from, to);
+    hours.removeKeys(from - HOUR, to);
   }
 
   @Override
   public void write(ByteWriter out) {
-    out.list(minutes.entrySet(), (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    out.varint(minutes.size());
+    for (int i = 0; i < minutes.size(); i++) {
+      minutes.valueAt(i).write(out.varint(minutes.keyAt(i)));
+    }
   }
 
   @Override
@@ -261,7 +269,7 @@ final class ZoneState implements PlaceState {
     if (sum(first - lookbackSeconds, toMs / 1000) < amount) {
       return NO_SECOND;
     }
-    long last = Math.min(toMs / 1000, Math.max(first, minutes.lastKey() + MINUTE));
+    long last = Math.min(toMs / 1000, Math.max(first, minutes.keyAt(minutes.size() - 1) + MINUTE));
     for (long second = first; second <= last; second++) {
       if (sum(second - lookbackSeconds, second) >= amount) {
         return second;
@@ -279,10 +287,10 @@ final class ZoneState implements PlaceState {
 
   /** The first second after that one with emissions, or {@link Long#MAX_VALUE}. */
   long nextSecond(long after) {
-    for (Map.Entry<Long, MinuteTotals> entry : minutes.tailMap(minuteOf(after)).entrySet()) {
-      for (long second = Math.max(0, after + 1 - entry.getKey()); second < MINUTE; second++) {
-        if (entry.getValue().sum(second, second + 1) > 0) {
-          return entry.getKey() + second;
+    for (int i = minutes.ceiling(minuteOf(after)); i < minutes.size(); i++) {
+      for (long second = Math.max(0, after + 1 - minutes.keyAt(i)); second < MINUTE; second++) {
+        if (minutes.valueAt(i).sum(second, second + 1) > 0) {
+          return minutes.keyAt(i) + second;
         }
       }
     }
@@ -308,22 +316,20 @@ final class ZoneState implements PlaceState {
   }
 
   private Hour hour(long start) {
-    return hours.computeIfAbsent(
-        start,
-        _ -> {
-          Set<Integer> squads = new TreeSet<>();
-          addSquadsByMinute(start, start + HOUR, squads);
-          return new Hour(sumByMinute(start, start + HOUR), List.copyOf(squads));
-        });
+    Hour known = hours.get(start);
+    if (known != null) {
+      return known;
+    }
+    Set<Integer> squads = new TreeSet<>();
+    addSquadsByMinute(start, start + HOUR, squads);
+    return hours.put(start, new Hour(sumByMinute(start, start + HOUR), List.copyOf(squads)));
   }
 
   private long sumByMinute(long from, long to) {
     long sum = 0;
-    for (long start = minuteOf(from); start < to; start += MINUTE) {
-      MinuteTotals minute = minutes.get(start);
-      if (minute != null) {
-        sum = Amounts.plus(sum, minute.sum(from - start, to - start));
-      }
+    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+      long start = minutes.keyAt(i);
+      sum = Amounts.plus(sum, minutes.valueAt(i).sum(from - start, to - start));
     }
     return sum;
   }

@@ -1,5 +1,7 @@
 package jigsaw.core.rule.collection;
 
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.rule.SortedLongMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,12 +27,12 @@ final class SiteState implements PlaceState {
 
   private final CollectionRule rule;
   private final Mission mission;
-  private final List<NavigableMap<Long, Sighting>> kinds = new ArrayList<>();
+  private final List<SortedLongMap<Sighting>> kinds = new ArrayList<>();
 
   SiteState(CollectionRule rule) {
     this.rule = rule;
     this.mission = rule.mission();
-    rule.spec().kinds().forEach(_ -> kinds.add(new TreeMap<>()));
+    rule.spec().kinds().forEach(_ -> kinds.add(new SortedLongMap<>()));
   }
 
   @Override
@@ -43,15 +45,17 @@ final class SiteState implements PlaceState {
   @Override
   public boolean knows(Fact fact) {
     Sightings sightings = (Sightings) fact;
-    NavigableMap<Long, Sighting> held = kinds.get(sightings.kind());
+    SortedLongMap<Sighting> held = kinds.get(sightings.kind());
     return covers(held, sightings.first().timeMs()) && covers(held, sightings.last().timeMs());
   }
 
   /** Whether the sightings on either side of the time are no more than a lookback apart. */
-  private boolean covers(NavigableMap<Long, Sighting> held, long timeMs) {
-    Long later = held.ceilingKey(timeMs);
-    Long earlier = later == null ? null : held.floorKey(timeMs);
-    return earlier != null && later != null && later <= rule.lastAffectedMs(earlier);
+  private boolean covers(SortedLongMap<Sighting> held, long timeMs) {
+    int later = held.ceiling(timeMs);
+    int earlier = held.floor(timeMs);
+    return earlier >= 0
+        && later < held.size()
+        && held.keyAt(later) <= rule.lastAffectedMs(held.keyAt(earlier));
   }
 
   @Override
@@ -61,8 +65,8 @@ final class SiteState implements PlaceState {
       return null;
     }
     List<EventRange> events = new ArrayList<>();
-    for (NavigableMap<Long, Sighting> held : kinds) {
-      Sighting seen = Objects.requireNonNull(held.floorEntry(instantMs)).getValue();
+    for (SortedLongMap<Sighting> held : kinds) {
+      Sighting seen = held.valueAt(held.floor(instantMs));
       events.add(new EventRange(seen.agent(), seen.seq(), seen.seq()));
     }
     return new Proved(EventRange.joined(events));
@@ -70,18 +74,23 @@ final class SiteState implements PlaceState {
 
   @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
-    Set<String> carried = new HashSet<>();
-    suspects.forEach(
-        suspect ->
-            carried.addAll(
-                mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs()).kinds()));
-    List<NavigableMap<Long, Sighting>> needed = new ArrayList<>();
+    List<SortedLongMap<Sighting>> needed = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
-      if (!Unicode.contains(List.copyOf(carried), rule.spec().kinds().get(kind))) {
+      if (!isCarried(rule.spec().kinds().get(kind), suspects)) {
         needed.add(kinds.get(kind));
       }
     }
     return firstInstantWithAll(needed, fromMs, toMs) != NO_INSTANT;
+  }
+
+  private boolean isCarried(String kind, List<Suspect> suspects) {
+    for (Suspect suspect : suspects) {
+      AgentSpec limits = mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs());
+      if (Unicode.contains(limits.kinds(), kind)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -102,17 +111,16 @@ final class SiteState implements PlaceState {
   @Override
   public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
     int unseen = 0;
-    for (NavigableMap<Long, Sighting> held : kinds) {
-      unseen += held.isEmpty() ? 1 : 0;
+    for (SortedLongMap<Sighting> held : kinds) {
+      unseen += held.size() == 0 ? 1 : 0;
     }
     if (unseen > unmerged.size()) {
       return null;
     }
     SiteState ahead = new SiteState(rule);
     for (int kind = 0; kind < kinds.size(); kind++) {
-      NavigableMap<Long, Sighting> held = kinds.get(kind);
-      long fromMs = Objects.requireNonNullElse(held.floorKey(nowMs - PREVIEW_MS), 0L);
-      ahead.kinds.get(kind).putAll(held.tailMap(fromMs));
+      SortedLongMap<Sighting> held = kinds.get(kind);
+      ahead.kinds.get(kind).putAll(held, Math.max(0, held.floor(nowMs - PREVIEW_MS)), held.size());
     }
     unmerged.forEach(fact -> ahead.merge(fact, (_, _) -> {}));
     return ahead;
@@ -122,9 +130,12 @@ final class SiteState implements PlaceState {
   public List<Fact> facts(int ruleIndex, int place, long fromMs, long toMs) {
     List<Fact> facts = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
-      NavigableMap<Long, Sighting> held = new TreeMap<>(kinds.get(kind).subMap(fromMs, toMs));
-      thin(held);
-      for (Sighting seen : held.values()) {
+      SortedLongMap<Sighting> all = kinds.get(kind);
+      SortedLongMap<Sighting> held = new SortedLongMap<>();
+      held.putAll(all, all.ceiling(fromMs), all.ceiling(toMs));
+      thin(held, fromMs, toMs);
+      for (int i = 0; i < held.size(); i++) {
+        Sighting seen = held.valueAt(i);
         facts.add(new Sightings(ruleIndex, place, kind, rule.periodOf(seen.timeMs()), seen, seen));
       }
     }
@@ -134,92 +145,97 @@ final class SiteState implements PlaceState {
   @Override
   public void forget(long fromMs, long toMs) {
     long rememberedFromMs = toMs - rule.rememberedMs();
-    for (NavigableMap<Long, Sighting> held : kinds) {
-      Long latest = held.lowerKey(rememberedFromMs);
-      if (latest != null && latest >= fromMs) {
-        held.subMap(fromMs, true, latest, rule.lastAffectedMs(latest) < rememberedFromMs).clear();
+    for (SortedLongMap<Sighting> held : kinds) {
+      int latest = held.ceiling(rememberedFromMs) - 1;
+      if (latest >= 0) {
+        boolean lapsed = rule.lastAffectedMs(held.keyAt(latest)) < rememberedFromMs;
+        held.remove(held.ceiling(fromMs), lapsed ? latest + 1 : latest);
       }
-      thin(held.subMap(fromMs, true, toMs, false));
+      thin(held, fromMs, toMs);
     }
   }
 
   /** Keeps the first and last sighting in each lookback's length, which cover what all did. */
-  private void thin(NavigableMap<Long, Sighting> held) {
+  private void thin(SortedLongMap<Sighting> held, long fromMs, long toMs) {
     long withinMs = rule.spec().withinMs();
-    for (Long first = held.ceilingKey(0L); first != null; ) {
-      long endMs = (first / withinMs + 1) * withinMs;
-      held.subMap(first, false, Objects.requireNonNull(held.lowerKey(endMs)), false).clear();
-      first = held.ceilingKey(endMs);
+    for (int first = held.ceiling(fromMs); first < held.size() && held.keyAt(first) < toMs; ) {
+      long endMs = Math.min(toMs, (held.keyAt(first) / withinMs + 1) * withinMs);
+      held.remove(first + 1, held.ceiling(endMs) - 1);
+      first = held.ceiling(endMs);
     }
   }
 
   @Override
   public void write(ByteWriter out) {
     Columns columns = new Columns();
-    kinds.forEach(held -> out.list(held.values(), (seen, to) -> seen.write(columns, to)));
+    for (SortedLongMap<Sighting> held : kinds) {
+      out.varint(held.size());
+      for (int i = 0; i < held.size(); i++) {
+        held.valueAt(i).write(columns, out);
+      }
+    }
   }
 
   @Override
   public void restore(ByteReader in) {
     Columns columns = new Columns();
-    for (NavigableMap<Long, Sighting> held : kinds) {
+    for (SortedLongMap<Sighting> held : kinds) {
       in.list(from -> Sighting.read(columns, from)).forEach(seen -> held.put(seen.timeMs(), seen));
     }
   }
 
   /** The kind's last sighting at or before that time. */
   @Nullable Sighting latest(int kind, long timeMs) {
-    Map.Entry<Long, Sighting> entry = kinds.get(kind).floorEntry(timeMs);
-    return entry == null ? null : entry.getValue();
+    SortedLongMap<Sighting> held = kinds.get(kind);
+    int at = held.floor(timeMs);
+    return at < 0 ? null : held.valueAt(at);
   }
 
   /** The time of the kind's first sighting after that one, or {@link Long#MAX_VALUE}. */
   long nextMs(int kind, long afterMs) {
-    return Objects.requireNonNullElse(kinds.get(kind).higherKey(afterMs), Long.MAX_VALUE);
+    SortedLongMap<Sighting> held = kinds.get(kind);
+    int at = held.floor(afterMs) + 1;
+    return at < held.size() ? held.keyAt(at) : Long.MAX_VALUE;
   }
 
-  private void add(NavigableMap<Long, Sighting> held, Sighting seen, Span changed) {
+  private void add(SortedLongMap<Sighting> held, Sighting seen, Span changed) {
     long timeMs = seen.timeMs();
-    if (brackets(held, timeMs)) {
+    int at = held.ceiling(timeMs);
+    if (sameWindow(held, at, timeMs) && sameWindow(held, held.floor(timeMs), timeMs)) {
       return;
     }
-    Long earlier = held.lowerKey(timeMs);
-    Long later = held.higherKey(timeMs);
     changed.accept(
-        earlier == null ? timeMs : Math.max(timeMs, rule.lastAffectedMs(earlier) + 1),
-        Math.min(rule.lastAffectedMs(timeMs), later == null ? Long.MAX_VALUE : later - 1));
+        at == 0 ? timeMs : Math.max(timeMs, rule.lastAffectedMs(held.keyAt(at - 1)) + 1),
+        Math.min(
+            rule.lastAffectedMs(timeMs), at == held.size() ? Long.MAX_VALUE : held.keyAt(at) - 1));
     held.put(timeMs, seen);
-    for (Long neighbour : new Long[] {earlier, later}) {
-      if (neighbour != null
-          && sameWindow(held.lowerKey(neighbour), timeMs)
-          && sameWindow(held.higherKey(neighbour), timeMs)) {
-        held.remove(neighbour);
-      }
+    if (sameWindow(held, at + 2, timeMs)) {
+      held.remove(at + 1, at + 2);
+    }
+    if (sameWindow(held, at - 2, timeMs)) {
+      held.remove(at - 1, at);
     }
   }
 
-  /** Whether its window has a sighting at or before the time, and one at or after it. */
-  private boolean brackets(NavigableMap<Long, Sighting> held, long timeMs) {
-    return sameWindow(held.ceilingKey(timeMs), timeMs) && sameWindow(held.floorKey(timeMs), timeMs);
-  }
-
-  private boolean sameWindow(@Nullable Long heldMs, long timeMs) {
-    return heldMs != null && mission.windowOf(heldMs) == mission.windowOf(timeMs);
+  private boolean sameWindow(SortedLongMap<Sighting> held, int index, long timeMs) {
+    return index >= 0
+        && index < held.size()
+        && mission.windowOf(held.keyAt(index)) == mission.windowOf(timeMs);
   }
 
   /** Leaps to the next sighting of whichever kind is lacking, until none is. */
   private long firstInstantWithAll(
-      List<NavigableMap<Long, Sighting>> needed, long fromMs, long toMs) {
+      List<SortedLongMap<Sighting>> needed, long fromMs, long toMs) {
     long instantMs = fromMs;
     int covered = 0;
     for (int kind = 0; covered < needed.size(); kind = (kind + 1) % needed.size()) {
-      Long latest = needed.get(kind).floorKey(instantMs);
-      if (latest == null || rule.lastAffectedMs(latest) < instantMs) {
-        Long next = needed.get(kind).higherKey(instantMs);
-        if (next == null || next >= toMs) {
+      SortedLongMap<Sighting> held = needed.get(kind);
+      int latest = held.floor(instantMs);
+      if (latest < 0 || rule.lastAffectedMs(held.keyAt(latest)) < instantMs) {
+        if (latest + 1 == held.size() || held.keyAt(latest + 1) >= toMs) {
           return NO_INSTANT;
         }
-        instantMs = next;
+        instantMs = held.keyAt(latest + 1);
         covered = 0;
       }
       covered++;

@@ -1,10 +1,10 @@
 package jigsaw.mission;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
 import jigsaw.core.decide.PendingRequest;
 import jigsaw.core.report.EventRequest;

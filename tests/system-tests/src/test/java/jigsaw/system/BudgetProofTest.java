@@ -3,9 +3,9 @@ package jigsaw.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import jigsaw.core.verdict.EventRange;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.wire.report.FromShard;
 import org.junit.jupiter.api.Test;

@@ -1,18 +1,18 @@
 package jigsaw.core.decide;
 
-import jigsaw.core.report.EventRequest;
-import jigsaw.core.rule.Rule;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -211,7 +211,6 @@ public final class Hints {
   }
 
   private boolean isCrowded(IntStream squads) {
-    return squads.map(squad -> roster.members(squad).size()).sum()
-        > MOST_HINTED_AGENTS;
+    return squads.map(squad -> roster.members(squad).size()).sum() > MOST_HINTED_AGENTS;
   }
 }

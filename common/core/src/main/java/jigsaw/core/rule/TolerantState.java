@@ -1,6 +1,5 @@
 package jigsaw.core.rule;
 
-import jigsaw.core.report.EventRequest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +11,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;

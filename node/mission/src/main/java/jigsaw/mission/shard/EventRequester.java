@@ -1,8 +1,5 @@
 package jigsaw.mission.shard;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -138,7 +135,8 @@ final class EventRequester {
       if (one.uncommitted == 0) {
         send(eventRequest);
       }
-      retryAfter(one, isLeisurely(eventRequest.window()) ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
+      retryAfter(
+          one, isLeisurely(eventRequest.window()) ? LEISURELY_RETRY_NANOS : FIRST_RETRY_NANOS);
     }
     return key;
   }

@@ -1,11 +1,8 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.report.EventResponse;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import jigsaw.consensus.Group;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.host.Loop;
 import jigsaw.host.WallClock;
@@ -169,7 +166,8 @@ final class Leadership {
   private void proposeUrgent(long nowMs) {
     List<EventResponse> proofs = eventRequester.urgent.take();
     propose(
-        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, true), null);
+        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, true),
+        null);
   }
 
   private void proposeSlice(long nowMs) {

@@ -1,21 +1,15 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.report.EventResponse;
-import jigsaw.core.report.Breach;
-import jigsaw.core.decide.Hints;
-import java.util.Arrays;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import jigsaw.core.decide.Forecast;
+import jigsaw.core.decide.Hints;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Near;

@@ -7,9 +7,9 @@ package jigsaw.mission.shard;
  * none of this is part of the log's format.
  */
 final class Pace {
-  private static final long LEAST_SLICE_NANOS = 600_000;
+  private static final long LEAST_SLICE_NANOS = 1_000_000;
   private static final long MOST_SLICE_NANOS = 15_000_000;
-  private static final long SLICE_NANOS_PER_MS_WAITED = 4000;
+  private static final long SLICE_NANOS_PER_MS_WAITED = 10_000;
 
   private static final double COLD_UNIT_NANOS = 10_000;
   private static final double LEAST_UNIT_NANOS = 1000;

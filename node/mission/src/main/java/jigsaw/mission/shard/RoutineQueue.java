@@ -23,7 +23,9 @@ final class RoutineQueue {
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
 
-  /** While markers keep coming, most places would be found blocked, and be tried again and again. */
+  /**
+   * While markers keep coming, most places would be found blocked, and be tried again and again.
+   */
   private static final long MARKER_GAP_MS = 50;
 
   private static final long MOST_MARKER_WAIT_MS = 700;

@@ -59,7 +59,13 @@ class ShardFuzzTest {
         new EventResponse(
             1, 0, rules.mission().firstWindow(), 0, 500, List.of(new EventRange(0, 2, 2)));
     return new Entry(
-        World.START_MS + 5000, report.report(), List.of(report), List.of(eventResponse), List.of(), 100, true);
+        World.START_MS + 5000,
+        report.report(),
+        List.of(report),
+        List.of(eventResponse),
+        List.of(),
+        100,
+        true);
   }
 
   @Test

@@ -60,10 +60,13 @@ public final class Reports implements FoldSink {
     Arrays.fill(hintedMs, stripe.nowMs() - Timings.HOT_LIFE_MS);
     this.hinted = new boolean[placement.shardCount()];
     this.placement = placement;
-    this.sendUrgent = new Coalesced(stripe.loop(), () -> {
- standing.answerDue();
- streams.forEach(ReportStream::send);
-});
+    this.sendUrgent =
+        new Coalesced(
+            stripe.loop(),
+            () -> {
+              standing.answerDue();
+              streams.forEach(ReportStream::send);
+            });
     for (int shard = 0; shard < placement.shardCount(); shard++) {
       streams.add(
           new ReportStream(

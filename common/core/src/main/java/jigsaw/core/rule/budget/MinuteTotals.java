@@ -1,12 +1,10 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.rule.SortedLongMap;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.rule.Amounts;
+import jigsaw.core.rule.SortedLongMap;
 
 /** One zone's emissions during one minute: each squad's, and their sums. */
 final class MinuteTotals {

@@ -1,12 +1,8 @@
 package jigsaw.core.rule.budget;
 
-import jigsaw.core.rule.SortedLongMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
@@ -15,6 +11,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.SortedLongMap;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +144,9 @@ final class ZoneState implements PlaceState {
   }
 
   private void addSquadsByMinute(long from, long to, Set<Integer> squads) {
-    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+    for (int i = minutes.ceiling(minuteOf(from));
+        i < minutes.size() && minutes.keyAt(i) < to;
+        i++) {
       long start = minutes.keyAt(i);
       minutes.valueAt(i).addSquadsEmitting(from - start, to - start, squads);
     }
@@ -233,9 +232,17 @@ final class ZoneState implements PlaceState {
     long from = fromMs / 1000;
     long to = toMs / 1000;
     List<Fact> facts = new ArrayList<>();
-    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+    for (int i = minutes.ceiling(minuteOf(from));
+        i < minutes.size() && minutes.keyAt(i) < to;
+        i++) {
       long start = minutes.keyAt(i);
-      minutes.valueAt(i).forEach(from - start, to - start, (squad, second, total) -> facts.add(new SquadTotal(ruleIndex, place, squad, start + second, total, 0)));
+      minutes
+          .valueAt(i)
+          .forEach(
+              from - start,
+              to - start,
+              (squad, second, total) ->
+                  facts.add(new SquadTotal(ruleIndex, place, squad, start + second, total, 0)));
     }
     return facts;
   }
@@ -327,7 +334,9 @@ final class ZoneState implements PlaceState {
 
   private long sumByMinute(long from, long to) {
     long sum = 0;
-    for (int i = minutes.ceiling(minuteOf(from)); i < minutes.size() && minutes.keyAt(i) < to; i++) {
+    for (int i = minutes.ceiling(minuteOf(from));
+        i < minutes.size() && minutes.keyAt(i) < to;
+        i++) {
       long start = minutes.keyAt(i);
       sum = Amounts.plus(sum, minutes.valueAt(i).sum(from - start, to - start));
     }

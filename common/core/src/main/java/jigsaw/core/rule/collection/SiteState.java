@@ -1,20 +1,14 @@
 package jigsaw.core.rule.collection;
 
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.rule.SortedLongMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.SortedLongMap;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
 import jigsaw.core.spec.Unicode;
@@ -224,8 +218,7 @@ final class SiteState implements PlaceState {
   }
 
   /** Leaps to the next sighting of whichever kind is lacking, until none is. */
-  private long firstInstantWithAll(
-      List<SortedLongMap<Sighting>> needed, long fromMs, long toMs) {
+  private long firstInstantWithAll(List<SortedLongMap<Sighting>> needed, long fromMs, long toMs) {
     long instantMs = fromMs;
     int covered = 0;
     for (int kind = 0; covered < needed.size(); kind = (kind + 1) % needed.size()) {

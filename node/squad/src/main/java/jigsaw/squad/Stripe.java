@@ -101,7 +101,7 @@ final class Stripe implements PeerChannels.Listener {
       Placement placement) {
     this.context = context;
     this.placement = placement;
-    poller = new LinkPoller(context, this::afterPolling);
+    poller = new LinkPoller(context, signatures, this::afterPolling);
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
     reports = new Reports(context, placement);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import jigsaw.squad.report.Reports;
 import jigsaw.squad.state.Coalesced;
+import jigsaw.squad.state.Priority;
+import jigsaw.squad.state.Scheduler;
 import jigsaw.squad.state.StripeContext;
 import jigsaw.wire.Timings;
 
@@ -17,6 +19,7 @@ import jigsaw.wire.Timings;
  */
 final class AckSender {
   private static final long HINT_REVIEW_MS = 500;
+  private static final int HELD_PER_STEP = 13;
 
   private final StripeContext stripe;
   private final Reports reports;
@@ -32,6 +35,8 @@ final class AckSender {
   private final Set<Session> hinted = new LinkedHashSet<>();
 
   private final Coalesced sendSoon;
+  private final Scheduler.Job sendHeld = this::sendHeld;
+  private boolean sendingHeld;
   private long hintsReviewedMs = Long.MIN_VALUE / 2;
 
   AckSender(StripeContext stripe, Reports reports) {
@@ -75,11 +80,31 @@ final class AckSender {
       hinted.forEach(session -> session.hint(reports));
       hinted.removeIf(session -> !session.isOpen() || !session.isHinted());
     }
-    while (!held.isEmpty() && held.getFirst().ackHeldUntilMs <= nowMs) {
+    sendHeldLater(nowMs);
+  }
+
+  private boolean isHeldDue(long nowMs) {
+    return !held.isEmpty() && held.getFirst().ackHeldUntilMs <= nowMs;
+  }
+
+  private void sendHeldLater(long nowMs) {
+    if (!sendingHeld && isHeldDue(nowMs)) {
+      sendingHeld = true;
+      stripe.scheduler().defer(Priority.LIVE, sendHeld);
+    }
+  }
+
+  private int sendHeld() {
+    long nowMs = stripe.nowMs();
+    int sent = 0;
+    for (; sent < HELD_PER_STEP && isHeldDue(nowMs); sent++) {
       Session session = held.remove();
       session.ackHeldUntilMs = Session.NOT_HELD;
       session.acknowledgeIfOwed();
     }
+    sendingHeld = false;
+    sendHeldLater(nowMs);
+    return sent * Scheduler.FRAME_EVENTS;
   }
 
   private void sendSoon() {

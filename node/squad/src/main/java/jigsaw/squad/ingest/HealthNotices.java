@@ -6,8 +6,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import jigsaw.squad.Counters;
 import jigsaw.squad.peer.Peer;
-import jigsaw.squad.state.Priority;
 import jigsaw.squad.state.Replicas;
+import jigsaw.squad.state.Scheduler;
 import jigsaw.squad.state.SquadReplica;
 import jigsaw.squad.state.StripeContext;
 import jigsaw.wire.Timings;
@@ -18,9 +18,6 @@ import jigsaw.wire.agent.ToAgent;
  * has fallen silent. Most notices ride with an acknowledgement or a pong.
  */
 final class HealthNotices {
-  /** Sending a frame costs about as much as folding this many events. */
-  private static final int EVENTS_PER_FRAME = 16;
-
   final IntakeMeter meter = new IntakeMeter();
 
   private final StripeContext stripe;
@@ -113,10 +110,10 @@ final class HealthNotices {
     stripe
         .scheduler()
         .defer(
-            Priority.LIVE,
+            Scheduler.Queue.ANSWERS,
             () -> {
               eachSession.accept(squad, notice);
-              return squad.agents.size() * EVENTS_PER_FRAME;
+              return squad.agents.size() * Scheduler.FRAME_EVENTS;
             });
   }
 }

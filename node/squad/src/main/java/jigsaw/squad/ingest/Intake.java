@@ -256,7 +256,12 @@ final class Intake implements StreamEntry.Outcome {
     int bytes = frame.length;
     uncheckedBytes += bytes;
     boolean urgent = lane == Lane.LIVE && (sent.urgent() || session.isInCrowd());
-    signatures.check(lane, urgent, due, bySigned -> takeChecked(session, bySigned, bytes, urgent));
+    signatures.check(
+        lane,
+        urgent,
+        session.isPolled() && !urgent,
+        due,
+        bySigned -> takeChecked(session, bySigned, bytes, urgent));
     return sent.markers().size();
   }
 

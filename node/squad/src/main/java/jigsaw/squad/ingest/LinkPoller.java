@@ -4,16 +4,21 @@ import jigsaw.squad.state.Priority;
 import jigsaw.squad.state.Scheduler;
 import jigsaw.squad.state.StripeContext;
 
-/** Reads a stripe's polled links on each tick, a few at a time so that urgent frames can pass. */
+/**
+ * On each tick, reads a stripe's polled links and takes back its checked markers, a few at a time
+ * so that urgent frames can pass.
+ */
 public final class LinkPoller {
   private final StripeContext stripe;
+  private final Signatures signatures;
   private final Runnable afterwards;
   private final Scheduler.Job step = this::step;
   private boolean polling;
   private long sinceMs;
 
   /** Runs {@code afterwards} once for each tick: when all links are read, or at the next tick. */
-  public LinkPoller(StripeContext stripe, Runnable afterwards) {
+  public LinkPoller(StripeContext stripe, Signatures signatures, Runnable afterwards) {
+    this.signatures = signatures;
     this.stripe = stripe;
     this.afterwards = afterwards;
   }
@@ -34,7 +39,8 @@ public final class LinkPoller {
   }
 
   private int step() {
-    polling = stripe.loop().pollLinks();
+    boolean moreAnswers = signatures.answerSome();
+    polling = stripe.loop().pollLinks() || moreAnswers;
     if (polling) {
       stripe.scheduler().defer(Priority.LIVE, step);
     } else {

@@ -100,6 +100,10 @@ public final class Session {
     link.setPolled(allowed);
   }
 
+  boolean isPolled() {
+    return polled;
+  }
+
   void bePrompt() {
     promptUntilMs = stripe.nowMs() + Timings.ACK_PROMPT_MS;
   }

@@ -3,7 +3,10 @@ package jigsaw.squad.ingest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,12 +25,17 @@ import jigsaw.wire.keys.VerifyingKey;
  * of the handshakes, which would otherwise outrun it until their agents give up.
  */
 public final class Signatures {
+  private static final int ANSWERS_PER_STEP = 8;
+
   private final StripeContext stripe;
   private final Loop helloWorker;
   private final Loop liveWorker;
   private final Loop replayWorker;
   private final Map<String, Optional<VerifyingKey>> keys = new ConcurrentHashMap<>();
   private final Supplier<KeyRing> ring;
+
+  /** Routine markers wait for the tick's sync in any case, so they do not wake the loop. */
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
 
   public Signatures(StripeContext stripe, Host host, Supplier<KeyRing> ring) {
     this.ring = ring;
@@ -58,11 +66,13 @@ public final class Signatures {
 
   /**
    * Answers with the markers that the agent signed for this mission (true) and the rest. Urgent
-   * ones pass the queue of a window's end.
+   * ones pass the queue of a window's end. With {@code onTick} the answer waits for {@link
+   * #answerSome}.
    */
   void check(
       Lane lane,
       boolean urgent,
+      boolean onTick,
       List<Marker> markers,
       Consumer<Map<Boolean, List<Marker>>> sorted) {
     (urgent ? helloWorker : lane == Lane.LIVE ? liveWorker : replayWorker)
@@ -70,8 +80,17 @@ public final class Signatures {
             () -> {
               Map<Boolean, List<Marker>> bySigned =
                   markers.stream().collect(Collectors.partitioningBy(this::isSigned));
-              stripe.loop().execute(() -> sorted.accept(bySigned));
+              Executor back = onTick ? answers::add : stripe.loop();
+              back.execute(() -> sorted.accept(bySigned));
             });
+  }
+
+  /** Gives a few of the answers that wait for the tick, and says whether there are more. */
+  public boolean answerSome() {
+    for (int left = ANSWERS_PER_STEP; left > 0 && !answers.isEmpty(); left--) {
+      answers.remove().run();
+    }
+    return !answers.isEmpty();
   }
 
   /** It checks on the calling thread, so it is only for the few agents that had a key revoked. */

@@ -45,6 +45,11 @@ public final class ReplicationStream {
   /** A partner that is further behind is left to repair itself. */
   private static final long RETAINED_BYTES = 16 << 20;
 
+  /** Reaching an agent's state costs as much as folding this many of its events. */
+  private static final int AGENT_EVENTS = 128;
+
+  private static final int LIVE_STEP_EVENTS = 8 * AGENT_EVENTS;
+
   private final StripeContext stripe;
   private final Priority priority;
   private final StoredLogs logs;
@@ -58,6 +63,7 @@ public final class ReplicationStream {
   private final List<StreamSender> senders = new ArrayList<>();
   private final EncodedBatch view = new EncodedBatch();
   private final Coalesced syncAndSend;
+  private final Scheduler.Job settleStep = this::settleStep;
   private long synced;
   private long endAtLastTick;
   private long unfinishedBytes;
@@ -184,9 +190,11 @@ public final class ReplicationStream {
       return;
     }
     senderTo(peer).onAck(ack);
-    if (!settling) {
+    if (unfinishedUrgent > 0) {
+      settle(Integer.MAX_VALUE);
+    } else if (!settling) {
       settling = true;
-      stripe.scheduler().run(priority, this::settle);
+      stripe.scheduler().run(priority, settleStep);
     }
   }
 
@@ -202,10 +210,20 @@ public final class ReplicationStream {
     senderTo(peer).ack = null;
   }
 
-  /** Follows the acknowledgements: a live stream to their end, any other for one step. */
-  private int settle() {
-    int most = priority == Priority.LIVE ? Integer.MAX_VALUE : Scheduler.STEP_EVENTS;
+  private int settleStep() {
+    int most = priority == Priority.LIVE ? LIVE_STEP_EVENTS : Scheduler.STEP_EVENTS;
+    int events = settle(most);
+    settling = events >= most;
+    if (settling) {
+      stripe.scheduler().defer(priority, settleStep);
+    }
+    return Scheduler.costOf(events);
+  }
+
+  /** Follows the acknowledgements for about so many events, and returns how many there were. */
+  private int settle(int most) {
     int events = 0;
+    int agent = -1;
     for (StreamSender sender : senders) {
       PeerMessage.Ack ack = sender.ack;
       while (ack != null && sender.answered < ack.through() && events < most) {
@@ -215,16 +233,14 @@ public final class ReplicationStream {
         long position = sender.answered++;
         StreamEntry entry = buffer.at(position);
         if (entry.awaited > 0 && entry.partners.contains(sender.peer)) {
+          events += entry.agent.index == agent ? 0 : AGENT_EVENTS;
+          agent = entry.agent.index;
           events += onAnswer(entry, sender.peer, ack, position);
         }
       }
     }
-    settling = events >= most;
-    if (settling) {
-      stripe.scheduler().defer(priority, this::settle);
-    }
     send();
-    return Scheduler.costOf(events);
+    return events;
   }
 
   private int onAnswer(StreamEntry entry, Peer peer, PeerMessage.Ack ack, long position) {

@@ -150,7 +150,7 @@ public final class ShardInbox implements Peers.Receiver {
     if (stripe.loop().wallMs() - question.eventRequest.toMs() < Reports.LIVE_AGE_MS) {
       answer(question);
     } else if (queued.size() < MOST_QUESTIONS && queued.add(question)) {
-      stripe.scheduler().defer(Scheduler.Queue.EVENT_REQUESTS, () -> answer(question));
+      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, () -> answer(question));
     }
   }
 

@@ -18,7 +18,7 @@ public final class Scheduler {
   /** The kinds of deferred work. Their shares are 16 : 8 : 4 : 2 : 1. */
   public enum Queue {
     LIVE,
-    EVENT_REQUESTS,
+    ANSWERS,
     REPLAY,
     SEALING,
     BULK
@@ -27,11 +27,16 @@ public final class Scheduler {
   /** The most events that a job handles in their encoded form. */
   public static final int STEP_EVENTS = 4096;
 
+  /** Sending a frame costs about as much as handling this many events. */
+  public static final int FRAME_EVENTS = 16;
+
   /** A job that takes longer than this for each event is charged for its time instead. */
   private static final int EVENT_NANOS = 1000;
 
-  private static final int SLICE_EVENTS = EntryBatch.STEP_EVENTS;
-  private static final int LONGEST_SLICE_EVENTS = 50 * SLICE_EVENTS;
+  /** About a fifth of a millisecond, which is how long an urgent frame may have to wait. */
+  private static final int SLICE_EVENTS = 200;
+
+  private static final int LONGEST_SLICE_EVENTS = 50_000;
   private static final int LEAST_JOB_EVENTS = 8;
 
   private final Loop loop;
@@ -62,7 +67,7 @@ public final class Scheduler {
   }
 
   private int openQueues() {
-    return (backedUp.getAsBoolean() ? Queue.EVENT_REQUESTS : Queue.BULK).ordinal() + 1;
+    return (backedUp.getAsBoolean() ? Queue.ANSWERS : Queue.BULK).ordinal() + 1;
   }
 
   private boolean hasWork() {

@@ -77,6 +77,6 @@ class SchedulerTest {
     world.runFor(100);
 
     assertThat(Collections.frequency(ranAtNanos, ranAtNanos.getFirst())).isEqualTo(20);
-    assertThat(Collections.frequency(ranAtNanos, ranAtNanos.getLast())).isEqualTo(2);
+    assertThat(Collections.frequency(ranAtNanos, ranAtNanos.getLast())).isEqualTo(1);
   }
 }

@@ -350,6 +350,7 @@ public final class Agent {
       }
       boolean wasInCrowd = inCrowd;
       inCrowd = (hotRules & group.rulebook().presenceRules()) != 0;
+      uplink.setInCrowd(inCrowd);
       if (inCrowd && !wasInCrowd) {
         markEndedWindows();
       }

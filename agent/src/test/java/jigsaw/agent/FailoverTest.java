@@ -73,6 +73,23 @@ class FailoverTest {
   }
 
   @Test
+  void inACrowdOnALongLinkEachEventTakesEveryReplicaForAWhile() {
+    rig.inCell = true;
+    rig.robot.radio().delay(40_000, 0);
+    rig.work(6000);
+    squad.links.getFirst().send(new ToAgent.Hint(1).encode());
+    rig.work(500);
+    Event crowded = rig.step();
+    squad.links.getFirst().send(new ToAgent.Hint(0).encode());
+    rig.work(25_000);
+
+    assertThat(squad.arrivalsOf(crowded.seq()))
+        .hasSize(3)
+        .allMatch(arrival -> arrival.atMs() - crowded.timeMs() < 50);
+    assertThat(squad.links).hasSize(2);
+  }
+
+  @Test
   void whenAllNodesReturnToAQueueOfHandshakesAnAgentMakesOne() {
     rig.work(6000);
     IntStream.range(0, 3).forEach(node -> rig.world.machine(node).kill());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaLinks implements ReplicaLink.Owner {
   private static final int WANTED = 2;
+  private static final long THIRD_LINK_LINGER_MS = 15_000;
   private static final int MOST_UNANSWERED_PINGS = 64;
 
   /** The least rest between calls while another link works, and after a refusal that will last. */
@@ -56,6 +57,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private long standbyFromMs = FailureDetector.NEVER;
   private long standbySpreadMs = Timings.STANDBY_SPREAD_MS;
+  private long allUntilMs = Long.MIN_VALUE;
   private long lastHandshakeMs;
 
   private long hurriedFromMs = FailureDetector.NEVER;
@@ -103,6 +105,11 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       }
     }
     return null;
+  }
+
+  /** Asks for a link to every replica, or stops asking. The third is then kept for a while. */
+  void wantAll(boolean wanted) {
+    allUntilMs = wanted ? FailureDetector.NEVER : Math.min(allUntilMs, Alarm.nowMs(loop) + THIRD_LINK_LINGER_MS);
   }
 
   /** Judges the links anew, and picks the active one. */
@@ -293,7 +300,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     if (usable != 1 || active == null) {
       standbyFromMs = FailureDetector.NEVER;
       hurriedFromMs = FailureDetector.NEVER;
-      return usable >= WANTED ? FailureDetector.NEVER : nowMs;
+      return usable >= WANTED && nowMs >= allUntilMs ? FailureDetector.NEVER : nowMs;
     }
     if (standbyFromMs == FailureDetector.NEVER) {
       standbyFromMs =
@@ -358,7 +365,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         continue;
       }
       if (link.outstanding.isEmpty()) {
-        if (!link.equals(standby) && (failed || !link.equals(home()))) {
+        if (!link.equals(standby) && (failed || (!link.equals(home()) && nowMs >= allUntilMs))) {
           drop(link);
         }
       } else if (failed || (kept.health() == Health.GOOD && link.detector.isStalled(nowMs))) {

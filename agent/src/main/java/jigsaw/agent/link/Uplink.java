@@ -141,6 +141,14 @@ public final class Uplink {
     }
   }
 
+  /**
+   * In a crowd each event is a frame, so on a radio two streams are often stalled together. The
+   * agent then opens a link to every replica.
+   */
+  public void setInCrowd(boolean inCrowd) {
+    links.wantAll(inCrowd && roundTripMs() >= LONG_LINK_MS && paceMs() == 0);
+  }
+
   /** How many links are open and answering. */
   public int linkCount() {
     return (int) links.open().stream().filter(link -> link.health().answers()).count();
@@ -216,7 +224,7 @@ public final class Uplink {
     ReplicaLink prompt = promptLink();
     if (prompt == null || prompt.equals(active)) {
       transmit(active, items, Lane.LIVE, true, nowMs);
-      copyToStandby(active, nowMs);
+      copyToOthers(active, nowMs);
       return;
     }
     // Across a gap they would prove less, and the frame before may not have been read yet.
@@ -271,17 +279,18 @@ public final class Uplink {
     }
   }
 
-  /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom both streams. */
-  private void copyToStandby(ReplicaLink active, long nowMs) {
-    ReplicaLink standby = links.standby();
-    if (standby == null || standby.health() == Health.FAILED || standby.detector.lagMs() > 0) {
-      return;
-    }
-    // A long link that is suspect has most likely lost a packet on the way back.
-    if (standby.detector.roundTripMs() >= LONG_LINK_MS
-        || active.health().isWorseThan(standby.health())) {
-      copyLive(standby, nowMs);
-      alarm.ringBy(standby.detector.nextChangeMs(nowMs));
+  /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom all streams. */
+  private void copyToOthers(ReplicaLink active, long nowMs) {
+    for (ReplicaLink other : links.open()) {
+      // A long link that is suspect has most likely lost a packet on the way back.
+      if (!other.equals(active)
+          && other.health() != Health.FAILED
+          && other.detector.lagMs() == 0
+          && (other.detector.roundTripMs() >= LONG_LINK_MS
+              || active.health().isWorseThan(other.health()))) {
+        copyLive(other, nowMs);
+        alarm.ringBy(other.detector.nextChangeMs(nowMs));
+      }
     }
   }
 
@@ -342,12 +351,12 @@ public final class Uplink {
     if (active != null && hasBacklog() && !active.detector.awaitsPong()) {
       backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);
     }
+    followHints();
     long nextMs = links.tend(nowMs);
     if (active != null && hasBacklog() && active.gate.holding()) {
       nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
     }
     alarm.ringBy(Math.min(nextMs, nowMs + Timings.AGENT_HEARTBEAT_MS));
-    followHints();
   }
 
   /** Whether live items may wait on no link, or on one that is less healthy than this. */

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * another answers, as it may still carry data one way.
  */
 final class ReplicaLinks implements ReplicaLink.Owner {
-  private static final int WANTED = 2;
-  private static final long THIRD_LINK_LINGER_MS = 15_000;
   private static final int MOST_UNANSWERED_PINGS = 64;
 
   /** The least rest between calls while another link works, and after a refusal that will last. */
@@ -43,6 +41,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private final Function<byte[], FromAgent.Hello> hello;
   private final Listener listener;
   private final Backoff backoff = new Backoff();
+  private final LinkDemand demand;
   final NodeSearch search;
   private final List<ReplicaLink> open = new ArrayList<>();
 
@@ -55,13 +54,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   /** How long home must have been good before the agent returns to it. */
   private long holdDownMs;
 
-  private long standbyFromMs = FailureDetector.NEVER;
-  private long standbySpreadMs = Timings.STANDBY_SPREAD_MS;
-  private long allUntilMs = Long.MIN_VALUE;
-  private long lastHandshakeMs;
-
-  private long hurriedFromMs = FailureDetector.NEVER;
-
   ReplicaLinks(
       SquadRoute route, Loop loop, Mission mission, RandomGenerator random, Listener listener) {
     this.loop = loop;
@@ -69,6 +61,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     this.random = random;
     this.hello = route.hello();
     this.listener = listener;
+    demand = new LinkDemand(random);
     placementVersion = route.cluster().placementVersion();
     search = new NodeSearch(route, loop, mission, random, this::isReplica, this::follow);
     redialers = route.nodes().stream().map(node -> new Redialer(node, random)).toList();
@@ -109,7 +102,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   /** Asks for a link to every replica, or stops asking. The third is then kept for a while. */
   void wantAll(boolean wanted) {
-    allUntilMs = wanted ? FailureDetector.NEVER : Math.min(allUntilMs, Alarm.nowMs(loop) + THIRD_LINK_LINGER_MS);
+    demand.wantAll(wanted, Alarm.nowMs(loop));
   }
 
   /** Judges the links anew, and picks the active one. */
@@ -156,7 +149,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
       nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs));
       nextMs = Math.min(nextMs, link.detector.nextChangeMs(nowMs));
     }
-    long callFromMs = callFromMs(nowMs);
+    long callFromMs = demand.callFromMs(nowMs, usable(), active);
     if (nowMs < callFromMs) {
       nextMs = Math.min(nextMs, callFromMs);
     }
@@ -182,8 +175,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     boolean welcome = message instanceof ToAgent.Welcome;
     if (welcome) {
       redialerOf(link).succeeded();
-      standbySpreadMs = Timings.STANDBY_SPREAD_MS;
-      lastHandshakeMs = Alarm.nowMs(loop) - link.dialledMs;
+      demand.onWelcome(Alarm.nowMs(loop) - link.dialledMs);
       ReplicaLink replaced = linkTo(link.node);
       if (replaced != null) {
         drop(replaced);
@@ -211,7 +203,9 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   @Override
   public void broke(ReplicaLink link) {
-    standbySpreadMs = open.contains(link) ? Timings.BROKEN_SPREAD_MS : standbySpreadMs;
+    if (open.contains(link)) {
+      demand.onBroken();
+    }
     end(link, false);
   }
 
@@ -290,35 +284,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     holdDownMs = random.nextLong(Timings.HOLD_DOWN_MS, 2 * Timings.HOLD_DOWN_MS);
   }
 
-  /**
-   * From when another link is wanted. A standby is in no hurry while the only link answers, and
-   * least of all if its node is behind. A slow handshake is the sign of a fleet that is calling all
-   * at once, so even a hurried call first waits as long as the last one took.
-   */
-  private long callFromMs(long nowMs) {
-    int usable = usable();
-    if (usable != 1 || active == null) {
-      standbyFromMs = FailureDetector.NEVER;
-      hurriedFromMs = FailureDetector.NEVER;
-      return usable >= WANTED && nowMs >= allUntilMs ? FailureDetector.NEVER : nowMs;
-    }
-    if (standbyFromMs == FailureDetector.NEVER) {
-      standbyFromMs =
-          nowMs
-              + 2 * lastHandshakeMs
-              + random.nextLong(Timings.STANDBY_SPREAD_MS / 4, standbySpreadMs);
-    }
-    if (!active.health().answers() || active.gate.holding()) {
-      hurriedFromMs = Math.min(hurriedFromMs, nowMs + lastHandshakeMs);
-    } else {
-      hurriedFromMs = FailureDetector.NEVER;
-    }
-    boolean behind = active.detector.lagMs() > 0;
-    return Math.min(
-        Math.min(hurriedFromMs, active.detector.urgentLateFromMs() + lastHandshakeMs),
-        standbyFromMs + (behind ? Timings.HOLD_DOWN_MS : 0));
-  }
-
   private void end(ReplicaLink link, boolean forGood) {
     Redialer redialer = redialerOf(link);
     // A node that closes every link that it welcomes must not be called in a tight loop.
@@ -365,7 +330,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         continue;
       }
       if (link.outstanding.isEmpty()) {
-        if (!link.equals(standby) && (failed || (!link.equals(home()) && nowMs >= allUntilMs))) {
+        if (!link.equals(standby)
+            && (failed || (!link.equals(home()) && !demand.wantsAll(nowMs)))) {
           drop(link);
         }
       } else if (failed || (kept.health() == Health.GOOD && link.detector.isStalled(nowMs))) {

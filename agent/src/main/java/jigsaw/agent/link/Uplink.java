@@ -1,22 +1,15 @@
 package jigsaw.agent.link;
 
-import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.log.EntryRanges;
-import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.Marker;
-import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.host.Loop;
 import jigsaw.wire.Timings;
-import jigsaw.wire.agent.FromAgent;
-import jigsaw.wire.agent.Lane;
 import jigsaw.wire.agent.ToAgent;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one agent's synced events and signed markers to its replicas until they are acknowledged.
@@ -25,15 +18,8 @@ import org.jspecify.annotations.Nullable;
  * backlog is sent again only when its link has ended.
  */
 public final class Uplink {
-  /** From this round trip on, waiting to find that an urgent frame was lost takes too long. */
-  private static final long LONG_LINK_MS = 20;
-
-  /** What was sent live stays live for one to two times this. */
-  private static final long LIVE_FOR_MS = 2000;
 
   private static final long GATE_POLL_MS = 50;
-  private static final int MAX_LIVE_FRAME_BYTES = 8 << 10;
-  private static final int MAX_LIVE_MARKERS = 64;
 
   /** What the replicas said. Called on the loop. */
   public interface Listener {
@@ -63,6 +49,7 @@ public final class Uplink {
   private final Listener listener;
   private final ReplicaLinks links;
   private final Backlog backlog;
+  private final FrameRouter router;
   private final MissionUpdateFetch missionUpdate;
   private final Alarm alarm;
   private final Alarm starter;
@@ -71,18 +58,6 @@ public final class Uplink {
   private final long recentMs;
   private long hotRules;
   private boolean running;
-
-  /** The items that went live in this period of {@link #LIVE_FOR_MS}, and in the last. */
-  private EntryRanges newerLive = EntryRanges.none();
-
-  private EntryRanges olderLive = EntryRanges.none();
-  private long livePeriod;
-  private long lastUrgentSeq;
-
-  /** The live items that went last and were not urgent, and when. */
-  private EntryRanges latestRoutine = EntryRanges.none();
-
-  private long routineSentMs = -FailureDetector.NEVER;
 
   /** Takes the log's unacknowledged events, which must be synced, as its backlog. */
   public Uplink(
@@ -104,6 +79,7 @@ public final class Uplink {
     backlog = new Backlog(log);
     recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
+    router = new FrameRouter(links, log, backlog, unanswered, alarm);
     starter =
         new Alarm(
             loop,
@@ -134,7 +110,7 @@ public final class Uplink {
 
   /** Brings the next pong forward. */
   public void askTime() {
-    ReplicaLink link = promptLink();
+    ReplicaLink link = router.promptLink();
     if (link != null && !link.detector.awaitsPong()) {
       link.ping();
       review();
@@ -146,7 +122,7 @@ public final class Uplink {
    * agent then opens a link to every replica.
    */
   public void setInCrowd(boolean inCrowd) {
-    links.wantAll(inCrowd && roundTripMs() >= LONG_LINK_MS && paceMs() == 0);
+    links.wantAll(inCrowd && router.isOnLongLink() && paceMs() == 0);
   }
 
   /** How many links are open and answering. */
@@ -190,20 +166,10 @@ public final class Uplink {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
     backlog.waiting.addAll(items);
-    if (live) {
-      ageLive(nowMs);
-      newerLive.addAll(items);
-      lastUrgentSeq = urgent ? Math.max(lastUrgentSeq, items.events().max()) : lastUrgentSeq;
-    }
+    router.send(items, urgent, live, nowMs);
     ReplicaLink active = links.active();
     if (active == null) {
       return;
-    }
-    if (live && urgent) {
-      sendUrgent(active, items, nowMs);
-    } else {
-      transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, false, nowMs);
-      noteRoutine(active, live ? items : null, nowMs);
     }
     if (hasBacklog()) {
       review();
@@ -220,122 +186,6 @@ public final class Uplink {
     links.close();
   }
 
-  private void sendUrgent(ReplicaLink active, EntryRanges items, long nowMs) {
-    ReplicaLink prompt = promptLink();
-    if (prompt == null || prompt.equals(active)) {
-      transmit(active, items, Lane.LIVE, true, nowMs);
-      copyToOthers(active, nowMs);
-      return;
-    }
-    // Across a gap they would prove less, and the frame before may not have been read yet.
-    EntryRanges joined =
-        nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS
-            ? latestRoutine.sharedWith(unanswered)
-            : EntryRanges.none();
-    latestRoutine = EntryRanges.none();
-    joined.addAll(items);
-    joined.removeAll(prompt.outstanding);
-    transmit(prompt, joined, Lane.LIVE, true, nowMs);
-    alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
-  }
-
-  private void noteRoutine(ReplicaLink active, @Nullable EntryRanges live, long nowMs) {
-    if (live != null) {
-      if (nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS) {
-        live.addAll(latestRoutine.sharedWith(unanswered));
-      }
-      latestRoutine = live;
-      routineSentMs = nowMs;
-    }
-    if (!active.isPolled() || live == null) {
-      choosePolling();
-    }
-  }
-
-  /** The link whose node reads it at once. */
-  private @Nullable ReplicaLink promptLink() {
-    ReplicaLink active = links.active();
-    ReplicaLink standby = active != null && active.isPolled() ? links.standby() : null;
-    return standby == null ? active : standby;
-  }
-
-  /**
-   * A node reads many links for far less on its tick. The active link can wait for that while the
-   * standby is as good a way for urgent frames, and no backlog waits for credit.
-   */
-  private void choosePolling() {
-    ReplicaLink active = links.active();
-    ReplicaLink standby = links.standby();
-    boolean allowed =
-        active != null
-            && standby != null
-            && active.health().answers()
-            && standby.health() == Health.GOOD
-            && standby.detector.roundTripMs() < LONG_LINK_MS
-            && !hasBacklog()
-            && !active.owesReplay();
-    for (ReplicaLink link : links.open()) {
-      link.allowPolling(allowed && link.equals(active));
-    }
-  }
-
-  /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom all streams. */
-  private void copyToOthers(ReplicaLink active, long nowMs) {
-    for (ReplicaLink other : links.open()) {
-      // A long link that is suspect has most likely lost a packet on the way back.
-      if (!other.equals(active)
-          && other.health() != Health.FAILED
-          && other.detector.lagMs() == 0
-          && (other.detector.roundTripMs() >= LONG_LINK_MS
-              || active.health().isWorseThan(other.health()))) {
-        copyLive(other, nowMs);
-        alarm.ringBy(other.detector.nextChangeMs(nowMs));
-      }
-    }
-  }
-
-  /** Sends the unanswered live items that the link does not have, in as few frames as can be. */
-  private void copyLive(ReplicaLink link, long nowMs) {
-    ageLive(nowMs);
-    EntryRanges live = olderLive.sharedWith(unanswered);
-    live.addAll(newerLive.sharedWith(unanswered));
-    live.removeAll(link.outstanding);
-    transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
-  }
-
-  private void ageLive(long nowMs) {
-    long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
-    if (period != livePeriod) {
-      olderLive = period == livePeriod + 1 ? newerLive : EntryRanges.none();
-      newerLive = EntryRanges.none();
-      livePeriod = period;
-    }
-  }
-
-  /** Sends what the link has credit for, and takes that out of the backlog. */
-  private void transmit(
-      ReplicaLink link, EntryRanges items, Lane lane, boolean urgent, long nowMs) {
-    if (link.gate.holding()) {
-      return;
-    }
-    RangeSet events = items.events();
-    for (long seq = events.nextPresent(0); seq != Long.MAX_VALUE && link.hasCredit(lane); ) {
-      EventBatch batch = log.read(seq, events.nextAbsent(seq) - 1, MAX_LIVE_FRAME_BYTES);
-      link.send(new FromAgent.Events(lane, urgent, batch), nowMs);
-      backlog.waiting.events().remove(seq, batch.lastSeq());
-      seq = events.nextPresent(batch.lastSeq() + 1);
-    }
-    RangeSet windows = items.windows();
-    if (!windows.isEmpty() && windows.size() <= MAX_LIVE_MARKERS && link.hasCredit(lane)) {
-      List<Marker> markers =
-          log.markers().subMap(windows.first(0), true, windows.max(), true).values().stream()
-              .filter(marker -> windows.contains(marker.window()))
-              .toList();
-      link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
-      backlog.waiting.windows().removeAll(windows);
-    }
-  }
-
   /** Does whatever is due, and sets the alarm for what comes next. */
   private void review() {
     if (!running) {
@@ -343,10 +193,10 @@ public final class Uplink {
     }
     long nowMs = Alarm.nowMs(loop);
     links.choose(nowMs);
-    choosePolling();
+    router.choosePolling();
     ReplicaLink active = links.active();
     if (active != null && active.health().answers() && isLiveWorseOffThanOn(active)) {
-      copyLive(active, nowMs);
+      router.copyLive(active, nowMs);
     }
     if (active != null && hasBacklog() && !active.detector.awaitsPong()) {
       backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);

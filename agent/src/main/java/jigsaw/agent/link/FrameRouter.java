@@ -1,0 +1,199 @@
+package jigsaw.agent.link;
+
+import java.util.List;
+import jigsaw.agent.link.FailureDetector.Health;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
+import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the links for new items. Routine ones take the active link. Urgent ones take whichever
+ * link is read at once, and on a radio all of them. None is sent twice on one link.
+ */
+final class FrameRouter {
+  /** From this round trip on, waiting to find that an urgent frame was lost takes too long. */
+  private static final long LONG_LINK_MS = 20;
+
+  /** What was sent live stays live for one to two times this. */
+  private static final long LIVE_FOR_MS = 2000;
+
+  private static final int MAX_LIVE_FRAME_BYTES = 8 << 10;
+
+  private static final int MAX_LIVE_MARKERS = 64;
+
+  private final ReplicaLinks links;
+  private final SpooledLog log;
+  private final Backlog backlog;
+  private final EntryRanges unanswered;
+  private final Alarm alarm;
+
+  /** The items that went live in this period of {@link #LIVE_FOR_MS}, and in the last. */
+  private EntryRanges newerLive = EntryRanges.none();
+
+  private EntryRanges olderLive = EntryRanges.none();
+
+  private long livePeriod;
+
+  private long lastUrgentSeq;
+
+  /** The live items that went last and were not urgent, and when. */
+  private EntryRanges latestRoutine = EntryRanges.none();
+
+  private long routineSentMs = -FailureDetector.NEVER;
+
+  /** {@code alarm} is set for when a link that was used may become overdue. */
+  FrameRouter(
+      ReplicaLinks links, SpooledLog log, Backlog backlog, EntryRanges unanswered, Alarm alarm) {
+    this.links = links;
+    this.log = log;
+    this.backlog = backlog;
+    this.unanswered = unanswered;
+    this.alarm = alarm;
+  }
+
+  /** Takes new items, which are in the backlog until some link has had credit for them. */
+  void send(EntryRanges items, boolean urgent, boolean live, long nowMs) {
+    if (live) {
+      ageLive(nowMs);
+      newerLive.addAll(items);
+      lastUrgentSeq = urgent ? Math.max(lastUrgentSeq, items.events().max()) : lastUrgentSeq;
+    }
+    ReplicaLink active = links.active();
+    if (active == null) {
+      return;
+    }
+    if (live && urgent) {
+      sendUrgent(active, items, nowMs);
+    } else {
+      transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, false, nowMs);
+      noteRoutine(active, live ? items : null, nowMs);
+    }
+  }
+
+  boolean isOnLongLink() {
+    ReplicaLink active = links.active();
+    return active != null && active.detector.roundTripMs() >= LONG_LINK_MS;
+  }
+
+  private void sendUrgent(ReplicaLink active, EntryRanges items, long nowMs) {
+    ReplicaLink prompt = promptLink();
+    if (prompt == null || prompt.equals(active)) {
+      transmit(active, items, Lane.LIVE, true, nowMs);
+      copyToOthers(active, nowMs);
+      return;
+    }
+    // Across a gap they would prove less, and the frame before may not have been read yet.
+    EntryRanges joined =
+        nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS
+            ? latestRoutine.sharedWith(unanswered)
+            : EntryRanges.none();
+    latestRoutine = EntryRanges.none();
+    joined.addAll(items);
+    joined.removeAll(prompt.outstanding);
+    transmit(prompt, joined, Lane.LIVE, true, nowMs);
+    alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
+  }
+
+  private void noteRoutine(ReplicaLink active, @Nullable EntryRanges live, long nowMs) {
+    if (live != null) {
+      if (nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS) {
+        live.addAll(latestRoutine.sharedWith(unanswered));
+      }
+      latestRoutine = live;
+      routineSentMs = nowMs;
+    }
+    if (!active.isPolled() || live == null) {
+      choosePolling();
+    }
+  }
+
+  /** The link whose node reads it at once. */
+  @Nullable ReplicaLink promptLink() {
+    ReplicaLink active = links.active();
+    ReplicaLink standby = active != null && active.isPolled() ? links.standby() : null;
+    return standby == null ? active : standby;
+  }
+
+  /**
+   * A node reads many links for far less on its tick. The active link can wait for that while the
+   * standby is as good a way for urgent frames, and no backlog waits for credit.
+   */
+  void choosePolling() {
+    ReplicaLink active = links.active();
+    ReplicaLink standby = links.standby();
+    boolean allowed =
+        active != null
+            && standby != null
+            && active.health().answers()
+            && standby.health() == Health.GOOD
+            && standby.detector.roundTripMs() < LONG_LINK_MS
+            && backlog.waiting.isEmpty()
+            && !active.owesReplay();
+    for (ReplicaLink link : links.open()) {
+      link.allowPolling(allowed && link.equals(active));
+    }
+  }
+
+  /** On a radio, a lost packet stalls its stream for 200 ms and more, but seldom all streams. */
+  private void copyToOthers(ReplicaLink active, long nowMs) {
+    for (ReplicaLink other : links.open()) {
+      // A long link that is suspect has most likely lost a packet on the way back.
+      if (!other.equals(active)
+          && other.health() != Health.FAILED
+          && other.detector.lagMs() == 0
+          && (other.detector.roundTripMs() >= LONG_LINK_MS
+              || active.health().isWorseThan(other.health()))) {
+        copyLive(other, nowMs);
+        alarm.ringBy(other.detector.nextChangeMs(nowMs));
+      }
+    }
+  }
+
+  /** Sends the unanswered live items that the link does not have, in as few frames as can be. */
+  void copyLive(ReplicaLink link, long nowMs) {
+    ageLive(nowMs);
+    EntryRanges live = olderLive.sharedWith(unanswered);
+    live.addAll(newerLive.sharedWith(unanswered));
+    live.removeAll(link.outstanding);
+    transmit(link, live, Lane.LIVE, live.events().contains(lastUrgentSeq), nowMs);
+  }
+
+  private void ageLive(long nowMs) {
+    long period = Math.floorDiv(nowMs, LIVE_FOR_MS);
+    if (period != livePeriod) {
+      olderLive = period == livePeriod + 1 ? newerLive : EntryRanges.none();
+      newerLive = EntryRanges.none();
+      livePeriod = period;
+    }
+  }
+
+  /** Sends what the link has credit for, and takes that out of the backlog. */
+  private void transmit(
+      ReplicaLink link, EntryRanges items, Lane lane, boolean urgent, long nowMs) {
+    if (link.gate.holding()) {
+      return;
+    }
+    RangeSet events = items.events();
+    for (long seq = events.nextPresent(0); seq != Long.MAX_VALUE && link.hasCredit(lane); ) {
+      EventBatch batch = log.read(seq, events.nextAbsent(seq) - 1, MAX_LIVE_FRAME_BYTES);
+      link.send(new FromAgent.Events(lane, urgent, batch), nowMs);
+      backlog.waiting.events().remove(seq, batch.lastSeq());
+      seq = events.nextPresent(batch.lastSeq() + 1);
+    }
+    RangeSet windows = items.windows();
+    if (!windows.isEmpty() && windows.size() <= MAX_LIVE_MARKERS && link.hasCredit(lane)) {
+      List<Marker> markers =
+          log.markers().subMap(windows.first(0), true, windows.max(), true).values().stream()
+              .filter(marker -> windows.contains(marker.window()))
+              .toList();
+      link.send(new FromAgent.Markers(lane, urgent, markers), nowMs);
+      backlog.waiting.windows().removeAll(windows);
+    }
+  }
+}

@@ -108,6 +108,11 @@ public final class AgentGroup {
     return spool.accepting();
   }
 
+  /** On the loop: runs the task once all that is recorded is synced, as a return from off needs. */
+  public void whenSynced(Runnable task) {
+    spool.whenSynced(true, task);
+  }
+
   /** On the loop: begins marking, and connects the agents one by one over the given time. */
   public void start(long connectOverMs) {
     for (int i = 0; i < agents.size(); i++) {

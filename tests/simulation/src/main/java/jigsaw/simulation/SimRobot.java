@@ -37,6 +37,10 @@ final class SimRobot implements GroupListener {
   /** Each action as the library stamped it, or without a number if it never reached the library. */
   private final List<Event> done = new ArrayList<>();
 
+  /** For each return from an off that has no answer yet, the actions that wait for it. */
+  private final Deque<List<Event>> returns = new ArrayDeque<>();
+
+  private boolean off;
   private @Nullable Agent agent;
   private SigningKey key;
   private boolean keyMayBeRevoked;
@@ -132,7 +136,7 @@ final class SimRobot implements GroupListener {
 
   /**
    * Once the whole log is sent. A clock that goes back over a crash hides from the agent how long
-   * it was down, and an action during an off breaks a promise that the agent rightly relies on.
+   * it was down.
    */
   void checkActions() {
     Map<Long, Event> sent = stage.logs().get(index).events();
@@ -140,7 +144,7 @@ final class SimRobot implements GroupListener {
       if (!clockWentBack
           && !action.equals(sent.get(action.seq()))
           && action.timeMs() < stage.mission().endsMs()
-          && sent.values().stream().noneMatch(event -> spans(event, sent, action.timeMs()))) {
+          && sent.values().stream().noneMatch(event -> spans(event, action.timeMs()))) {
         stage
             .invariantChecker()
             .broken(Invariant.ACTION_IS_LOGGED_OR_BLIND, "agent %d: %s", index, action);
@@ -148,13 +152,8 @@ final class SimRobot implements GroupListener {
     }
   }
 
-  /** An off lasts to the agent's next event, if that is later than its until. */
-  private static boolean spans(Event event, Map<Long, Event> log, long timeMs) {
-    Event next = log.get(event.seq() + 1);
-    boolean stillOff = event.type() == EventType.OFF && (next == null || timeMs <= next.timeMs());
-    return (event.type() == EventType.BLIND || event.type() == EventType.OFF)
-        && event.timeMs() <= timeMs
-        && (timeMs <= event.value() || stillOff);
+  private static boolean spans(Event event, long timeMs) {
+    return event.type() == EventType.BLIND && event.timeMs() <= timeMs && timeMs <= event.value();
   }
 
   /** A dishonest script dates some actions back, but they happen in order. */
@@ -197,25 +196,44 @@ final class SimRobot implements GroupListener {
                 setup.mission().endsMs()),
             List.of(new Member(index, key, dialer)),
             this);
+    off |= !returns.isEmpty();
+    returns.clear();
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
-      done.add(unrecorded(toDo.removeFirst()));
+      Event action = toDo.removeFirst();
+      if (!off) {
+        done.add(unrecorded(action));
+      }
     }
     Agent started = group.agents().getFirst();
     loop.execute(
         () -> {
           group.start(0);
           agent = started;
-          act(loop, started);
+          act(loop, group);
         });
   }
 
-  private void act(Loop loop, Agent recorder) {
+  private void act(Loop loop, AgentGroup group) {
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() <= loop.wallMs()) {
-      Event action = bulky ? padded(toDo.removeFirst()) : toDo.removeFirst();
-      done.add(Objects.requireNonNullElse(recorder.record(action), unrecorded(action)));
+      perform(bulky ? padded(toDo.removeFirst()) : toDo.removeFirst(), group);
     }
-    recorder.alive();
+    group.agents().getFirst().alive();
     long dueInMs = toDo.isEmpty() ? ALIVE_EVERY_MS : toDo.getFirst().timeMs() - loop.wallMs();
-    loop.schedule(Math.min(dueInMs, ALIVE_EVERY_MS) * 1000, () -> act(loop, recorder));
+    loop.schedule(Math.min(dueInMs, ALIVE_EVERY_MS) * 1000, () -> act(loop, group));
+  }
+
+  /** It keeps the promise of an off: it does nothing until its next event is answered. */
+  private void perform(Event action, AgentGroup group) {
+    Event recorded = group.agents().getFirst().record(action);
+    if (off && recorded == null) {
+      return;
+    }
+    if (off) {
+      returns.add(new ArrayList<>());
+      group.whenSynced(() -> done.addAll(returns.remove()));
+    }
+    (returns.isEmpty() ? done : returns.getLast())
+        .add(Objects.requireNonNullElse(recorded, unrecorded(action)));
+    off = recorded != null && recorded.type() == EventType.OFF;
   }
 }

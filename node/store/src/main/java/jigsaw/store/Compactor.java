@@ -10,8 +10,7 @@ import jigsaw.host.DiskFile;
 
 /**
  * Turns generations into segments, and merges their indexes so that a lookup reads few files. It
- * blocks, and belongs to the background worker once recovery is over. A segment is never rewritten,
- * only deleted.
+ * blocks, and belongs to the background worker once recovery is over.
  */
 final class Compactor {
   private static final int FAN_IN = 8;

@@ -114,7 +114,11 @@ class StolenNodeTest {
 
       // The only node that runs has judged its Hello. Alone, it can soon take no evidence.
       assertThat(told.get(20, TimeUnit.SECONDS))
-          .isInstanceOfAny(ToAgent.Welcome.class, ToAgent.Refused.class);
+          .matches(
+              answer ->
+                  answer instanceof ToAgent.Welcome
+                      || (answer instanceof ToAgent.Refused refused
+                          && refused.cause() == ToAgent.Refused.Cause.BUSY));
     }
   }
 

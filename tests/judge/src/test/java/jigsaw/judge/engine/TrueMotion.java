@@ -82,6 +82,8 @@ final class TrueMotion {
       return inside.length > limit
           ? IntStream.of(inside)
               .mapToLong(agent -> returnStampMs(agent, timeMs))
+              .sorted()
+              .limit(limit + 1)
               .reduce(timeMs, Math::max)
           : 0;
     }

@@ -45,11 +45,6 @@ public final class ReplicationStream {
   /** A partner that is further behind is left to repair itself. */
   private static final long RETAINED_BYTES = 16 << 20;
 
-  /** Reaching an agent's state costs as much as folding this many of its events. */
-  private static final int AGENT_EVENTS = 128;
-
-  private static final int LIVE_STEP_EVENTS = 8 * AGENT_EVENTS;
-
   private final StripeContext stripe;
   private final Priority priority;
   private final StoredLogs logs;
@@ -191,7 +186,7 @@ public final class ReplicationStream {
     }
     senderTo(peer).onAck(ack);
     if (unfinishedUrgent > 0) {
-      settle(Integer.MAX_VALUE);
+      settle(Integer.MAX_VALUE, Long.MAX_VALUE);
     } else if (!settling) {
       settling = true;
       stripe.scheduler().run(priority, settleStep);
@@ -211,30 +206,30 @@ public final class ReplicationStream {
   }
 
   private int settleStep() {
-    int most = priority == Priority.LIVE ? LIVE_STEP_EVENTS : Scheduler.STEP_EVENTS;
-    int events = settle(most);
-    settling = events >= most;
+    int events = settle(Scheduler.STEP_EVENTS, Scheduler.SLICE_NANOS);
+    settling = senders.stream().anyMatch(StreamSender::hasAckToFollow);
     if (settling) {
       stripe.scheduler().defer(priority, settleStep);
     }
     return Scheduler.costOf(events);
   }
 
-  /** Follows the acknowledgements for about so many events, and returns how many there were. */
-  private int settle(int most) {
+  /** Follows the acknowledgements, within about these bounds, and returns the events. */
+  private int settle(int most, long mostNanos) {
+    long startNanos = stripe.loop().monotonicNanos();
     int events = 0;
-    int agent = -1;
     for (StreamSender sender : senders) {
       PeerMessage.Ack ack = sender.ack;
-      while (ack != null && sender.answered < ack.through() && events < most) {
+      while (ack != null
+          && sender.hasAckToFollow()
+          && events < most
+          && stripe.loop().monotonicNanos() - startNanos < mostNanos) {
         if (sender.answered >= synced) {
           throw new IllegalStateException("node " + sender.peer.node + " answered before the sync");
         }
         long position = sender.answered++;
         StreamEntry entry = buffer.at(position);
         if (entry.awaited > 0 && entry.partners.contains(sender.peer)) {
-          events += entry.agent.index == agent ? 0 : AGENT_EVENTS;
-          agent = entry.agent.index;
           events += onAnswer(entry, sender.peer, ack, position);
         }
       }

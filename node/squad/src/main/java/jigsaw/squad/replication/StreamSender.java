@@ -117,6 +117,10 @@ final class StreamSender {
     }
   }
 
+  boolean hasAckToFollow() {
+    return ack != null && answered < ack.through();
+  }
+
   void onAck(PeerMessage.Ack next) {
     repliedMs = stripe.nowMs();
     paused &= !next.idle();

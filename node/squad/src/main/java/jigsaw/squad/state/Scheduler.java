@@ -27,15 +27,16 @@ public final class Scheduler {
   /** The most events that a job handles in their encoded form. */
   public static final int STEP_EVENTS = 4096;
 
+  /** How long an urgent frame may have to wait for other work, if no job takes longer. */
+  public static final int SLICE_NANOS = 200_000;
+
   /** Sending a frame costs about as much as handling this many events. */
   public static final int FRAME_EVENTS = 16;
 
   /** A job that takes longer than this for each event is charged for its time instead. */
   private static final int EVENT_NANOS = 1000;
 
-  /** About a fifth of a millisecond, which is how long an urgent frame may have to wait. */
-  private static final int SLICE_EVENTS = 200;
-
+  private static final int SLICE_EVENTS = SLICE_NANOS / EVENT_NANOS;
   private static final int LONGEST_SLICE_EVENTS = 50_000;
   private static final int LEAST_JOB_EVENTS = 8;
 

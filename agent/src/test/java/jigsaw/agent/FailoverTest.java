@@ -163,6 +163,20 @@ class FailoverTest {
   }
 
   @Test
+  void aNodeThatEndsItsLinksIsNotCalledAgainAtOnce() {
+    rig.work(6000);
+    int hellosBefore = squad.hellos;
+    squad
+        .links
+        .getFirst()
+        .send(new ToAgent.Refused(ToAgent.Refused.Cause.BUSY, "cut off").encode());
+    rig.work(1000);
+
+    assertThat(squad.hellos).isEqualTo(hellosBefore);
+    assertThat(rig.agent().linkCount()).isOne();
+  }
+
+  @Test
   void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
     rig.world.machine(2).kill();

@@ -30,12 +30,10 @@ final class Redialer {
   private static final long MOST_REST_MS = 4800;
 
   /**
-   * The same for an agent that needs no further link. A node that is cut off refuses a call only
-   * after its handshake, and one that returns should not get all its agents at once.
+   * The rest while another link answers. A node that is cut off refuses a call only after its
+   * handshake, and one that returns should not get all its agents at once.
    */
-  private static final long SPARE_REST_MS = 2000;
-
-  private static final long MOST_SPARE_REST_MS = 8000;
+  private static final long SPARE_REST_MS = 8000;
 
   private static final long LAST_CHANCE_MS = 5;
 
@@ -47,7 +45,6 @@ final class Redialer {
   private long lastChanceMs;
   private int calls;
   private long restMs = REST_MS;
-  private long spareRestMs = SPARE_REST_MS;
   private long spareRestUntilMs = Long.MIN_VALUE;
 
   /** When the first of the calls that have all gone unanswered began. */
@@ -71,7 +68,7 @@ final class Redialer {
     return call;
   }
 
-  /** A spare call is one that an agent makes to get home, while it needs no further link. */
+  /** A spare call is one that an agent makes while another link answers. */
   long restUntilMs(boolean spare) {
     return spare ? Math.max(restUntilMs, spareRestUntilMs) : restUntilMs;
   }
@@ -139,7 +136,7 @@ final class Redialer {
     calls = 0;
     hangingSinceMs = Long.MAX_VALUE;
     restMs = REST_MS;
-    spareRestMs = SPARE_REST_MS;
+    spareRestUntilMs = Long.MIN_VALUE;
   }
 
   void hangUp() {
@@ -150,16 +147,20 @@ final class Redialer {
     }
   }
 
-  /** A call or a link has been refused or has broken, and the next waits from then. */
-  void ended(ReplicaLink link, long fromMs, long leastRestMs, boolean home) {
+  /** A call or a link has been refused or has broken. With a least rest, another link works. */
+  void ended(ReplicaLink link, long nowMs, long leastRestMs, boolean home) {
+    // A node that closes every link that it welcomes must not be called in a tight loop.
+    long fromMs = link.equals(call) ? nowMs : link.dialledMs;
     restUntilMs = fromMs + jittered(Math.max(restMs, leastRestMs));
+    spareRestUntilMs =
+        leastRestMs == 0
+            ? Long.MIN_VALUE
+            : nowMs + random.nextLong(SPARE_REST_MS / 2, SPARE_REST_MS * 3 / 2);
     if (link.equals(call)) {
       hangUp();
       hangingSinceMs = Long.MAX_VALUE;
       homeRefusedMs = home ? fromMs : FailureDetector.NEVER;
       calls = link.reached() ? 0 : calls;
-      spareRestMs = Math.min(2 * spareRestMs, MOST_SPARE_REST_MS);
-      spareRestUntilMs = fromMs + random.nextLong(spareRestMs / 2, spareRestMs * 3 / 2);
       restMs = Math.min(2 * restMs, home ? MOST_HOME_REST_MS : MOST_REST_MS);
     }
   }

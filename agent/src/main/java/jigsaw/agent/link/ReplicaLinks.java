@@ -21,7 +21,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   private static final int MOST_UNANSWERED_PINGS = 64;
 
   /** The least rest between calls while another link works, and after a refusal that will last. */
-  private static final long SPARE_REST_MS = 2000;
+  private static final long LINKED_REST_MS = 2000;
 
   private static final long REFUSED_REST_MS = 5000;
 
@@ -203,9 +203,6 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   @Override
   public void broke(ReplicaLink link) {
-    if (open.contains(link)) {
-      demand.onBroken();
-    }
     end(link, false);
   }
 
@@ -286,11 +283,12 @@ final class ReplicaLinks implements ReplicaLink.Owner {
 
   private void end(ReplicaLink link, boolean forGood) {
     Redialer redialer = redialerOf(link);
-    // A node that closes every link that it welcomes must not be called in a tight loop.
-    long fromMs = link.equals(redialer.call()) ? Alarm.nowMs(loop) : link.dialledMs;
+    if (open.contains(link)) {
+      demand.onBroken();
+    }
     drop(link);
-    long leastRestMs = forGood ? REFUSED_REST_MS : usable() > 0 ? SPARE_REST_MS : 0;
-    redialer.ended(link, fromMs, leastRestMs, redialer.equals(redialers.getFirst()));
+    long leastRestMs = forGood ? REFUSED_REST_MS : usable() > 0 ? LINKED_REST_MS : 0;
+    redialer.ended(link, Alarm.nowMs(loop), leastRestMs, redialer.equals(redialers.getFirst()));
   }
 
   private void drop(ReplicaLink link) {
@@ -358,7 +356,9 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         redialer.hangUp();
       }
       if (!linked && (lacking || rank == 0) && redialer.call() == null) {
-        long fromMs = redialer.restUntilMs(!lacking);
+        long fromMs =
+            redialer.restUntilMs(
+                active != null && active.health().answers() && !active.gate.holding());
         for (int other = 0; rank > 0 && other < redialers.size(); other++) {
           fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer, nowMs));
         }

@@ -107,3 +107,15 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 | black-box `prompt` | needs no case in `revoke-*` | Right: two machines are out. Those scripts say little of promise 4 |
 | black-box `run`, `keys` | a fault must follow the first acknowledgement; a revoked key keeps its link; a drain may wait for agents | Stricter, stricter, and as the operations page says |
 | black-box cases and `keys` | protocols 2 and 3 in place of 1 and 2; guards join one window later; a revocation may answer "already revoked" | This reader's own. The limits are the same |
+
+## The links' tests, restored
+
+These follow the three **Weaker** rows above. They were written with the fixes, and are for another reader to check.
+
+| check | now |
+|---|---|
+| `FailoverTest`'s queue of handshakes | Lasts 9 s again, and passes beside the case of nodes that hang for good |
+| `SendingTest`'s piece on the only link | As in `3022f9a`, with no Pace. The agent now knows that a node holds no acknowledgement soon after a ping |
+| `SendingTest`'s paused replica | Keeps its Nudge: nodes may hold an acknowledgement for a second, so 1,400 ms cannot hold without one. `LiveWaitTest` demands those 1,400 ms of real nodes with nothing injected, and a new case bounds the wait when no Nudge comes |
+| `StallWatchTest` | `StallTest` has its three claims, of a whole agent. **One of them failed:** a backlog that stalled everywhere was sent again every 5 s. Fixed |
+| the judge's deadline after a lapse | **The judge was wrong.** Promise 4 covers pieces that were received, and it demanded those of agents that were jammed before the cluster could take them. `Lapses` makes such a piece due 5 s after that jam, unless it was acknowledged during the lapse or arrived before it. `JudgeTest` has each case both ways. Waits are timed as before |

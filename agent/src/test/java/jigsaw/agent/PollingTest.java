@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import jigsaw.agent.FakeSquad.Arrival;
 import jigsaw.core.log.Event;
+import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
 
 /** When an agent lets its replica read it on the tick, and where urgent events go then. */
@@ -25,17 +26,19 @@ class PollingTest {
   }
 
   @Test
-  void anUrgentFrameBeginsWithWhatMayStillWaitForTheTick() {
+  void aHintHurriesWhatMayStillWaitForTheTick() {
     rig.work(6000);
     squad.withholding.add(0);
     Event routine = rig.step();
     while (squad.arrivalsOf(routine.seq()).isEmpty()) {
       rig.world.runFor(5);
     }
-    Event urgent = rig.cross();
-    rig.idle(20);
+    squad.links.getFirst().send(new ToAgent.Hint(1).encode());
+    rig.world.runFor(10);
 
-    assertThat(squad.arrivalsOf(routine.seq())).contains(squad.arrivalOf(urgent.seq()));
+    assertThat(squad.arrivalsOf(routine.seq()))
+        .map(arrival -> arrival.node() + " " + arrival.frame().urgent())
+        .containsExactly("0 false", "1 true");
   }
 
   @Test

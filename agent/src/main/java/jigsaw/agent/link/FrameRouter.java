@@ -46,6 +46,7 @@ final class FrameRouter {
   private EntryRanges latestRoutine = EntryRanges.none();
 
   private long routineSentMs = -FailureDetector.NEVER;
+  private boolean hinted;
 
   /** {@code alarm} is set for when a link that was used may become overdue. */
   FrameRouter(
@@ -88,16 +89,30 @@ final class FrameRouter {
       copyToOthers(active, nowMs);
       return;
     }
-    // Across a gap they would prove less, and the frame before may not have been read yet.
-    EntryRanges joined =
-        nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS
-            ? latestRoutine.sharedWith(unanswered)
-            : EntryRanges.none();
-    latestRoutine = EntryRanges.none();
-    joined.addAll(items);
-    joined.removeAll(prompt.outstanding);
-    transmit(prompt, joined, Lane.LIVE, true, nowMs);
+    if (hinted) {
+      hurryLatestRoutine(nowMs);
+    }
+    transmit(prompt, items, Lane.LIVE, true, nowMs);
     alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
+  }
+
+  /** Takes the rules that are hot now, and those that were. */
+  void onHint(long hotRules, long hotBefore, long nowMs) {
+    hinted = hotRules != 0;
+    if ((hotRules & ~hotBefore) != 0) {
+      hurryLatestRoutine(nowMs);
+    }
+  }
+
+  /** In a hot place the last routine frame may hold a piece, and still be waiting for a tick. */
+  private void hurryLatestRoutine(long nowMs) {
+    ReplicaLink prompt = promptLink();
+    if (prompt != null && nowMs - routineSentMs < Timings.ROUTINE_DURABLE_MS) {
+      EntryRanges recent = latestRoutine.sharedWith(unanswered);
+      recent.removeAll(prompt.outstanding);
+      transmit(prompt, recent, Lane.LIVE, true, nowMs);
+      alarm.ringBy(prompt.detector.nextChangeMs(nowMs));
+    }
   }
 
   private void noteRoutine(ReplicaLink active, @Nullable EntryRanges live, long nowMs) {

@@ -226,6 +226,7 @@ public final class Uplink {
       hinted |= link.health() == Health.FAILED ? 0 : link.hotRules();
     }
     if (hinted != hotRules) {
+      router.onHint(hinted, hotRules, Alarm.nowMs(loop));
       hotRules = hinted;
       listener.hinted(hinted);
     }

@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import jigsaw.core.log.EventColumns;
+import jigsaw.core.log.EventBatch;
 import java.util.ArrayList;
 import java.util.List;
 import jigsaw.core.log.EventRun;
@@ -10,34 +12,32 @@ final class AgentBlocks {
   /** Live events, a replay, a repair and markers may all be growing a block at once. */
   private static final int GROWING_BLOCKS = 6;
 
+  /** A longer batch is split. Agents seldom send one. */
+  private static final int MOST_BATCH_BYTES = 16 << 10;
+
   /** Oldest first. */
   final List<OpenBlock> blocks = new ArrayList<>();
 
   /** The number, in its generation, of the latest batch that it has taken. */
   int latestBatch;
 
-  /** A batch that supersedes starts a block, which makes it the newest account. */
+  /** Keeps the view. A batch that supersedes starts a block, which makes it the newest account. */
   void add(EncodedBatch batch, boolean supersedes) {
-    if (batch.isMarker()) {
-      blockFor(LogKind.MARKERS, batch.first(), supersedes).addMarker(batch);
+    if (batch.count() > EventColumns.MOST_EVENTS
+        || (batch.length() > MOST_BATCH_BYTES && batch.count() > 1)) {
+      EventBatch events = batch.events();
+      long middle = batch.first() + batch.count() / 2;
+      add(EncodedBatch.of(events.slice(batch.first(), middle - 1)), supersedes);
+      add(EncodedBatch.of(events.slice(middle, batch.last())), supersedes);
       return;
     }
-    EventRun.Source events = new EventRun.Source(batch.bytes(), batch.offset(), batch.length());
-    for (long seq = batch.first(); seq <= batch.last(); ) {
-      OpenBlock block = blockFor(LogKind.EVENTS, seq, supersedes);
-      block.addEvents(events);
-      seq = block.last() + 1;
-    }
-  }
-
-  private OpenBlock blockFor(LogKind log, long entry, boolean fresh) {
-    int oldest = fresh ? blocks.size() : Math.max(0, blocks.size() - GROWING_BLOCKS);
+    int oldest = supersedes ? blocks.size() : Math.max(0, blocks.size() - GROWING_BLOCKS);
     for (int i = blocks.size() - 1; i >= oldest; i--) {
-      if (blocks.get(i).takes(log, entry)) {
-        return blocks.get(i);
+      if (blocks.get(i).takes(batch)) {
+        blocks.get(i).add(batch);
+        return;
       }
     }
-    blocks.add(new OpenBlock(log, entry));
-    return blocks.getLast();
+    blocks.add(new OpenBlock(batch));
   }
 }

@@ -100,6 +100,14 @@ public final class EncodedBatch {
     return length;
   }
 
+  /** Stands before the first event. */
+  ByteReader rows() {
+    ByteReader in = new ByteReader(bytes, offset, length);
+    in.varint();
+    in.varint();
+    return in;
+  }
+
   /** Decodes the events. */
   public EventBatch events() {
     return EventBatch.read(agent, new ByteReader(bytes, offset, length));

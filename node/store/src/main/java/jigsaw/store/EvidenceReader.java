@@ -152,18 +152,21 @@ final class EvidenceReader {
   }
 
   private @Nullable EventBatch events(int agent, Block block, long fromSeq, long throughSeq) {
+    if (block instanceof OpenBlock open) {
+      return open.events(fromSeq, throughSeq);
+    }
     ByteReader in = payload(agent, block);
     return in == null ? null : decode(agent, block, in, fromSeq, throughSeq);
   }
 
   static EventBatch decode(int agent, Block block, ByteReader in, long fromSeq, long throughSeq) {
     int count = (int) (throughSeq - fromSeq + 1);
-    return EventRun.cut(agent, fromSeq, count, fromSeq - block.first(), in);
+    return new EventRun().add(in, fromSeq - block.first(), count).toBatch(agent, fromSeq);
   }
 
   private @Nullable ByteReader payload(int agent, Block block) {
     return switch (block) {
-      case OpenBlock open -> new ByteReader(open.payload().array(), 0, open.payload().size());
+      case OpenBlock open -> new ByteReader(open.payload().toBytes());
       case StoredBlock stored -> {
         ByteReader in = segments.payload(agent, stored);
         if (in == null) {

@@ -119,10 +119,9 @@ final class Generation implements JournalFrame.Records {
       // Reading all the flags first fetches the batches into the cache side by side.
       supersedes[i] = bytes[offsets[at]] != 0;
     }
-    EncodedBatch batch = new EncodedBatch();
     for (int i = 0; i < missing; i++) {
       ByteReader in = new ByteReader(bytes, starts[i], batches.size() - starts[i]);
-      known.add(batch.readRecord(bytes, in), supersedes[i]);
+      known.add(new EncodedBatch().readRecord(bytes, in), supersedes[i]);
     }
     known.latestBatch = latest[agent];
     return known.blocks;

@@ -1,41 +1,98 @@
 package jigsaw.store;
 
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventColumns;
 import jigsaw.core.log.EventRun;
 import jigsaw.core.log.LogKind;
 
-/** A block in memory, in the form that its segment will hold unless it is packed. */
+/** A block in memory: consecutive batches, which stay where they lie until they are read. */
 final class OpenBlock implements Block {
-  /** Bounds what a read must decode to reach one entry. */
-  private static final int FULL_BYTES = 4096;
+  // A block grows only up to these, which bounds what a read must decode to reach one entry.
+  private static final int FULL_EVENTS = 512;
+  private static final int FULL_BYTES = 8 << 10;
 
+  private final List<EncodedBatch> batches = new ArrayList<>();
   private final LogKind log;
   private final long first;
-  private final EventRun run = new EventRun();
   private long last;
+  private int bytes;
 
-  OpenBlock(LogKind log, long first) {
-    this.log = log;
-    this.first = first;
-    this.last = first - 1;
+  /** How many batches the times cover. */
+  private int timed;
+
+  private long minTimeMs = Long.MAX_VALUE;
+  private long maxTimeMs;
+
+  /** It keeps the view, as {@link #add} does. */
+  OpenBlock(EncodedBatch batch) {
+    log = batch.log();
+    first = batch.first();
+    add(batch);
   }
 
-  boolean takes(LogKind entryLog, long number) {
-    return number == last + 1 && entryLog == log && payload().size() < FULL_BYTES;
+  boolean takes(EncodedBatch batch) {
+    return batch.first() == last + 1
+        && batch.log() == log
+        && batch.last() - first < FULL_EVENTS
+        && bytes + batch.length() <= FULL_BYTES;
   }
 
-  /** Takes events until it is full or the source is empty. */
-  void addEvents(EventRun.Source events) {
-    last += run.take(events, FULL_BYTES);
+  void add(EncodedBatch batch) {
+    batches.add(batch);
+    last = batch.last();
+    bytes += batch.length();
   }
 
-  void addMarker(EncodedBatch marker) {
-    payload().raw(marker.bytes(), marker.offset(), marker.length());
-    last++;
+  /** The length of its batches, which {@link #payload} does not exceed. */
+  int bytes() {
+    return bytes;
   }
 
+  /** All its entries, in the form that its segment will hold unless they are packed. */
   ByteWriter payload() {
-    return run.rows();
+    if (log == LogKind.EVENTS) {
+      return join(first, last).rows();
+    }
+    ByteWriter markers = new ByteWriter(bytes);
+    batches.forEach(marker -> markers.raw(marker.bytes(), marker.offset(), marker.length()));
+    return markers;
+  }
+
+  EventBatch events(long fromSeq, long throughSeq) {
+    EncodedBatch head = batches.getFirst();
+    if (fromSeq == first && throughSeq == head.last()) {
+      ByteReader rows = head.rows();
+      return EventBatch.ofEncoded(head.agent(), first, head.count(), rows.raw(rows.remaining()));
+    }
+    return join(fromSeq, throughSeq).toBatch(head.agent(), fromSeq);
+  }
+
+  private EventRun join(long fromSeq, long throughSeq) {
+    EventRun run = new EventRun();
+    for (EncodedBatch batch : batches) {
+      long from = Math.max(fromSeq, batch.first());
+      long through = Math.min(throughSeq, batch.last());
+      if (from <= through) {
+        run.add(batch.rows(), from - batch.first(), (int) (through - from + 1));
+      }
+    }
+    return run;
+  }
+
+  /** Packs its events, in the one pass that also finds their times. */
+  void pack(EventColumns columns, ByteWriter out) {
+    columns.clear();
+    for (EncodedBatch batch : batches) {
+      columns.add(batch.rows(), batch.count());
+    }
+    columns.pack(out);
+    minTimeMs = columns.minTimeMs();
+    maxTimeMs = columns.maxTimeMs();
+    timed = batches.size();
   }
 
   @Override
@@ -55,11 +112,22 @@ final class OpenBlock implements Block {
 
   @Override
   public long minTimeMs() {
-    return log == LogKind.EVENTS ? run.minTimeMs() : 0;
+    findTimes();
+    return log == LogKind.EVENTS ? minTimeMs : 0;
   }
 
   @Override
   public long maxTimeMs() {
-    return run.maxTimeMs();
+    findTimes();
+    return maxTimeMs;
+  }
+
+  private void findTimes() {
+    if (log == LogKind.EVENTS && timed < batches.size()) {
+      EventRun added = join(batches.get(timed).first(), last);
+      minTimeMs = Math.min(minTimeMs, added.minTimeMs());
+      maxTimeMs = Math.max(maxTimeMs, added.maxTimeMs());
+      timed = batches.size();
+    }
   }
 }

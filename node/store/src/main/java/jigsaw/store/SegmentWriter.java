@@ -24,6 +24,9 @@ final class SegmentWriter {
   /** Syncing in pieces keeps a journal's sync from queueing behind megabytes of segment. */
   static final int PIECE_BYTES = 1 << 20;
 
+  /** With more, columns are nearly always shorter, and the rows are not built to compare. */
+  private static final int FEW_EVENTS = 32;
+
   private final DiskFile file;
   private final long generation;
   private final ByteWriter piece = new ByteWriter();
@@ -45,7 +48,7 @@ final class SegmentWriter {
       writePiece();
     }
     int start = piece.size();
-    boolean inColumns = block.log() == LogKind.EVENTS && packsSmaller(block.payload());
+    boolean inColumns = block.log() == LogKind.EVENTS && packsSmaller(block);
     ByteWriter payload = inColumns ? packed : block.payload();
     piece.varint(agent).u8(inColumns ? COLUMNS : block.log().ordinal());
     piece.varint(block.first()).varint(payload.size());
@@ -68,10 +71,11 @@ final class SegmentWriter {
     writePiece();
   }
 
-  private boolean packsSmaller(ByteWriter rows) {
+  private boolean packsSmaller(OpenBlock block) {
     packed.clear();
-    columns.pack(rows.array(), rows.size(), packed);
-    return packed.size() < rows.size();
+    block.pack(columns, packed);
+    long events = block.last() - block.first() + 1;
+    return packed.size() < (events < FEW_EVENTS ? block.payload().size() : block.bytes());
   }
 
   private void writePiece() {

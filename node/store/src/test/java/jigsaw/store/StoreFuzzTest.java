@@ -63,7 +63,7 @@ class StoreFuzzTest {
     OpenBlock block = blockOf(Logs.batch(0, 1, 80));
     EventColumns columns = new EventColumns();
     ByteWriter packed = new ByteWriter();
-    columns.pack(block.payload().array(), block.payload().size(), packed);
+    block.pack(columns, packed);
     ParserFuzzer.fuzz(List.of(packed.toBytes()), bytes -> columns.unpack(new ByteReader(bytes)));
   }
 

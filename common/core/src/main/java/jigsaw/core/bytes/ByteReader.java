@@ -160,6 +160,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, start, position);
   }
 
+  /** The live array, in which {@link #position} counts. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public int position() {
     return position;
   }

@@ -1,5 +1,8 @@
 package jigsaw.core.bytes;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -7,6 +10,9 @@ import java.util.function.BiConsumer;
 
 /** Builds the bytes of stored and wire formats: varints, and big-endian fixed-width numbers. */
 public final class ByteWriter {
+  private static final VarHandle LITTLE_ENDIAN =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] bytes;
   private int size;
 
@@ -55,6 +61,14 @@ public final class ByteWriter {
 
   public ByteWriter int64(long value) {
     return int32((int) (value >> 32)).int32((int) value);
+  }
+
+  /** That many of the number's bytes, lowest first. */
+  ByteWriter lowBytes(long value, int count) {
+    reserve(Long.BYTES);
+    LITTLE_ENDIAN.set(bytes, size, value);
+    size += count;
+    return this;
   }
 
   public ByteWriter float64(double value) {

@@ -42,17 +42,19 @@ public final class PackedNumbers {
       Arrays.stream(numbers, from, to).forEach(out::int64);
       return;
     }
-    // Always a whole long, which the next overwrites in part, so that no branch depends on the
-    // data.
-    ByteBuffer bytes = ByteBuffer.allocate(bytesOf(to - from, width) + Long.BYTES);
-    bytes.order(ByteOrder.LITTLE_ENDIAN);
     long bits = 0;
-    for (int i = from, bit = 0; i < to; i++, bit += width) {
-      bits |= (numbers[i] - least) << (bit & 7);
-      bytes.putLong(bit >> 3, bits);
-      bits >>>= ((bit & 7) + width) & ~7;
+    int held = 0;
+    for (int i = from; i < to; i++) {
+      long excess = numbers[i] - least;
+      bits |= excess << held;
+      held += width;
+      if (held >= Long.SIZE) {
+        out.lowBytes(bits, Long.BYTES);
+        held -= Long.SIZE;
+        bits = excess >>> width - held;
+      }
     }
-    out.raw(bytes.array(), 0, bytesOf(to - from, width));
+    out.lowBytes(bits, Math.ceilDiv(held, Byte.SIZE));
   }
 
   private static void readGroup(long[] numbers, int from, int to, ByteReader in) {
@@ -72,9 +74,5 @@ public final class PackedNumbers {
       bits >>>= width;
       held -= width;
     }
-  }
-
-  private static int bytesOf(int count, int width) {
-    return Math.ceilDiv(count * width, Byte.SIZE);
   }
 }

@@ -46,30 +46,17 @@ public final class EventCodec {
 
   /** The same from within a run. */
   public static Event skip(long count, Event previous, ByteReader in) {
-    long timeMs = previous.timeMs();
-    long latE7 = previous.latE7();
-    long lonE7 = previous.lonE7();
+    RowReader row = new RowReader().open(in, previous);
     for (long left = count; left > 0; left--) {
-      int head = in.u8();
-      timeMs += in.signed();
-      latE7 += in.signed();
-      lonE7 += in.signed();
-      if ((head & HAS_VALUE) != 0) {
-        in.varint();
-      }
-      skipTexts(head, in);
+      row.next();
     }
-    return Event.position(timeMs, (int) latE7, (int) lonE7);
-  }
-
-  static void skipTexts(int head, ByteReader in) {
-    for (int texts = (head & HAS_TEXT) != 0 ? 3 : 0; texts > 0; texts--) {
-      in.skipBlob();
-    }
+    in.skip(row.position - in.position());
+    return Event.position(row.timeMs, row.latE7, row.lonE7);
   }
 
   public static Event read(long seq, Event previous, ByteReader in) {
-    int head = readHead(seq, in);
+    int head = in.u8();
+    requireKnown(seq, head);
     boolean hasText = (head & HAS_TEXT) != 0;
     Event event =
         new Event(
@@ -85,12 +72,14 @@ public final class EventCodec {
     return requireSound(event);
   }
 
-  static int readHead(long seq, ByteReader in) {
-    int head = in.u8();
+  static void requireKnown(long seq, int head) {
     if ((head & TYPE_MASK) >= TYPES.length || head >= 2 * HAS_TEXT) {
-      throw new MalformedException("event " + seq + " has the unknown header " + head);
+      throw unknownHead(seq, head);
     }
-    return head;
+  }
+
+  private static MalformedException unknownHead(long seq, int head) {
+    return new MalformedException("event " + seq + " has the unknown header " + head);
   }
 
   static EventType typeOf(int head) {

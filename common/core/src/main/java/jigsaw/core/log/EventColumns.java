@@ -20,6 +20,9 @@ public final class EventColumns {
   /** Bounds the search in a run whose texts all differ. */
   private static final int SHAPES_SEARCHED = 16;
 
+  private static final byte[] NO_ROWS = {};
+
+  private final RowReader row = new RowReader();
   private final long[] shapeIds = new long[MOST_EVENTS];
   private final long[][] changes = new long[3][MOST_EVENTS];
   private final long[] values = new long[MOST_EVENTS];
@@ -28,39 +31,75 @@ public final class EventColumns {
   /** By first byte, the shape that it last had. */
   private final int[] latestShapes = new int[2 * EventCodec.HAS_TEXT];
 
+  private int added;
+  private int addedValues;
+  private long minTimeMs;
+  private long maxTimeMs;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
   private record Shape(int head, byte[] texts) {
-    boolean is(int otherHead, byte[] rows, int from, int to) {
-      return head == otherHead && Arrays.equals(texts, 0, texts.length, rows, from, to);
+    boolean isOf(RowReader row) {
+      return head == row.head
+          && Arrays.equals(texts, 0, texts.length, row.bytes, row.textStart, row.position);
     }
   }
 
-  /** Packs sound rows. */
-  public void pack(byte[] rows, int length, ByteWriter out) {
+  /** Begins another run. */
+  public void clear() {
     shapes.clear();
     Arrays.fill(latestShapes, -1);
-    ByteReader in = new ByteReader(rows, 0, length);
-    int count = 0;
-    int valueCount = 0;
-    for (; in.remaining() > 0; count++) {
-      int head = in.u8();
-      for (long[] column : changes) {
-        column[count] = in.signed();
-      }
-      if ((head & EventCodec.HAS_VALUE) != 0) {
-        values[valueCount++] = in.varint();
-      }
-      int textsFrom = in.position();
-      EventCodec.skipTexts(head, in);
-      shapeIds[count] = shapeOf(head, rows, textsFrom, in.position());
+    row.open(new ByteReader(NO_ROWS), EventCodec.ORIGIN);
+    added = 0;
+    addedValues = 0;
+    minTimeMs = Long.MAX_VALUE;
+    maxTimeMs = 0;
+  }
+
+  /** Adds that many sound rows, the first of which is relative to {@link EventCodec#ORIGIN}. */
+  public void add(ByteReader rows, int count) {
+    long[] later = changes[0];
+    long[] north = changes[1];
+    long[] east = changes[2];
+    long lastMs = row.timeMs;
+    long lastLatE7 = row.latE7;
+    long lastLonE7 = row.lonE7;
+    RowReader event = row.open(rows, EventCodec.ORIGIN);
+    for (int i = added; i < added + count; i++) {
+      event.next();
+      later[i] = event.timeMs - lastMs;
+      north[i] = event.latE7 - lastLatE7;
+      east[i] = event.lonE7 - lastLonE7;
+      lastMs = event.timeMs;
+      lastLatE7 = event.latE7;
+      lastLonE7 = event.lonE7;
+      minTimeMs = Math.min(minTimeMs, lastMs);
+      maxTimeMs = Math.max(maxTimeMs, lastMs);
+
+      values[addedValues] = event.value;
+      addedValues += (event.head & EventCodec.HAS_VALUE) / EventCodec.HAS_VALUE;
+      int id = latestShapes[event.head];
+      boolean known = id >= 0 && (event.head < EventCodec.HAS_TEXT || shapes.get(id).isOf(event));
+      shapeIds[i] = known ? id : findOrAddShape();
     }
-    out.varint(count).list(shapes, (shape, to) -> to.u8(shape.head).blob(shape.texts));
-    PackedNumbers.write(shapeIds, 0, count, out);
+    added += count;
+  }
+
+  public long minTimeMs() {
+    return minTimeMs;
+  }
+
+  public long maxTimeMs() {
+    return maxTimeMs;
+  }
+
+  public void pack(ByteWriter out) {
+    out.varint(added).list(shapes, (shape, to) -> to.u8(shape.head).blob(shape.texts));
+    PackedNumbers.write(shapeIds, 0, added, out);
     for (long[] column : changes) {
       // The first change is from nothing, and would widen its whole group.
-      PackedNumbers.write(column, 1, count, out.signed(column[0]));
+      PackedNumbers.write(column, 1, added, out.signed(column[0]));
     }
-    PackedNumbers.write(values, 0, valueCount, out);
+    PackedNumbers.write(values, 0, addedValues, out);
   }
 
   /** Gives back the rows, or throws {@link MalformedException}. */
@@ -92,22 +131,17 @@ public final class EventColumns {
     return new ByteReader(rows.array(), 0, rows.size());
   }
 
-  private int shapeOf(int head, byte[] rows, int textsFrom, int textsTo) {
-    int id = latestShapes[head];
-    if (id < 0 || (textsTo > textsFrom && !shapes.get(id).is(head, rows, textsFrom, textsTo))) {
-      id = findOrAdd(head, rows, textsFrom, textsTo);
-      latestShapes[head] = id;
+  private int findOrAddShape() {
+    int oldest = Math.max(0, shapes.size() - SHAPES_SEARCHED);
+    int id = shapes.size() - 1;
+    while (id >= oldest && !shapes.get(id).isOf(row)) {
+      id--;
     }
+    if (id < oldest) {
+      id = shapes.size();
+      shapes.add(new Shape(row.head, Arrays.copyOfRange(row.bytes, row.textStart, row.position)));
+    }
+    latestShapes[row.head] = id;
     return id;
-  }
-
-  private int findOrAdd(int head, byte[] rows, int textsFrom, int textsTo) {
-    for (int id = shapes.size() - 1; id >= Math.max(0, shapes.size() - SHAPES_SEARCHED); id--) {
-      if (shapes.get(id).is(head, rows, textsFrom, textsTo)) {
-        return id;
-      }
-    }
-    shapes.add(new Shape(head, Arrays.copyOfRange(rows, textsFrom, textsTo)));
-    return shapes.size() - 1;
   }
 }

@@ -4,84 +4,45 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
 /**
- * Joins batches into one run in {@link EventCodec} form without building their events. Only the
- * first event that is taken from a batch is encoded anew; the rest are copied.
+ * Cuts and joins sound events in {@link EventCodec} form without building them. Only the first of
+ * each piece is encoded anew; the rest are copied.
  */
 public final class EventRun {
+  private final RowReader row = new RowReader();
   private final ByteWriter rows = new ByteWriter();
+  private int count;
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs;
-  private long lastTimeMs;
-  private long lastLatE7;
-  private long lastLonE7;
 
-  /** The events of a sound batch that have yet to be taken. */
-  public static final class Source {
-    private final byte[] bytes;
-    private final ByteReader in;
-    private long timeMs;
-    private long latE7;
-    private long lonE7;
-
-    /** Takes what {@link EventBatch#write} gave. */
-    public Source(byte[] bytes, int offset, int length) {
-      this.bytes = bytes;
-      in = new ByteReader(bytes, offset, length);
-      in.varint();
-      in.varint();
+  /** Passes over some of the rows that the reader has next, and takes at least one. */
+  public EventRun add(ByteReader source, long passed, int taken) {
+    long lastMs = row.timeMs;
+    long lastLatE7 = row.latE7;
+    long lastLonE7 = row.lonE7;
+    row.open(source, EventCodec.ORIGIN);
+    for (long left = passed; left >= 0; left--) {
+      row.next();
     }
+    rows.u8(row.head)
+        .signed(row.timeMs - lastMs)
+        .signed(row.latE7 - lastLatE7)
+        .signed(row.lonE7 - lastLonE7);
 
-    private int readChanges() {
-      int head = in.u8();
-      timeMs += in.signed();
-      latE7 += in.signed();
-      lonE7 += in.signed();
-      return head;
-    }
-
-    private void skipRest(int head) {
-      if ((head & EventCodec.HAS_VALUE) != 0) {
-        in.varint();
+    int from = row.valueStart;
+    for (int left = taken; left > 0; left--) {
+      minTimeMs = Math.min(minTimeMs, row.timeMs);
+      maxTimeMs = Math.max(maxTimeMs, row.timeMs);
+      if (left > 1) {
+        row.next();
       }
-      EventCodec.skipTexts(head, in);
     }
+    rows.raw(row.bytes, from, row.position - from);
+    count += taken;
+    return this;
   }
 
-  /** Takes one event, and more while the run is shorter than {@code untilBytes}; says how many. */
-  public int take(Source source, int untilBytes) {
-    int head = source.readChanges();
-    rows.u8(head)
-        .signed(source.timeMs - lastTimeMs)
-        .signed(source.latE7 - lastLatE7)
-        .signed(source.lonE7 - lastLonE7);
-    int from = source.in.position();
-    int stop = from + Math.min(source.in.remaining(), untilBytes - rows.size());
-    int taken = 1;
-    while (true) {
-      source.skipRest(head);
-      minTimeMs = Math.min(minTimeMs, source.timeMs);
-      maxTimeMs = Math.max(maxTimeMs, source.timeMs);
-      if (source.in.position() >= stop) {
-        break;
-      }
-      head = source.readChanges();
-      taken++;
-    }
-    rows.raw(source.bytes, from, source.in.position() - from);
-    lastTimeMs = source.timeMs;
-    lastLatE7 = source.latE7;
-    lastLonE7 = source.lonE7;
-    return taken;
-  }
-
-  /** Cuts a batch from the sound rows that the reader has next, after passing over some. */
-  public static EventBatch cut(int agent, long firstSeq, int count, long passed, ByteReader rows) {
-    Event first = EventCodec.read(firstSeq, EventCodec.skip(passed, rows), rows);
-    int start = rows.position();
-    EventCodec.skip(count - 1, first, rows);
-    ByteWriter out = new ByteWriter(64 + rows.position() - start);
-    EventCodec.write(first, EventCodec.ORIGIN, out);
-    return EventBatch.ofEncoded(agent, firstSeq, count, out.raw(rows.readSince(start)).toBytes());
+  public EventBatch toBatch(int agent, long firstSeq) {
+    return EventBatch.ofEncoded(agent, firstSeq, count, rows.toBytes());
   }
 
   public ByteWriter rows() {

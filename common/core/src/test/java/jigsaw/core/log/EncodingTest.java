@@ -62,7 +62,8 @@ class EncodingTest {
     for (int bits = 0; bits < 64; bits++) {
       ByteWriter rows = new ByteWriter();
       Event previous = EventCodec.ORIGIN;
-      for (int left = random.nextInt(1, 200); left > 0; left--) {
+      int count = random.nextInt(1, 200);
+      for (int left = count; left > 0; left--) {
         long number = random.nextLong() >> (63 - bits);
         Event event =
             switch (random.nextInt(3)) {
@@ -74,7 +75,9 @@ class EncodingTest {
         previous = event;
       }
       ByteWriter packed = new ByteWriter();
-      columns.pack(rows.array(), rows.size(), packed);
+      columns.clear();
+      columns.add(new ByteReader(rows.toBytes()), count);
+      columns.pack(packed);
       ByteReader unpacked = columns.unpack(new ByteReader(packed.toBytes()));
       assertThat(unpacked.raw(unpacked.remaining())).isEqualTo(rows.toBytes());
     }
@@ -92,15 +95,15 @@ class EncodingTest {
       for (EventBatch batch : List.of(all.slice(1, split), all.slice(split + 1, 20))) {
         ByteWriter frame = new ByteWriter();
         batch.write(frame);
-        EventRun.Source source = new EventRun.Source(frame.array(), 0, frame.size());
-        for (int left = batch.events().size(); left > 0; ) {
-          left -= run.take(source, run.rows().size() + split);
-        }
+        ByteReader rows = new ByteReader(frame.toBytes());
+        assertThat(rows.varint()).isEqualTo(batch.firstSeq());
+        int count = rows.count();
+        run.add(rows, 0, count);
       }
       assertThat(List.of(run.minTimeMs(), run.maxTimeMs())).containsExactly(50L, 1000L);
       for (int from = 1; from <= split; from++) {
         ByteReader rows = new ByteReader(run.rows().toBytes());
-        assertThat(EventRun.cut(0, from, 20 - split, from - 1, rows))
+        assertThat(new EventRun().add(rows, from - 1, 20 - split).toBatch(0, from))
             .isEqualTo(all.slice(from, from + 19 - split));
       }
     }

@@ -1,5 +1,6 @@
 package jigsaw.core.log;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,6 +29,30 @@ class EventReaderTest {
       refused += expected instanceof String ? 1 : 0;
     }
     assertThat(refused).isBetween(4000, 16_000);
+  }
+
+  @Test
+  void itKnowsWhichEventsAreWrittenAsTheCodecWould() {
+    int unusual = 0;
+    for (int round = 0; round < 20_000; round++) {
+      byte[] bytes = damaged(random);
+      if (outcome(() -> built(bytes)) instanceof String) {
+        continue;
+      }
+      Event previous = EventCodec.ORIGIN;
+      // With room behind them, the last events are read by the word too.
+      reader.open(Arrays.copyOf(bytes, bytes.length + 16), 0, bytes.length);
+      for (int start = reader.position(); reader.next(); start = reader.position()) {
+        ByteWriter usual = new ByteWriter();
+        EventCodec.write(reader.toEvent(), previous, usual);
+        boolean same =
+            Arrays.equals(usual.toBytes(), Arrays.copyOfRange(bytes, start, reader.position()));
+        assertThat(reader.isCanonical()).as("round %d", round).isEqualTo(same);
+        unusual += same ? 0 : 1;
+        previous = reader.toEvent();
+      }
+    }
+    assertThat(unusual).isGreaterThan(200);
   }
 
   /** A short batch of all kinds of event, with up to two bytes changed. */

@@ -15,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What waits for the replay lane, and the order in which it goes: urgent events, the recent past
- * that live windows look back on, the older pieces, the rest, markers.
+ * that live windows look back on, the older pieces if they are few, the rest, markers.
  */
 final class Backlog {
   private static final int MAX_FRAME_BYTES = 8 << 10;
   private static final int MARKER_BYTES = 105;
+
+  /** A node reads again what goes ahead, so pieces do only if they pass several times as much. */
+  private static final int EVENTS_FOR_EACH_PIECE = 4;
 
   final EntryRanges waiting = EntryRanges.none();
 
@@ -48,10 +51,12 @@ final class Backlog {
   void sendBurst(ReplicaLink link, long recentFromMs, long nowMs) {
     DueGate gate = link.gate;
     sendNewestMarker(link, nowMs);
+    boolean piecesFirst =
+        EVENTS_FOR_EACH_PIECE * pieces.countIn(waiting.events()) <= waiting.events().size();
     long sentBytes = 0;
     while (link.hasCredit(Lane.REPLAY) && sentBytes < link.pacer.burstBytes()) {
       long frameBytes = Math.min(MAX_FRAME_BYTES, link.pacer.burstBytes() - sentBytes);
-      FromAgent.Events events = takeEvents(gate, recentFromMs, frameBytes);
+      FromAgent.Events events = takeEvents(gate, recentFromMs, piecesFirst, frameBytes);
       List<Marker> markers = events == null ? takeMarkers(gate, frameBytes) : List.of();
       if (events == null && markers.isEmpty()) {
         break;
@@ -84,7 +89,7 @@ final class Backlog {
     }
   }
 
-  private FromAgent.@Nullable Events takeEvents(DueGate gate, long recentFromMs, long frameBytes) {
+  private FromAgent.@Nullable Events takeEvents(DueGate gate, long recentFromMs, boolean piecesFirst, long frameBytes) {
     RangeSet events = waiting.events();
     if (events.isEmpty()) {
       return null;
@@ -95,7 +100,7 @@ final class Backlog {
     if (run.isEmpty()) {
       run = firstRunFrom(log.firstSeqSince(recentFromMs));
     }
-    if (run.isEmpty()) {
+    if (run.isEmpty() && piecesFirst) {
       run = pieces.firstRunIn(events);
     }
     if (run.isEmpty()) {

@@ -28,6 +28,10 @@ final class Stretches {
     events.removeAll(gone);
   }
 
+  long countIn(RangeSet waiting) {
+    return events.size() - events.minus(waiting).size();
+  }
+
   /** The first run that is in both, or an empty set. */
   RangeSet firstRunIn(RangeSet waiting) {
     long seq = 0;

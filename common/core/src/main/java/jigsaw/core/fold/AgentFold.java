@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AgentFold {
   private static final int MOST_EVENTS_PER_READ = 4096;
-  private static final int MOST_EVENTS_READ_AT_ONCE = 256;
 
   /** Every place that an agent blocks repeats its gaps, so any more are named as one. */
   private static final int MOST_REPORTED_RANGES = 32;
@@ -113,11 +112,15 @@ final class AgentFold {
     long strayedBefore = strayCheck.lastSeq();
     long firstSeq = new ByteReader(bytes, offset, length).varint();
     // Urgent events go ahead of a backlog. Sealing them now spares the rest a second reading.
-    if (firstSeq > sealer.nextSeq()
-        && firstSeq - sealer.nextSeq() <= MOST_EVENTS_READ_AT_ONCE
-        && log.numbers().containsAll(sealer.nextSeq(), firstSeq - 1)) {
-      catchUp(MOST_EVENTS_READ_AT_ONCE);
+    boolean follows =
+        firstSeq > sealer.nextSeq()
+            && firstSeq - sealer.nextSeq() <= MOST_EVENTS_PER_READ
+            && log.numbers().containsAll(sealer.nextSeq(), firstSeq - 1);
+    for (long from = 0; follows && from < sealer.nextSeq() && sealer.nextSeq() < firstSeq; ) {
+      from = sealer.nextSeq();
+      catchUp(MOST_EVENTS_PER_READ);
     }
+
     DecodedRun run = RUNS.get();
     run.open(bytes, offset, length);
     while (run.hasMore()) {

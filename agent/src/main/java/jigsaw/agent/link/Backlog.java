@@ -89,7 +89,8 @@ final class Backlog {
     }
   }
 
-  private FromAgent.@Nullable Events takeEvents(DueGate gate, long recentFromMs, boolean piecesFirst, long frameBytes) {
+  private FromAgent.@Nullable Events takeEvents(
+      DueGate gate, long recentFromMs, boolean piecesFirst, long frameBytes) {
     RangeSet events = waiting.events();
     if (events.isEmpty()) {
       return null;

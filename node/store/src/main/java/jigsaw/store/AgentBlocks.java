@@ -1,11 +1,9 @@
 package jigsaw.store;
 
-import jigsaw.core.log.EventColumns;
-import jigsaw.core.log.EventBatch;
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.core.log.EventRun;
-import jigsaw.core.log.LogKind;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventColumns;
 
 /** Sorts one agent's batches, in their order of arrival, into blocks of consecutive entries. */
 final class AgentBlocks {

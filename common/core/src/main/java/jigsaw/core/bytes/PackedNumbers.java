@@ -1,7 +1,5 @@
 package jigsaw.core.bytes;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**

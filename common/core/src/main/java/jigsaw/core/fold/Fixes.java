@@ -3,9 +3,11 @@ package jigsaw.core.fold;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.MutableEvent;
 
 /** A list of fixes in one array of numbers, which the collector need not trace. */
 final class Fixes {
@@ -36,6 +38,10 @@ final class Fixes {
     return FIELDS * count == fields.length;
   }
 
+  boolean hasRoomFor(int more) {
+    return FIELDS * (count + more) <= fields.length;
+  }
+
   void makeRoomForAsMany() {
     if (2 * FIELDS * count > fields.length) {
       fields = Arrays.copyOf(fields, 2 * fields.length);
@@ -48,8 +54,58 @@ final class Fixes {
     }
     int at = FIELDS * count++;
     fields[at + TIME] = fix.timeMs();
-    fields[at + POSITION] = (long) fix.latE7() << 32 | Integer.toUnsignedLong(fix.lonE7());
+    fields[at + POSITION] = position(fix.latE7(), fix.lonE7());
     fields[at + SEQ] = fix.seq();
+  }
+
+  void addAll(DecodedRun run) {
+    while (!hasRoomFor(run.size())) {
+      fields = Arrays.copyOf(fields, 2 * fields.length);
+    }
+    long[] into = fields;
+    for (int i = 0, at = FIELDS * count; i < run.size(); i++, at += FIELDS) {
+      MutableEvent fix = run.get(i);
+      into[at + TIME] = fix.timeMs();
+      into[at + POSITION] = position(fix.latE7(), fix.lonE7());
+      into[at + SEQ] = fix.seq();
+    }
+    count += run.size();
+  }
+
+  private static long position(int latE7, int lonE7) {
+    return (long) latE7 << 32 | Integer.toUnsignedLong(lonE7);
+  }
+
+  /**
+   * Drops fixes, dated from {@code sinceMs} on and at most {@code near} units away, that lie no
+   * further from this one than that speed allows.
+   *
+   * @param northM the metres in a unit of latitude
+   */
+  void dropReachable(
+      EventView fix, double northM, double eastM, double speedMpms, double near, long sinceMs) {
+    long[] all = fields;
+    long timeMs = fix.timeMs();
+    long latE7 = fix.latE7();
+    long lonE7 = fix.lonE7();
+    int kept = 0;
+    for (int at = 0; at < FIELDS * count; at += FIELDS) {
+      long fromMs = all[at + TIME];
+      long position = all[at + POSITION];
+      long north = Math.abs((position >> 32) - latE7);
+      long east = Math.abs((int) position - lonE7);
+      double upM = (double) north * northM;
+      double acrossM = (double) east * eastM;
+      double legalM = (double) (timeMs - fromMs) * speedMpms;
+      double spare = legalM * legalM - upM * upM - acrossM * acrossM;
+      all[kept + TIME] = fromMs;
+      all[kept + POSITION] = position;
+      all[kept + SEQ] = all[at + SEQ];
+      // Noise decides which stay, so no branch could predict it.
+      long stays = Double.doubleToRawLongBits(spare) | (long) near - north - east - 1;
+      kept += FIELDS & (int) ((stays | fromMs - sinceMs) >> 63);
+    }
+    count = kept / FIELDS;
   }
 
   void copy(int from, int to) {

@@ -130,7 +130,7 @@ final class SpeedCheck {
    * be under the latest top speed.
    */
   int passOver(DecodedRun run) {
-    int passed = 0;
+    int passed = passTogether(run);
     while (passed < run.size()) {
       if (!passes(run.get(passed), true)) {
         // The last fix that passed is a nearer pivot. If that fails too, this one is a suspect.
@@ -143,6 +143,25 @@ final class SpeedCheck {
       }
     }
     return passed;
+  }
+
+  /** Keeps all the run's fixes and says how many, if the box around them passes; otherwise 0. */
+  private int passTogether(DecodedRun run) {
+    if (!fixes.hasRoomFor(run.size()) && fixes.count() > countAtPivot) {
+      pivotOnLast();
+    }
+    double north = Math.max((double) run.north() - pivotLatE7, (double) pivotLatE7 - run.south());
+    double east = Math.max((double) run.east() - pivotLonE7, (double) pivotLonE7 - run.west());
+    double distanceM = Math.sqrt(north * north * northM * northM + east * east * eastM * eastM);
+    double firstM = speedMpms * (double) (run.first().timeMs() - pivotMs);
+    double lastM = speedMpms * (double) (run.last().timeMs() - pivotMs);
+    double excessM = Math.max(pivotExcessM, distanceM + lastM);
+    if (north + east >= FLAT || excessM + distanceM - firstM >= TRUSTED_SHARE * errorM) {
+      return 0;
+    }
+    pivotExcessM = excessM;
+    fixes.addAll(run);
+    return run.size();
   }
 
   /** Whether the pivot's bound is enough to pass it. */
@@ -192,8 +211,9 @@ final class SpeedCheck {
     northM = Geo.northM(Math.abs((double) pivotLatE7) + FLAT);
     eastM = Geo.eastM(Math.max(0, Math.abs((double) pivotLatE7) - FLAT));
     int count = fixes.count();
+    fixes.dropReachable(fix, northM, eastM, speedMpms, FLAT, amendedMs);
     int kept = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < fixes.count(); i++) {
       double excessM = fromPivotM(fixes.latE7(i), fixes.lonE7(i)) - legalM(i, fix);
       if (excessM > errorM && excessM(i, fix) > errorM) {
         tooFar = fixes.seq(i);
@@ -203,9 +223,9 @@ final class SpeedCheck {
         mostM = Double.POSITIVE_INFINITY;
       }
       mostM = Math.max(mostM, excessM);
-      // It stays if its excess is positive. Noise decides that, so no branch could predict it.
-      fixes.copy(i, kept);
-      kept += (int) (Double.doubleToRawLongBits(0 - excessM) >>> 63);
+      if (excessM > 0) {
+        fixes.copy(i, kept++);
+      }
     }
     fixes.keep(0, kept);
     long affordable = MOST_KEPT_FOR_EACH_NEW * (long) (count - countAtPivot);

@@ -165,7 +165,15 @@ public final class EventReader {
     }
     ByteReader texts = new ByteReader(row.bytes, row.textStart, position() - row.textStart);
     return new Event(
-        seq, row.timeMs, type(), row.latE7, row.lonE7, row.value, texts.text(), texts.text(), texts.text());
+        seq,
+        row.timeMs,
+        type(),
+        row.latE7,
+        row.lonE7,
+        row.value,
+        texts.text(),
+        texts.text(),
+        texts.text());
   }
 
   /**

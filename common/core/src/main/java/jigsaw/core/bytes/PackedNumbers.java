@@ -49,7 +49,7 @@ public final class PackedNumbers {
       if (held >= Long.SIZE) {
         out.lowBytes(bits, Long.BYTES);
         held -= Long.SIZE;
-        bits = excess >>> width - held;
+        bits = excess >>> (width - held);
       }
     }
     out.lowBytes(bits, Math.ceilDiv(held, Byte.SIZE));

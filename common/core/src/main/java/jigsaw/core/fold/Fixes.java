@@ -102,8 +102,8 @@ final class Fixes {
       all[kept + POSITION] = position;
       all[kept + SEQ] = all[at + SEQ];
       // Noise decides which stay, so no branch could predict it.
-      long stays = Double.doubleToRawLongBits(spare) | (long) near - north - east - 1;
-      kept += FIELDS & (int) ((stays | fromMs - sinceMs) >> 63);
+      long stays = Double.doubleToRawLongBits(spare) | ((long) near - north - east - 1);
+      kept += FIELDS & (int) ((stays | (fromMs - sinceMs)) >> 63);
     }
     count = kept / FIELDS;
   }

@@ -65,43 +65,44 @@ final class RowReader {
     }
     long word = (long) WORDS.get(from, start);
     // The last byte of each number has no high bit.
-    long timeStops = ~word & HIGH_BITS << Byte.SIZE;
+    long timeStops = ~word & (HIGH_BITS << Byte.SIZE);
     long latStops = timeStops & (timeStops - 1);
     long lonStops = latStops & (latStops - 1);
-    int latAt = Long.numberOfTrailingZeros(timeStops) + 1 >> 3;
-    int lonAt = Long.numberOfTrailingZeros(latStops) + 1 >> 3;
-    int length = Long.numberOfTrailingZeros(lonStops) + 1 >> 3;
+    int latAt = (Long.numberOfTrailingZeros(timeStops) + 1) >> 3;
+    int lonAt = (Long.numberOfTrailingZeros(latStops) + 1) >> 3;
+    int length = (Long.numberOfTrailingZeros(lonStops) + 1) >> 3;
 
     // No branch could predict which events have a value, or which values take two bytes.
-    int hasValue = (int) word << 28 >> 31;
+    int hasValue = -((int) word & EventCodec.HAS_VALUE) >> 31;
     int low = from[start + length] & hasValue;
-    int high = from[start + length + 1] & low >> 31;
+    int high = from[start + length + 1] & (low >> 31);
     int valueEnd = start + length - hasValue - (low >> 31);
     if (lonStops == 0 || high < 0 || valueEnd > end) {
       nextByBytes();
       return;
     }
 
-    long digits = joinDigits(word) & (1L << 7 * length) - 1;
-    long later = (digits & (1L << 7 * latAt) - 1) >>> 7;
-    long north = (digits & (1L << 7 * lonAt) - 1) >>> 7 * latAt;
-    long east = digits >>> 7 * lonAt;
-    long lat = latE7 + (north >>> 1 ^ -(north & 1));
-    long lon = lonE7 + (east >>> 1 ^ -(east & 1));
-    long amount = low & 0x7F | high << 7;
-    // A number is padded if its last byte is zero and is not its first.
-    long zeroStops = ~((word & ~HIGH_BITS) + ~HIGH_BITS) & timeStops & (lonStops ^ lonStops - 1);
-    long padding = zeroStops & word << Byte.SIZE | (amount - 1 & hasValue | high - 1 & low) >>> 63;
+    long digits = joinDigits(word) & ((1L << (7 * length)) - 1);
+    long later = (digits & ((1L << (7 * latAt)) - 1)) >>> 7;
+    long north = (digits & ((1L << (7 * lonAt)) - 1)) >>> (7 * latAt);
+    long east = digits >>> (7 * lonAt);
+    long lat = latE7 + unzigzag(north);
+    long lon = lonE7 + unzigzag(east);
+    long amount = (low & 0x7F) | (high << 7);
+    // A number is padded if its last byte is zero and is not its first. No value is zero.
+    long zeroStops = ~((word & ~HIGH_BITS) + ~HIGH_BITS) & timeStops & (lonStops ^ (lonStops - 1));
+    long padded = zeroStops & (word << Byte.SIZE);
+    long needless = (((amount - 1) & hasValue) | ((high - 1) & low)) >>> 63;
 
     head = (int) word & 0xFF;
-    timeMs += later >>> 1 ^ -(later & 1);
+    timeMs += unzigzag(later);
     latE7 = (int) lat;
     lonE7 = (int) lon;
     value = amount;
     valueStart = start + length;
     textStart = valueEnd;
     position = valueEnd;
-    shortestNumbers = (padding | lat ^ (int) lat | lon ^ (int) lon) == 0;
+    shortestNumbers = (padded | needless | (lat ^ (int) lat) | (lon ^ (int) lon)) == 0;
     if ((word & EventCodec.HAS_TEXT) != 0) {
       skipTexts();
     }
@@ -109,9 +110,13 @@ final class RowReader {
 
   /** The low seven bits of each byte, side by side. */
   private static long joinDigits(long word) {
-    long pairs = word & 0x007F007F007F007FL | (word & 0x7F007F007F007F00L) >>> 1;
-    long fours = pairs & 0x00003FFF00003FFFL | (pairs & 0x3FFF00003FFF0000L) >>> 2;
-    return fours & 0xFFFFFFFL | fours >>> 32 << 28;
+    long pairs = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+    long fours = (pairs & 0x00003FFF00003FFFL) | ((pairs & 0x3FFF00003FFF0000L) >>> 2);
+    return (fours & 0xFFFFFFFL) | (fours >>> 32 << 28);
+  }
+
+  private static long unzigzag(long number) {
+    return (number >>> 1) ^ -(number & 1);
   }
 
   private void nextByBytes() {

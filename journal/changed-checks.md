@@ -110,7 +110,7 @@ benchmark and the black-box checker. No seed was dropped, and no time limit was 
 
 ## The links' tests, restored
 
-These follow the three **Weaker** rows above. They were written with the fixes, and are for another reader to check.
+These follow the three **Weaker** rows above. They were written with the fixes. The next section has another reader's verdict.
 
 | check | now |
 |---|---|
@@ -119,3 +119,36 @@ These follow the three **Weaker** rows above. They were written with the fixes, 
 | `SendingTest`'s paused replica | Keeps its Nudge: nodes may hold an acknowledgement for a second, so 1,400 ms cannot hold without one. `LiveWaitTest` demands those 1,400 ms of real nodes with nothing injected, and a new case bounds the wait when no Nudge comes |
 | `StallWatchTest` | `StallTest` has its three claims, of a whole agent. **One of them failed:** a backlog that stalled everywhere was sent again every 5 s. Fixed |
 | the judge's deadline after a lapse | **The judge was wrong.** Promise 4 covers pieces that were received, and it demanded those of agents that were jammed before the cluster could take them. `Lapses` makes such a piece due 5 s after that jam, unless it was acknowledged during the lapse or arrived before it. `JudgeTest` has each case both ways. Waits are timed as before |
+
+## After 0.3.0
+
+A model that wrote none of it read every change to an existing check since `32b32bb`. No time limit was raised.
+
+| check | change | verdict |
+|---|---|---|
+| `SimRobot.spans` | excused an action up to the event that ends an `off` | **Too loose.** The robot now keeps its promise: it does nothing until its return is synced. An `off` excuses nothing, not even before its `until`, which 0.2.0 allowed. A robot that does not wait fails 2 of the first 150 seeds |
+| the judge's `Lapses` | a piece that a lapse leaves with a jammed agent is due 5 s after that jam | Right: promise 4 is about pieces received. It needs a jam over the lapse's end, and no Ack during the lapse. Markers' Acks are not recorded, so a crowd that only a marker proves gets the allowance regardless |
+| `ACKNOWLEDGED_IS_DURABLE` | excuses a marker that a stored base covers | Right: the base's marker must be on two machines, and seals all that the older one would. Events are never excused |
+| `TrueMotion.showsByMs` | a crowd need not show before the stamp of a return from `off` | Right, by the contract's rule for a last piece. It was **slightly loose**: it waited for all of the crowd. Now only for one more than the limit |
+| `RevokedMemberTest` | wipes the disk after the removal, not before; waits 10 ms before a restart | Right: both cases had passed through the fault. `anOldDiskWaits…` and the case of an empty disk hold the other side |
+| `RevocationRun` | overrides a gate that awaits only revoked nodes; every fifth seed is `OldDiskRun` | As strict on answers, since an override excuses no invariant. **Weaker on progress:** a gate that always awaited a revoked node would pass. Only `RevokedMemberTest` and `OldDiskRun`'s "an old disk serves" notice that. The slow test keeps 60 seeds of the old kind |
+| sabotage `await-revoked-node` | became `skip-revoked-node` | Right: waiting is now often correct |
+| sabotage `gate-skips-newcomers` | none | **Dead:** the wait for successors covered for it. It now drops both waits, and seed 8 catches it. `gate-skips-successors` drops the new one alone. Random seeds hardly ever meet that, so `FormerMembersRun` stages it, and 18 of 20 of its seeds catch it |
+| black-box `keys` | awaits the last marker's Ack | Right: a Pong never promised that a marker was stored. The deadlines are the same |
+| `FailoverTest`, `SendingTest` | a queue of handshakes lasts 9 s again; one case needs no Pace | Restored. The case without a Nudge allows `ACK_HOLD_MS` more than the old 1,400 ms, which `LiveWaitTest` keeps for real replicas. `StallTest` replaces `StallWatchTest` |
+| `FailoverTest` | an urgent event reaches only the standby, not both nodes | The design changed. `PollingTest` demands the other link within 120 ms |
+| `StolenNodeTest` | took any refusal for an answer | **Too loose:** also that of a wrong key. Now only Welcome or `BUSY`. No test on real processes follows a Moved from a port that was taken over |
+| `Poller`, `Shown` | excuse unknown places only in an answer marked unconfirmed | Stricter |
+| oracle's `Loss` | doubt for what only looks like an action | Follows the contract. It shares `Lookalike` with the fold, so only `DishonestAgentsTest` checks that definition from outside |
+| `March.durableThroughMs` | follows pages, and stops at a gap | Stricter |
+| `HttpApiTest`, `LateEvidenceTest`, `EnginePropertyTest`, `TruthPropertyTest` | no hint from a verdict; evidence really expires; six more seeds; a better message | Stricter, or the same |
+| `ClusterFolderTest`, `JsonLogsTest`, `Flight.live` | a node holds no admin token; became `LoggingTest`; names its camera | As strict |
+| the benchmark's consoles, `ConsoleTest` | ask for `attention`, pause the feed for 200 ms, and ask for the situation less often | The same as the console now does. **A watched run does not compare with 0.3.0's** as a cost of the same requests |
+
+The start now checks only the ledger's end. Damage in the rest cannot change an answer: every read goes through
+`LedgerFile.require`, whose checksum covers the block's offset, and a failure refuses the query or delays the recall and starts
+a repair. Another history shows in the chain of the last 16 MiB.
+
+The gate awaits a node outside its group only if no majority of the group runs, and the placement has changed since the group last had a
+leader. Six real nodes of 0.3.0, with a seventh that never ran, were killed and started as this version, and again after another change of
+placement. Both times they served, with the same verdicts. After the upgrade the feed and the evidence were the same too.

@@ -7,7 +7,8 @@ import jigsaw.host.sim.World;
 
 /**
  * One seed's run in which squads always move, and every fault aims at a step of a move. It checks
- * the evidence alone, which makes it several times cheaper than a {@link ChangeRun}.
+ * the evidence alone, which makes it several times cheaper than a {@link ChangeRun}. One seed in a
+ * hundred is a {@link FormerMembersRun} instead.
  */
 final class MoveRun {
   private static final long LENGTH_MS = 16_000;
@@ -21,6 +22,10 @@ final class MoveRun {
    * @throws BrokenInvariant at the first one
    */
   static Simulation.Result run(long seed) {
+    return seed % 100 == 99 ? FormerMembersRun.run(seed) : moveSquads(seed);
+  }
+
+  private static Simulation.Result moveSquads(long seed) {
     World world = new World(seed);
     Random random = new Random(world.random().nextLong());
     Stage stage = Stage.of(world, ChangeRun.lengthened(severe(random), random, LENGTH_MS));

@@ -98,6 +98,9 @@ public final class Main {
               + "; set LC_ALL to an installed UTF-8 locale, such as C.UTF-8");
       System.exit(BAD_INPUT);
     }
+    if (Stream.of(args).anyMatch(arg -> arg.startsWith("--cluster"))) {
+      Preloading.start();
+    }
     System.exit(commandLine(args.length == 0 ? "" : args[0]).execute(args));
   }
 

@@ -183,8 +183,7 @@ public final class Explainer {
             ? null
             : rulebook.rules().get(verdict.rule());
     long before = 0;
-    for (EventRange range :
-        rule != null && rule.countsPresence() ? endsOf(verdict.events()) : verdict.events()) {
+    for (EventRange range : rule != null && rule.countsPresence() ? endsOf(verdict.events()) : offenderFirst(verdict)) {
       long first = range.first() + Math.max(0, page.offset() - before);
       long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
       before += range.last() - range.first() + 1;
@@ -207,6 +206,13 @@ public final class Explainer {
       }
     }
     return before;
+  }
+
+  /** A limits record may also name a whole joint violation, which would fill the first page. */
+  private static List<EventRange> offenderFirst(Verdict verdict) {
+    return verdict.events().stream()
+        .sorted(Comparator.comparing(range -> verdict.rule() == Verdict.LIMITS && range.agent() != verdict.place()))
+        .toList();
   }
 
   /** A stay is told by the event that begins it and the one that proves it lasted. */

@@ -63,12 +63,19 @@ final class Blockages {
                 : was.including(fresh));
   }
 
-  /** Whoever does not block a place's latest window blocks no earlier one either. */
-  void waitOnlyFor(Set<String> squads, Verdict unknown, long nowMs, Consumer<Incident> ended) {
+  boolean hasWaitsAt(Verdict record) {
+    return waits.containsKey(keyOf(record));
+  }
+
+  /**
+   * Takes any open record, at risk or not. Whoever does not block a place's latest window blocks no
+   * earlier one either, and nobody blocks a window through which it is sealed.
+   */
+  void waitOnlyFor(Map<String, Long> sinceMs, Verdict unknown, long nowMs, Consumer<Incident> ended) {
     Map<Party, Wait> bySquad = waits.getOrDefault(keyOf(unknown), Map.of());
     for (Map.Entry<Party, Wait> entry : Map.copyOf(bySquad).entrySet()) {
-      if (!squads.contains(entry.getKey().squad())
-          && entry.getValue().lastEndMs() <= unknown.toMs()) {
+      long lastEndMs = entry.getValue().lastEndMs();
+      if (lastEndMs <= Math.min(unknown.toMs(), sinceMs.getOrDefault(entry.getKey().squad(), lastEndMs))) {
         noteWait(entry.getKey(), entry.getValue(), nowMs);
         release(bySquad, entry.getKey(), nowMs, ended);
       }

@@ -1,5 +1,6 @@
 package jigsaw.operator.incident;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -78,7 +79,16 @@ public final class IncidentBook {
     }
     if (record.settled()) {
       blockages.settled(record, mission.windowMs(), decidedMs, this::keepIfLong);
+    } else if (!record.missing().isEmpty() && blockages.hasWaitsAt(record)) {
+      blockages.waitOnlyFor(awaitedSince(mission, record), record, decidedMs, this::keepIfLong);
     }
+  }
+
+  /** By squad, the earliest time through which one of its awaited agents is sealed. */
+  private static Map<String, Long> awaitedSince(Mission mission, Verdict open) {
+    return open.missing().stream()
+        .filter(missing -> Causes.isAwaited(missing.cause()))
+        .collect(Collectors.toMap(missing -> mission.agents().get(missing.agent()).squad(), Missing::sinceMs, Math::min));
   }
 
   /**
@@ -149,9 +159,6 @@ public final class IncidentBook {
             blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
           }
         });
-    if (!unknown.settled() && !unknown.missing().isEmpty()) {
-      blockages.waitOnlyFor(bySquad.keySet(), unknown, decidedMs, this::keepIfLong);
-    }
   }
 
   private static Incident ofGaps(

@@ -96,6 +96,19 @@ class IncidentBookTest {
   }
 
   @Test
+  void aSquadThatIsBackIsNotChasedWhileItsPlacesWaitForOtherReasons() {
+    hear(Verdict.unknown(windows(0, 1, 3), Evidence.INCOMPLETE, WHOLE_SQUAD, true));
+    hear(Verdict.unknown(windows(1, 1, 3), Evidence.INCOMPLETE, WHOLE_SQUAD, true));
+    List<Missing> onTime = List.of(new Missing(0, 9, Missing.OPEN, 30_000, Missing.Cause.SILENT));
+
+    hear(Verdict.unknown(windows(0, 3, 4), Evidence.INCOMPLETE, onTime, false));
+    assertThat(only().resolvedMs()).isZero();
+    hear(Verdict.violation(windows(1, 3, 4), Evidence.INCOMPLETE, List.of(new EventRange(0, 1, 1)), onTime));
+
+    assertThat(book.incidents(nowMs)).filteredOn(one -> one.kind() == Incident.Kind.BLOCKED).singleElement().extracting(Incident::resolvedMs).isEqualTo(nowMs);
+  }
+
+  @Test
   void lostEvidenceAndAContradictedClearNeverResolve() {
     List<Missing> blind = List.of(new Missing(0, 1, 1, 0, Missing.Cause.BLIND));
     hear(Verdict.unknown(windows(0, 1, 2), Evidence.LOST, blind, true));

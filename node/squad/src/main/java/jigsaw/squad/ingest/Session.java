@@ -87,7 +87,7 @@ public final class Session {
     long clusterMs = ToAgent.Pong.NO_TIME;
     if (ping.wallMs() != ToAgent.Pong.NO_TIME) {
       clusterMs = stripe.loop().wallMs();
-      agent.clockOffsetMs = ping.wallMs() - clusterMs;
+      agent.clockOffset.read(ping.wallMs(), clusterMs);
     }
     tellPace();
     send(new ToAgent.Pong(clusterMs));

@@ -287,7 +287,7 @@ public final class Sessions {
       } else if (agent.squad.partnersHeard(stripe.nowMs()) == 0) {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
-        agent.clockOffsetMs = hello.wallMs() - arrivedMs;
+        agent.clockOffset.read(hello.wallMs(), arrivedMs);
         open(new Session(stripe, notices, agent, link, key.get(), hello.version()));
       }
     }

@@ -53,7 +53,7 @@ public final class StatusCollector {
         agent.index,
         sessions.isConnected(agent),
         agent.lastHeardMs,
-        agent.clockOffsetMs,
+        agent.clockOffset.ms(),
         agent.problemsAt(stripe.loop().wallMs()));
   }
 }

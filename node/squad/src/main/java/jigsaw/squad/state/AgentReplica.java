@@ -55,7 +55,7 @@ public final class AgentReplica {
 
   public final Quota quota = new Quota();
   public long lastHeardMs;
-  public long clockOffsetMs;
+  public final ClockOffset clockOffset = new ClockOffset();
   final Map<AgentProblem.Cause, AgentProblem> problems = new TreeMap<>();
 
   AgentReplica(int index, SquadReplica squad) {

@@ -26,7 +26,8 @@ final class Preloading {
       tls.init(null, new TrustManager[0], null);
       SSLEngine engine = tls.createSSLEngine();
       engine.setUseClientMode(true);
-      engine.wrap(ByteBuffer.allocate(0), ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
+      engine.wrap(
+          ByteBuffer.allocate(0), ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
     } catch (GeneralSecurityException | SSLException _) {
       // The real connection meets the same fault, and reports it.
     }

@@ -183,7 +183,8 @@ public final class Explainer {
             ? null
             : rulebook.rules().get(verdict.rule());
     long before = 0;
-    for (EventRange range : rule != null && rule.countsPresence() ? endsOf(verdict.events()) : offenderFirst(verdict)) {
+    for (EventRange range :
+        rule != null && rule.countsPresence() ? endsOf(verdict.events()) : offenderFirst(verdict)) {
       long first = range.first() + Math.max(0, page.offset() - before);
       long last = Math.min(range.last(), range.first() + page.offset() + page.limit() - before - 1);
       before += range.last() - range.first() + 1;
@@ -209,9 +210,11 @@ public final class Explainer {
   }
 
   /** A limits record may also name a whole joint violation, which would fill the first page. */
-  private static List<EventRange> offenderFirst(Verdict verdict) {
+  static List<EventRange> offenderFirst(Verdict verdict) {
     return verdict.events().stream()
-        .sorted(Comparator.comparing(range -> verdict.rule() == Verdict.LIMITS && range.agent() != verdict.place()))
+        .sorted(
+            Comparator.comparing(
+                range -> verdict.rule() == Verdict.LIMITS && range.agent() != verdict.place()))
         .toList();
   }
 

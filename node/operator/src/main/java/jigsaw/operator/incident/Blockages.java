@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -71,11 +70,13 @@ final class Blockages {
    * Takes any open record, at risk or not. Whoever does not block a place's latest window blocks no
    * earlier one either, and nobody blocks a window through which it is sealed.
    */
-  void waitOnlyFor(Map<String, Long> sinceMs, Verdict unknown, long nowMs, Consumer<Incident> ended) {
+  void waitOnlyFor(
+      Map<String, Long> sinceMs, Verdict unknown, long nowMs, Consumer<Incident> ended) {
     Map<Party, Wait> bySquad = waits.getOrDefault(keyOf(unknown), Map.of());
     for (Map.Entry<Party, Wait> entry : Map.copyOf(bySquad).entrySet()) {
       long lastEndMs = entry.getValue().lastEndMs();
-      if (lastEndMs <= Math.min(unknown.toMs(), sinceMs.getOrDefault(entry.getKey().squad(), lastEndMs))) {
+      if (lastEndMs
+          <= Math.min(unknown.toMs(), sinceMs.getOrDefault(entry.getKey().squad(), lastEndMs))) {
         noteWait(entry.getKey(), entry.getValue(), nowMs);
         release(bySquad, entry.getKey(), nowMs, ended);
       }

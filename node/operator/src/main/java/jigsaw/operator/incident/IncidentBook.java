@@ -1,6 +1,5 @@
 package jigsaw.operator.incident;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -88,7 +88,11 @@ public final class IncidentBook {
   private static Map<String, Long> awaitedSince(Mission mission, Verdict open) {
     return open.missing().stream()
         .filter(missing -> Causes.isAwaited(missing.cause()))
-        .collect(Collectors.toMap(missing -> mission.agents().get(missing.agent()).squad(), Missing::sinceMs, Math::min));
+        .collect(
+            Collectors.toMap(
+                missing -> mission.agents().get(missing.agent()).squad(),
+                Missing::sinceMs,
+                Math::min));
   }
 
   /**

@@ -103,9 +103,15 @@ class IncidentBookTest {
 
     hear(Verdict.unknown(windows(0, 3, 4), Evidence.INCOMPLETE, onTime, false));
     assertThat(only().resolvedMs()).isZero();
-    hear(Verdict.violation(windows(1, 3, 4), Evidence.INCOMPLETE, List.of(new EventRange(0, 1, 1)), onTime));
+    hear(
+        Verdict.violation(
+            windows(1, 3, 4), Evidence.INCOMPLETE, List.of(new EventRange(0, 1, 1)), onTime));
 
-    assertThat(book.incidents(nowMs)).filteredOn(one -> one.kind() == Incident.Kind.BLOCKED).singleElement().extracting(Incident::resolvedMs).isEqualTo(nowMs);
+    assertThat(book.incidents(nowMs))
+        .filteredOn(one -> one.kind() == Incident.Kind.BLOCKED)
+        .singleElement()
+        .extracting(Incident::resolvedMs)
+        .isEqualTo(nowMs);
   }
 
   @Test

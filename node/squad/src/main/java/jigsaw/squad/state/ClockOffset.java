@@ -21,8 +21,11 @@ public final class ClockOffset {
 
   public void read(long agentMs, long arrivedMs) {
     long readingMs = agentMs - arrivedMs;
-    boolean agrees = doubtedAtMs != Long.MAX_VALUE && Math.abs(readingMs - doubtedMs) <= AGREES_WITHIN_MS;
-    if (!known || readingMs >= offsetMs - AGREES_WITHIN_MS || (agrees && arrivedMs - doubtedAtMs >= APART_MS)) {
+    boolean agrees =
+        doubtedAtMs != Long.MAX_VALUE && Math.abs(readingMs - doubtedMs) <= AGREES_WITHIN_MS;
+    if (!known
+        || readingMs >= offsetMs - AGREES_WITHIN_MS
+        || (agrees && arrivedMs - doubtedAtMs >= APART_MS)) {
       known = true;
       offsetMs = readingMs;
       doubtedAtMs = Long.MAX_VALUE;

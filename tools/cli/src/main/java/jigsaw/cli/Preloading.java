@@ -17,7 +17,7 @@ final class Preloading {
 
   static void start() {
     Thread.ofPlatform().daemon().start(Preloading::writeClientHello);
-    Thread.ofPlatform().daemon().start(() -> Json.MAPPER.readTree("{\"a\":[1]}").toString());
+    Thread.ofPlatform().daemon().start(() -> Json.MAPPER.readTree("{\"a\":[1]}"));
   }
 
   private static void writeClientHello() {

@@ -121,7 +121,7 @@ public final class Decider {
         : rosterHistory.loosestSince(doubt.fromMs(), doubt.anchor());
   }
 
-  /** Every tier still has the state of the latest windows, so a piece there is simply added. */
+  /** Takes a piece that its agent had ruled out. Only older windows need this: all tiers still hold the state of the latest, and simply add the piece. */
   private void question(Doubt piece) {
     Fix at = piece.anchor();
     if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
@@ -169,7 +169,7 @@ public final class Decider {
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
   public List<Verdict> decide(long nowMs) {
-    return decide(nowMs, Long.MAX_VALUE, false);
+    return decide(nowMs, Long.MAX_VALUE, TaskScope.ALL, false);
   }
 
   /**
@@ -182,7 +182,7 @@ public final class Decider {
         decidesAs > 2
             ? 0
             : WorkCost.allowedFormerly(mission, workQueue.isEmpty() ? nowMs : now.nowMs(), nowMs);
-    return decide(nowMs, workUnits, false);
+    return decide(nowMs, workUnits, TaskScope.ALL, false);
   }
 
   /**
@@ -192,29 +192,27 @@ public final class Decider {
   public List<Verdict> decideAsVersionOne(long nowMs) {
     long workUnits =
         WorkCost.allowedFormerly(mission, workQueue.isEmpty() ? nowMs : now.nowMs(), nowMs);
-    List<Verdict> records = decide(nowMs, workUnits, true);
+    List<Verdict> records = decide(nowMs, workUnits, TaskScope.ALL, true);
     placeDeciders.allToChange().forEach(PlaceDecider::forgetSettledRecords);
     return records;
   }
 
-  /** Whether Clears, Unknowns or the next window's proofs wait for {@link #doTasks}. */
-  public boolean hasTasks() {
-    return !workQueue.isEmpty();
+  /** Whether Clears, Unknowns or the next window's proofs would wait after so much work. */
+  public boolean hasTasksBeyond(long workUnits, TaskScope scope) {
+    return workQueue.hasMoreThan(workUnits / WorkCost.FOR_A_PLACE, heldFrom(scope));
   }
 
-  /**
-   * Does that much routine work. A place with nothing to say takes four units.
-   *
-   * @param announces if not, the Unknowns that are due wait for the next window's, if there is one
-   */
-  public List<Verdict> doTasks(long workUnits, boolean announces) {
-    runner.withholdUnknowns(!announces && now.overdue() <= mission.lastWindow());
-    List<Verdict> records = decide(now.nowMs(), workUnits, false);
-    runner.withholdUnknowns(false);
-    return records;
+  /** Does that much routine work. A place with nothing to say takes four units. */
+  public List<Verdict> doTasks(long workUnits, TaskScope scope) {
+    boolean announces = scope.announces() || now.overdue() > mission.lastWindow();
+    return decide(now.nowMs(), workUnits, new TaskScope(scope.settlesLatest(), announces), false);
   }
 
-  private List<Verdict> decide(long nowMs, long workUnits, boolean asVersionOne) {
+  private long heldFrom(TaskScope scope) {
+    return scope.settlesLatest() ? Long.MAX_VALUE : now.ended() - 1;
+  }
+
+  private List<Verdict> decide(long nowMs, long workUnits, TaskScope scope, boolean asVersionOne) {
     List<Verdict> records = begin(nowMs);
     WindowProgress before = now;
     advanceTo(Math.max(nowMs, before.nowMs()));
@@ -242,12 +240,15 @@ public final class Decider {
       }
       int tasks = workQueue.take(i);
       workQueue.add(i, tasks & waiting);
-      runner.attend(i, tasks & ~waiting, now, keptFrom, asVersionOne, records);
+      runner.attend(i, tasks & ~waiting, scope, now, keptFrom, asVersionOne, records);
     }
     placeDeciders.clearTouched();
-    for (long left = workUnits; left > 0 && !workQueue.isEmpty(); ) {
-      int i = workQueue.next();
-      left -= runner.attend(i, workQueue.take(i), now, keptFrom, asVersionOne, records);
+    for (long left = workUnits; left > 0; ) {
+      int i = workQueue.next(heldFrom(scope));
+      if (i < 0) {
+        break;
+      }
+      left -= runner.attend(i, workQueue.take(i), scope, now, keptFrom, asVersionOne, records);
     }
     if (coverage.takeLossesChanged()) {
       placeDeciders.finishSaving();
@@ -275,7 +276,7 @@ public final class Decider {
     return runner.fenceWindow() <= mission.windowOf(Mission.NO_END - 1);
   }
 
-  /** It goes by the coverage, so it must happen at the same entry on every member. */
+  /** Trims the stays that release 0.2.0 reported. That depends on the coverage, so it must happen at the same entry on every member. */
   private void trimStays() {
     for (int i = 0; decidesAs > 3 && i < placeDeciders.all().size(); i++) {
       if (placeDeciders.toChange(i).trimStays(now)) {

@@ -16,6 +16,9 @@ import jigsaw.core.verdict.Verdict;
  * Reads a decider's state as it is now, and changes no record. Take a new one after each decision.
  */
 public final class DeciderView {
+  /** A fact this recent is nearly always new, and the look would cost as much as its merge. */
+  private static final long SELDOM_KNOWN_MS = 2000;
+
   private final Mission mission;
   private final PlaceDeciders placeDeciders;
   private final LimitsDecider limits;
@@ -91,8 +94,8 @@ public final class DeciderView {
     placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs));
     limits.addNeeds(needs);
     for (int agent = 0; agent < mission.agents().size(); agent++) {
-      // Nothing else waits for these, so their spools may be arriving only now. Only an agent's own
-      // shard always hears how far it is sealed.
+      // No verdict waits for an agent that has left, yet its spool may still be arriving. Only its
+      // own shard always hears how far it is sealed.
       if (mission.service(agent).leaves() && limits.owns(agent)) {
         needs.holdFrom(agent, coverage.of(agent).sealedSeq() + 1);
       }
@@ -100,12 +103,13 @@ public final class DeciderView {
     return needs;
   }
 
-  /** The report without the facts and breaches that this state already has. */
+  /** The report without the breaches that this state has, and the older facts that it has. */
   public Report withoutKnown(Report report) {
-    List<Fact> facts = new ArrayList<>();
+    List<Fact> facts = new ArrayList<>(report.facts().size());
     for (Fact fact : report.facts()) {
       if (placeDeciders.owns(fact.rule(), fact.place())
-          && !placeDeciders.of(fact.rule(), fact.place()).findings().state().knows(fact)) {
+          && (fact.throughMs() > now.nowMs() - SELDOM_KNOWN_MS
+              || !placeDeciders.of(fact.rule(), fact.place()).findings().state().knows(fact))) {
         facts.add(fact);
       }
     }

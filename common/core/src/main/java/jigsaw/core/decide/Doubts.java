@@ -52,7 +52,7 @@ final class Doubts {
   void accept(Doubt doubt) {
     boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
     long to = mission.windowOf(rule.lastDoubtedMs(doubt.throughMs())) + 1;
-    // Every agent raises this one, so a few are named and the rest must be cheap.
+    // Expired evidence raises a doubt for every agent, so only a few are named.
     if (expired
         && ((to <= settlement.settledTo() && findings.reserved().isEmpty())
             || lost.covers(doubt.cause(), doubted(doubt, 0, to)))) {

@@ -104,6 +104,10 @@ final class PlaceDecider {
         : null;
   }
 
+  long settledTo() {
+    return settlement.settledTo();
+  }
+
   long settledThroughMs() {
     return mission.startOf(settlement.settledTo());
   }

@@ -24,8 +24,6 @@ final class PlaceDeciderRunner {
   /** Nothing is decided from this window on, while a change of the mission may be on its way. */
   private long fenceWindow = Long.MAX_VALUE;
 
-  private boolean withholding;
-
   PlaceDeciderRunner(
       PlaceDeciders placeDeciders, LimitsDecider limits, WorkQueue workQueue, Archive archive) {
     this.placeDeciders = placeDeciders;
@@ -38,6 +36,7 @@ final class PlaceDeciderRunner {
   int attend(
       int i,
       int tasks,
+      TaskScope scope,
       WindowProgress now,
       long keptFrom,
       boolean asVersionOne,
@@ -46,7 +45,7 @@ final class PlaceDeciderRunner {
     int earlier = records.size();
     placeDecider.decide(now.before(fenceWindow), (tasks & WorkQueue.SETTLE) != 0, limits, records);
     if ((tasks & WorkQueue.ANNOUNCE) != 0) {
-      if (!withholding) {
+      if (scope.announces()) {
         placeDecider.announce(now, records);
       }
       placeDecider.passed(keptFrom, asVersionOne);
@@ -78,7 +77,7 @@ final class PlaceDeciderRunner {
       recalling.remove(i);
     }
     foreseen.set(i, placeDecider.brokenFrom(now.begun()));
-    workQueue.setBlockingSquad(i, placeDecider.blockingSquad());
+    workQueue.setProgress(i, placeDecider.settledTo(), placeDecider.blockingSquad());
   }
 
   boolean hasRecalls() {
@@ -121,10 +120,6 @@ final class PlaceDeciderRunner {
       left -= placeDeciders.get(i).prepare(window) ? 1 : 0;
     }
     return left == 0;
-  }
-
-  void withholdUnknowns(boolean withhold) {
-    withholding = withhold;
   }
 
   long fenceWindow() {

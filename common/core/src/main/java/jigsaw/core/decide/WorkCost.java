@@ -9,7 +9,7 @@ import jigsaw.core.verdict.Verdict;
  * so it is part of the log's format. How much an entry does is not: the entry says that.
  */
 final class WorkCost {
-  private static final int FOR_A_PLACE = 4;
+  static final int FOR_A_PLACE = 4;
   private static final int FOR_AN_OPEN_RECORD = 20;
   private static final int BLOCKERS_PER_UNIT = 4;
 

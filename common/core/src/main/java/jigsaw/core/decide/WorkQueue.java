@@ -21,10 +21,12 @@ final class WorkQueue {
   private final BitSet pending = new BitSet();
   private final int[] blockingSquads;
   private final BitSet[] blockedBySquad;
+  private final long[] settledTo;
   private int turn;
 
   WorkQueue(int placeDeciders, int squads) {
     tasks = new byte[placeDeciders];
+    settledTo = new long[placeDeciders];
     blockingSquads = new int[placeDeciders];
     Arrays.fill(blockingSquads, FleetCoverage.NO_SQUAD);
     blockedBySquad = new BitSet[squads];
@@ -69,7 +71,8 @@ final class WorkQueue {
     }
   }
 
-  void setBlockingSquad(int placeDecider, int squad) {
+  void setProgress(int placeDecider, long settledToWindow, int squad) {
+    settledTo[placeDecider] = settledToWindow;
     if (blockingSquads[placeDecider] != FleetCoverage.NO_SQUAD) {
       blockedBySquad[blockingSquads[placeDecider]].clear(placeDecider);
     }
@@ -79,11 +82,34 @@ final class WorkQueue {
     }
   }
 
-  /** The place decider whose turn it is. There must be one. */
-  int next() {
-    int placeDecider = pending.nextSetBit(turn);
-    turn = placeDecider >= 0 ? placeDecider : pending.nextSetBit(0);
-    return turn;
+  /**
+   * The place decider whose turn it is, or -1. One that has only to settle windows from {@code
+   * heldFrom} on is passed over.
+   */
+  int next(long heldFrom) {
+    int placeDecider = firstDue(turn, heldFrom);
+    placeDecider = placeDecider >= 0 ? placeDecider : firstDue(0, heldFrom);
+    turn = placeDecider >= 0 ? placeDecider : turn;
+    return placeDecider;
+  }
+
+  /** Whether more than so many would have their turn. */
+  boolean hasMoreThan(long count, long heldFrom) {
+    int placeDecider = firstDue(0, heldFrom);
+    for (long left = count; left > 0 && placeDecider >= 0; left--) {
+      placeDecider = firstDue(placeDecider + 1, heldFrom);
+    }
+    return placeDecider >= 0;
+  }
+
+  private int firstDue(int from, long heldFrom) {
+    int placeDecider = pending.nextSetBit(from);
+    while (placeDecider >= 0
+        && tasks[placeDecider] == SETTLE
+        && settledTo[placeDecider] >= heldFrom) {
+      placeDecider = pending.nextSetBit(placeDecider + 1);
+    }
+    return placeDecider;
   }
 
   /** Removes and returns a place decider's tasks. */

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.decide.TaskScope;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -15,7 +16,6 @@ import jigsaw.wire.report.StreamPosition;
  *
  * @param urgent facts and breaches that go ahead of their reports, which bring them again
  * @param workUnits how much routine work follows that
- * @param announces whether that work gives the Unknowns that are due
  */
 record Entry(
     long timeMs,
@@ -24,7 +24,7 @@ record Entry(
     List<EventResponse> eventResponses,
     List<Recall.Part> recalled,
     long workUnits,
-    boolean announces) {
+    TaskScope scope) {
   static final int FIRST_FORMAT = 1;
   static final Report NOTHING_URGENT = Report.of(List.of());
 
@@ -77,12 +77,12 @@ record Entry(
   byte[] toBytes() {
     ByteWriter out = new ByteWriter(512).u8(FORMAT).varint(timeMs);
     urgent.write(out);
-    return out.list(reports, StreamReport::write)
+    out.list(reports, StreamReport::write)
         .list(eventResponses, EventResponse::write)
         .list(recalled, Recall.Part::write)
-        .varint(workUnits)
-        .bool(announces)
-        .toBytes();
+        .varint(workUnits);
+    scope.write(out);
+    return out.toBytes();
   }
 
   static Entry read(Rulebook rules, byte[] bytes) {
@@ -95,6 +95,6 @@ record Entry(
         in.list(from -> EventResponse.read(from, format)),
         format < 3 ? List.of() : in.list(Recall.Part::read),
         format < 3 ? 0 : in.varint(),
-        format < 4 || in.bool());
+        format < 4 ? TaskScope.ALL : TaskScope.read(in));
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.decide.TaskScope;
 import java.util.List;
 import jigsaw.consensus.Group;
 import jigsaw.core.report.EventResponse;
@@ -11,9 +12,9 @@ import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One spell as a shard's leader: turns reports, event responses and the time into log entries. What
- * would show a Violation gets a small entry of its own at once. All else goes in short slices, one
- * at a time, so that an urgent entry finds at most one ahead of it on any member.
+ * One term as a shard's leader: turns reports, event responses and the time into log entries. What
+ * would show a Violation gets a small entry of its own at once. All else goes in short slices, two
+ * at a time, so that an urgent entry finds little ahead of it on any member.
  */
 final class Leadership {
   /** Enough that an urgent entry waits for no earlier commit, even between distant nodes. */
@@ -40,7 +41,6 @@ final class Leadership {
   private final long term;
   private final RoutineQueue routine;
   private int entriesInFlight;
-  private boolean sliceInFlight;
   private long proposedTimeMs;
 
   /** It falls at once and rises slowly, so it follows the distance and not the load. */
@@ -102,7 +102,8 @@ final class Leadership {
   }
 
   /**
-   * The read rules out that this leader is deposed, and merely behind the one that acknowledged.
+   * Tells a stripe if the shard has lost reports that it had acknowledged. A linearizable read comes
+   * first, since a deposed leader would lack them merely by being behind.
    */
   private void check(Source source, ToShard.Prerequisite claimed) {
     if (!intake.has(source.stripe(), claimed)) {
@@ -150,12 +151,12 @@ final class Leadership {
     } else if (!eventRequester.routine.isEmpty()) {
       routine.expectInput(nowMs);
     }
-    if (!sliceInFlight && nowMs >= routine.dueMs(nowMs)) {
+    long sliceMs = routine.dueMs(nowMs);
+    for (; nowMs >= sliceMs; sliceMs = routine.dueMs(nowMs)) {
       proposeSlice(nowMs);
     }
-    if (nextAlarmMs(nowMs) < alarmForMs) {
-      setAlarm(nowMs);
-    }
+    long dueMs = state.decider().nextDueMs();
+    wakeBy(Math.min(sliceMs, dueMs > nowMs ? dueMs : Long.MAX_VALUE), nowMs);
   }
 
   private boolean timeIsDue(long nowMs) {
@@ -166,13 +167,12 @@ final class Leadership {
   private void proposeUrgent(long nowMs) {
     List<EventResponse> proofs = eventRequester.urgent.take();
     propose(
-        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, true),
+        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, TaskScope.ALL),
         null);
   }
 
   private void proposeSlice(long nowMs) {
     RoutineQueue.Slice slice = routine.take(nowMs, quickestCommitNanos);
-    sliceInFlight = true;
     propose(
         new Entry(
             nowMs,
@@ -181,7 +181,7 @@ final class Leadership {
             eventRequester.routine.take(),
             recalls.takeParts(),
             slice.workUnits(),
-            slice.announces()),
+            slice.scope()),
         slice);
   }
 
@@ -210,8 +210,7 @@ final class Leadership {
     eventRequester.update(timeMs());
     recalls.update();
     if (proposal.slice != null) {
-      sliceInFlight = false;
-      routine.applied();
+      routine.applied(proposal.slice);
       intake.onCommitted(proposal.slice.reports());
       notices.update(loop.monotonicNanos(), quickestCommitNanos);
     }
@@ -233,23 +232,16 @@ final class Leadership {
     }
   }
 
-  /**
-   * What is due already has been proposed, or waits for a commit. It wakes often enough for retries
-   * and for a clock that steps.
-   */
-  private long nextAlarmMs(long nowMs) {
-    long dueMs = state.decider().nextDueMs();
-    long sliceMs = routine.dueMs(nowMs);
-    return Math.min(
-        Math.min(dueMs > nowMs ? dueMs : Long.MAX_VALUE, nowMs + MAX_SLEEP_MS),
-        sliceMs > nowMs ? sliceMs : Long.MAX_VALUE);
-  }
-
-  private void setAlarm(long nowMs) {
+  /** It also wakes often enough for retries, and for a clock that steps. */
+  private void wakeBy(long dueMs, long nowMs) {
+    long wakeMs = Math.min(dueMs, nowMs + MAX_SLEEP_MS);
+    if (wakeMs >= alarmForMs) {
+      return;
+    }
     if (alarm != null) {
       alarm.cancel();
     }
-    alarmForMs = nextAlarmMs(nowMs);
+    alarmForMs = wakeMs;
     long delayMicros = (alarmForMs - nowMs) * 1000;
     if (alarmForMs == state.decider().nextDueMs()) {
       // The clock gives whole milliseconds, and Violations wait for a window's first.

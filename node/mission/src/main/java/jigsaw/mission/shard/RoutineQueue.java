@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.decide.TaskScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +16,9 @@ final class RoutineQueue {
   /** How long a report waits for company. */
   private static final long LINGER_MS = 30;
 
+  /** With two, the members work on one while the other is synced. */
+  private static final int MOST_IN_FLIGHT = 2;
+
   private static final int ENTRY_BYTES = 512 << 10;
 
   /** An entry takes at least this share of the waiting reports, so that a backlog drains. */
@@ -28,7 +32,7 @@ final class RoutineQueue {
    */
   private static final long MARKER_GAP_MS = 50;
 
-  private static final long MOST_MARKER_WAIT_MS = 700;
+  private static final long MOST_MARKER_WAIT_MS = 650;
 
   /** A shard that is this late has been down, and its whole fleet is calling in. */
   private static final long OUTAGE_MS = 2000;
@@ -36,11 +40,15 @@ final class RoutineQueue {
   private static final long CALLING_MS_PER_AGENT = 2;
   private static final long MOST_CALLING_MS = 15_000;
 
+  private static final TaskScope BUT_LATEST = new TaskScope(false, true);
+
   /** What one entry takes. */
-  record Slice(List<ReportSequencer.Waiting> reports, long workUnits, boolean announces) {}
+  record Slice(List<ReportSequencer.Waiting> reports, long workUnits, TaskScope scope) {}
 
   private final ShardState state;
   private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
+  private int inFlight;
+  private long workUnitsInFlight;
   private long waitingItems;
   private long inputDueMs = NEVER;
   private long coverageMs;
@@ -79,6 +87,9 @@ final class RoutineQueue {
 
   /** When the next slice is due, or {@link #NEVER}. */
   long dueMs(long nowMs) {
+    if (inFlight >= MOST_IN_FLIGHT) {
+      return NEVER;
+    }
     // A clock that is unconfirmed, or steps back, must not hold a report.
     boolean useless = nowMs == 0 || inputDueMs > nowMs + LINGER_MS;
     return useless && inputDueMs != NEVER ? 0 : Math.min(inputDueMs, tasksDueMs(nowMs));
@@ -100,25 +111,40 @@ final class RoutineQueue {
     }
     waitingItems -= items;
     inputDueMs = reports.isEmpty() ? NEVER : 0;
+    long workUnits = tasksAreDue ? Math.max(units / 2, units - items) : 0;
+    inFlight++;
+    workUnitsInFlight += workUnits;
     return new Slice(
-        taken, tasksAreDue ? Math.max(units / 2, units - items) : 0, nowMs >= announcesFromMs);
+        taken, workUnits, new TaskScope(nowMs >= markersEndMs(nowMs), nowMs >= announcesFromMs));
   }
 
-  /** Call it when a slice has been applied. */
-  void applied() {
-    if (!state.decider().hasTasks()) {
+  void applied(Slice slice) {
+    inFlight--;
+    workUnitsInFlight -= slice.workUnits;
+    if (!state.decider().hasTasksBeyond(0, slice.scope)) {
       tasksSinceMs = NEVER;
     }
   }
 
   private long tasksDueMs(long nowMs) {
-    if (!state.decider().hasTasks()) {
+    Decider decider = state.decider();
+    if (!decider.hasTasksBeyond(workUnitsInFlight, TaskScope.ALL)) {
       return NEVER;
     }
-    Mission mission = mission();
-    long startMs = mission.startOf(mission.windowOf(nowMs));
-    long latestMs = startMs + Math.min(MOST_MARKER_WAIT_MS, mission.windowMs() / 2);
+    long markersEndMs = markersEndMs(nowMs);
+    return nowMs < markersEndMs && decider.hasTasksBeyond(workUnitsInFlight, BUT_LATEST)
+        ? windowStartMs(nowMs) + QUIET_MS
+        : markersEndMs;
+  }
+
+  private long markersEndMs(long nowMs) {
+    long startMs = windowStartMs(nowMs);
+    long latestMs = startMs + Math.min(MOST_MARKER_WAIT_MS, mission().windowMs() / 2);
     return Math.clamp(coverageMs + MARKER_GAP_MS, startMs + QUIET_MS, latestMs);
+  }
+
+  private long windowStartMs(long nowMs) {
+    return mission().startOf(mission().windowOf(nowMs));
   }
 
   private Mission mission() {

@@ -175,8 +175,8 @@ final class ShardState implements ShardView {
         show);
     if (entry.workUnits() > 0) {
       long startNanos = nanos.getAsLong();
-      ledger.append(decider.doTasks(entry.workUnits(), entry.announces()), timeMs, show);
-      if (decider.hasTasks()) {
+      ledger.append(decider.doTasks(entry.workUnits(), entry.scope()), timeMs, show);
+      if (decider.hasTasksBeyond(0, entry.scope())) {
         pace.measured(entry.workUnits(), nanos.getAsLong() - startNanos);
       }
     }

@@ -1,5 +1,6 @@
 package jigsaw.mission.shard;
 
+import jigsaw.core.decide.TaskScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,7 @@ class ShardFuzzTest {
         List.of(eventResponse),
         List.of(),
         100,
-        true);
+        TaskScope.ALL);
   }
 
   @Test

@@ -65,6 +65,15 @@ final class HistoryStore {
   private long syncedWrites;
   private volatile boolean rewriting;
 
+  /** Whether the file still begins with an older snapshot than {@link #snapshot}. */
+  private boolean compacting;
+
+  /** Is held while the file is replaced. */
+  private final Object replacing = new Object();
+
+  /** Grows as the loop replaces or closes the file, which calls off the syncer's replacement. */
+  private long generation;
+
   /** It belongs to the loop. {@code syncer} does nothing but sync the log. */
   HistoryStore(Disk disk, Loop loop, Loop syncer) {
     this.syncer = syncer;
@@ -132,11 +141,13 @@ final class HistoryStore {
     disk.replace(nameOf(written.index()), out.toBytes());
   }
 
-  /** Drops the entries that a written snapshot covers. */
-  void compactTo(RaftSnapshot written) {
+  /** Drops the entries that a written snapshot covers. The next sync writes the shorter log. */
+  void compactTo(RaftSnapshot written, Runnable durable) {
     if (written.index() > snapshotIndex()) {
       entries.subList(0, (int) (written.index() - snapshotIndex())).clear();
-      rewriteLog(written);
+      snapshot = written;
+      compacting = true;
+      syncSoon(durable);
     }
   }
 
@@ -188,6 +199,9 @@ final class HistoryStore {
 
   /** Makes all changes durable. */
   void sync() {
+    if (compacting) {
+      rewriteLog(Objects.requireNonNull(snapshot));
+    }
     write();
     if (syncedWrites < writes) {
       Objects.requireNonNull(log).sync();
@@ -222,11 +236,16 @@ final class HistoryStore {
 
   private final class LogCommits implements GroupCommit.Source {
     private long through;
+    private @Nullable Compaction compaction;
 
     @Override
     public GroupCommit.@Nullable Commit takeCommit() {
       if (log == null) {
         return null;
+      }
+      if (compacting) {
+        compaction = new Compaction(generation, snapshotIndex(), encodeLog());
+        return compaction;
       }
       write();
       through = writes;
@@ -236,6 +255,33 @@ final class HistoryStore {
     @Override
     public void committed() {
       syncedWrites = Math.max(syncedWrites, through);
+      if (compaction != null && compaction.begunIn == generation) {
+        openLog(compaction.content.length);
+        compacting = compaction.index < snapshotIndex();
+      }
+      compaction = null;
+    }
+  }
+
+  /** Replaces the file on the syncer. Nothing is written to the old one meanwhile. */
+  private final class Compaction implements GroupCommit.Commit {
+    final long begunIn;
+    final long index;
+    final byte[] content;
+
+    Compaction(long begunIn, long index, byte[] content) {
+      this.begunIn = begunIn;
+      this.index = index;
+      this.content = content;
+    }
+
+    @Override
+    public void run() {
+      synchronized (replacing) {
+        if (begunIn == generation) {
+          disk.replace(LOG_FILE, content);
+        }
+      }
     }
   }
 
@@ -255,6 +301,13 @@ final class HistoryStore {
   }
 
   void close() {
+    synchronized (replacing) {
+      generation++;
+    }
+    closeLog();
+  }
+
+  private void closeLog() {
     if (log != null) {
       // After any sync of it that is under way.
       syncer.execute(log::close);
@@ -264,21 +317,36 @@ final class HistoryStore {
 
   private void rewriteLog(RaftSnapshot base) {
     snapshot = base;
+    compacting = false;
+    byte[] content = encodeLog();
+    rewriting = true;
+    synchronized (replacing) {
+      generation++;
+      disk.replace(LOG_FILE, content);
+    }
+    rewriting = false;
+    openLog(content.length);
+  }
+
+  /** A whole file, which includes all that was unwritten. */
+  private byte[] encodeLog() {
     unwritten.clear();
-    RecordFrames.append(unwritten, out -> out.u8(LOG_FORMAT).varint(base.index()));
+    RecordFrames.append(unwritten, out -> out.u8(LOG_FORMAT).varint(snapshotIndex()));
     recordTerm();
     entries.forEach(this::recordEntry);
     recordCommitted();
     shutOut.forEach(this::recordShutOut);
-    rewriting = true;
-    disk.replace(LOG_FILE, unwritten.toBytes());
-    rewriting = false;
-    close();
+    byte[] content = unwritten.toBytes();
+    unwritten = new ByteWriter();
+    return content;
+  }
+
+  private void openLog(long sizeBytes) {
+    closeLog();
     log = disk.open(LOG_FILE);
     syncedWrites = writes;
-    logBytes = unwritten.size();
-    allocatedBytes = logBytes;
-    unwritten = new ByteWriter();
+    logBytes = sizeBytes;
+    allocatedBytes = sizeBytes;
   }
 
   private void recordTerm() {

@@ -81,7 +81,7 @@ final class RaftMember {
     entriesPerSnapshot = parts.settings.entriesPerSnapshot();
     int heartbeatMs = parts.settings.heartbeatMs();
     tasks = new RaftTasks(parts.loop, heartbeatMs, parts.random);
-    snapshots = new RaftSnapshots(parts.store, parts.loop, parts.worker);
+    snapshots = new RaftSnapshots(parts.store, parts.loop, parts.worker, parts.channel.self());
     applier = new Applier(machine, parts, tasks, this::storeInstalledSnapshot);
     transport = new RaftTransport(parts, tasks, applier);
     clock = new ScaledClock(parts.loop, heartbeatMs);

@@ -6,16 +6,21 @@ import jigsaw.host.Loop;
 
 /** Stores a member's snapshots: its own on a worker while commits go on, the leader's at once. */
 final class RaftSnapshots {
+  /** Members snapshot at the same index. If they compact in turn, two always sync at full speed. */
+  private static final long STAGGER_MICROS = 100_000;
+
+  private final long staggerMicros;
   private final HistoryStore store;
   private final Loop loop;
   private final Loop worker;
   private volatile long latestIndex;
   private volatile boolean stopped;
 
-  RaftSnapshots(HistoryStore store, Loop loop, Loop worker) {
+  RaftSnapshots(HistoryStore store, Loop loop, Loop worker, int self) {
     this.store = store;
     this.loop = loop;
     this.worker = worker;
+    staggerMicros = self % 3 * STAGGER_MICROS;
     latestIndex = store.snapshotIndex();
   }
 
@@ -27,7 +32,7 @@ final class RaftSnapshots {
   void storeInstalled(SnapshotEntry entry) {
     latestIndex = entry.getIndex();
     store.install(RaftSnapshot.of(entry));
-    deleteOlder();
+    deleteBefore(entry.getIndex());
   }
 
   /** The log keeps its entries until the ledger is synced and the snapshot is written. */
@@ -46,17 +51,16 @@ final class RaftSnapshots {
       return;
     }
     store.writeSnapshot(snapshot);
-    loop.execute(
+    loop.schedule(
+        staggerMicros,
         () -> {
           if (!stopped) {
-            store.compactTo(snapshot);
-            deleteOlder();
+            store.compactTo(snapshot, () -> deleteBefore(snapshot.index()));
           }
         });
   }
 
-  private void deleteOlder() {
-    long storedIndex = store.snapshotIndex();
+  private void deleteBefore(long storedIndex) {
     worker.execute(() -> store.deleteSnapshotsBefore(storedIndex));
   }
 }

@@ -61,6 +61,19 @@ class CommitSpeedTest {
   }
 
   @Test
+  void compactingTheLogHoldsUpNoCommit() {
+    cluster = new SimCluster(1, 200);
+    world = cluster.world;
+    int leader = settle(Network.Weather.CALM);
+    world.machines().forEach(machine -> machine.disk().syncTime(10_000, 10_000));
+    for (int count = 1; count <= 500; count++) {
+      cluster.propose(leader);
+      world.runFor(14);
+      assertThat(cluster.acknowledged).isEqualTo(count);
+    }
+  }
+
+  @Test
   void aLeadersSlowDiskHoldsUpNoCommit() {
     int leader = settle(Network.Weather.CALM);
     world.machine(leader).disk().holdSyncs(1000);

@@ -121,7 +121,10 @@ public final class Decider {
         : rosterHistory.loosestSince(doubt.fromMs(), doubt.anchor());
   }
 
-  /** Takes a piece that its agent had ruled out. Only older windows need this: all tiers still hold the state of the latest, and simply add the piece. */
+  /**
+   * Takes a piece that its agent had ruled out. Only older windows need this: all tiers still hold
+   * the state of the latest, and simply add the piece.
+   */
   private void question(Doubt piece) {
     Fix at = piece.anchor();
     if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
@@ -276,7 +279,10 @@ public final class Decider {
     return runner.fenceWindow() <= mission.windowOf(Mission.NO_END - 1);
   }
 
-  /** Trims the stays that release 0.2.0 reported. That depends on the coverage, so it must happen at the same entry on every member. */
+  /**
+   * Trims the stays that release 0.2.0 reported. That depends on the coverage, so it must happen at
+   * the same entry on every member.
+   */
   private void trimStays() {
     for (int i = 0; decidesAs > 3 && i < placeDeciders.all().size(); i++) {
       if (placeDeciders.toChange(i).trimStays(now)) {

@@ -1,11 +1,11 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.decide.TaskScope;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.Recall;
+import jigsaw.core.decide.TaskScope;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;

@@ -1,8 +1,8 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.decide.TaskScope;
 import java.util.List;
 import jigsaw.consensus.Group;
+import jigsaw.core.decide.TaskScope;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.host.Loop;
@@ -102,8 +102,8 @@ final class Leadership {
   }
 
   /**
-   * Tells a stripe if the shard has lost reports that it had acknowledged. A linearizable read comes
-   * first, since a deposed leader would lack them merely by being behind.
+   * Tells a stripe if the shard has lost reports that it had acknowledged. A linearizable read
+   * comes first, since a deposed leader would lack them merely by being behind.
    */
   private void check(Source source, ToShard.Prerequisite claimed) {
     if (!intake.has(source.stripe(), claimed)) {
@@ -167,7 +167,8 @@ final class Leadership {
   private void proposeUrgent(long nowMs) {
     List<EventResponse> proofs = eventRequester.urgent.take();
     propose(
-        new Entry(nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, TaskScope.ALL),
+        new Entry(
+            nowMs, lookahead.takeUrgent(proofs), List.of(), proofs, List.of(), 0, TaskScope.ALL),
         null);
   }
 

@@ -1,11 +1,11 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.decide.TaskScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.TaskScope;
 import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 

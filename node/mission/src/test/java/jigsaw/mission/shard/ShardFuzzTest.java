@@ -1,9 +1,9 @@
 package jigsaw.mission.shard;
 
-import jigsaw.core.decide.TaskScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import jigsaw.core.decide.TaskScope;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;

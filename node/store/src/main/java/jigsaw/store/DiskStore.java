@@ -324,7 +324,7 @@ public final class DiskStore implements EvidenceStore {
   private boolean keepDifference(EventBatch proof, EventBatch rival) {
     long last = Math.min(proof.lastSeq(), rival.lastSeq());
     for (long seq = Math.max(proof.firstSeq(), rival.firstSeq()); seq <= last; seq++) {
-      if (!proof.slice(seq, seq).equals(rival.slice(seq, seq))) {
+      if (!eventOf(proof, seq).equals(eventOf(rival, seq))) {
         long through = Math.min(proof.lastSeq(), seq + Conflicts.MAX_EVENTS - 1);
         List<Event> events = List.copyOf(proof.slice(seq, through).events());
         keep(proof.agent(), new Conflict.OfEvents(new EventBatch(proof.agent(), events)));
@@ -332,6 +332,10 @@ public final class DiskStore implements EvidenceStore {
       }
     }
     return false;
+  }
+
+  private static Event eventOf(EventBatch batch, long seq) {
+    return batch.events().get((int) (seq - batch.firstSeq()));
   }
 
   private void keep(int agent, Conflict proof) {

@@ -1,5 +1,7 @@
 package jigsaw.store;
 
+import jigsaw.core.log.EventReader;
+import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -108,9 +110,13 @@ public final class EncodedBatch {
     return in;
   }
 
-  /** Decodes the events. */
+  /** Checks the events and copies them. They are decoded only if need be. */
   public EventBatch events() {
-    return EventBatch.read(agent, new ByteReader(bytes, offset, length));
+    EventReader reader = new EventReader().open(bytes, offset, length);
+    int from = reader.position();
+    while (reader.next()) {}
+    byte[] rows = Arrays.copyOfRange(bytes, from, reader.position());
+    return EventBatch.ofEncoded(agent, first, count, rows);
   }
 
   /** Decodes the marker. */

@@ -1,5 +1,6 @@
 package jigsaw.core.log;
 
+import java.util.Arrays;
 import java.util.AbstractList;
 import java.util.RandomAccess;
 import jigsaw.core.bytes.ByteReader;
@@ -25,6 +26,24 @@ final class EncodedEvents extends AbstractList<Event> implements RandomAccess {
 
   byte[] encoded() {
     return encoded;
+  }
+
+  boolean isDecoded() {
+    return events != null;
+  }
+
+  /** Other bytes can mean the same, so only equal ones spare the decoding. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return (other instanceof EncodedEvents same
+            && firstSeq == same.firstSeq
+            && Arrays.equals(encoded, same.encoded))
+        || super.equals(other);
+  }
+
+  @Override
+  public int hashCode() {
+    return super.hashCode();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package jigsaw.core.log;
 
+import java.util.Objects;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -34,10 +35,17 @@ public record EventBatch(int agent, List<Event> events) {
   /** The events with these numbers, both included, which must lie within the batch. */
   public EventBatch slice(long fromSeq, long throughSeq) {
     long base = firstSeq();
-    return fromSeq == base && throughSeq == lastSeq()
-        ? this
-        : new EventBatch(
-            agent, events.subList((int) (fromSeq - base), (int) (throughSeq - base + 1)));
+    int passed = (int) (fromSeq - base);
+    int count = (int) (throughSeq - fromSeq + 1);
+    Objects.checkFromIndexSize(passed, count, events.size());
+    if (count == events.size()) {
+      return this;
+    }
+    return events instanceof EncodedEvents encoded && !encoded.isDecoded()
+        ? new EventRun()
+            .add(new ByteReader(encoded.encoded()), passed, count)
+            .toBatch(agent, fromSeq)
+        : new EventBatch(agent, events.subList(passed, passed + count));
   }
 
   /** Writes the events but not the agent, which the surrounding format gives. */

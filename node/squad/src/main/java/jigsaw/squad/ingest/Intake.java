@@ -48,7 +48,10 @@ final class Intake implements StreamEntry.Outcome {
   /** The same for replay. More would lengthen the syncs that urgent batches share with it. */
   private static final long REPLAY_UNDER_WAY_BYTES = 256 << 10;
 
-  /** Urgent frames have this much room beyond that. */
+  /** Markers that wait for their signatures are bounded apart, so that they hold up no events. */
+  private static final long UNCHECKED_BYTES = 2 << 20;
+
+  /** Urgent frames have this much room beyond those. */
   private static final long URGENT_ROOM_BYTES = 256 << 10;
 
   /** A frame costs at least as much as this many events. */
@@ -113,8 +116,9 @@ final class Intake implements StreamEntry.Outcome {
   }
 
   private boolean hasRoom(boolean urgent) {
-    return stream.unfinishedBytes() + uncheckedBytes
-        < underWayLimitBytes + (urgent ? URGENT_ROOM_BYTES : 0);
+    long roomBytes = urgent ? URGENT_ROOM_BYTES : 0;
+    return stream.unfinishedBytes() < underWayLimitBytes + roomBytes
+        && uncheckedBytes < UNCHECKED_BYTES + roomBytes;
   }
 
   private boolean canStep() {

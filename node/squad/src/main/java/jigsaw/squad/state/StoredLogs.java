@@ -125,6 +125,9 @@ public final class StoredLogs {
     switch (stored) {
       case EntryBatch.OfEvents(EventBatch batch) -> {
         List<Event> others = ((EntryBatch.OfEvents) other).batch().events();
+        if (batch.events().equals(others)) {
+          return;
+        }
         for (int i = 0; i < others.size(); i++) {
           Event event = batch.events().get(i);
           if (!event.equals(others.get(i))) {

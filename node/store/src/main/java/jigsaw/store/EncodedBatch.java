@@ -1,11 +1,11 @@
 package jigsaw.store;
 
-import jigsaw.core.log.EventReader;
 import java.util.Arrays;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.EventReader;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.Marker;
 

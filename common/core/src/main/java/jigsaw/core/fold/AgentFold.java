@@ -8,26 +8,19 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.DecodedRun;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Reducer;
-import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Tolerance;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's state for one agent. Each durable event goes to the rules at once, so that no gap
@@ -46,52 +39,36 @@ final class AgentFold {
   private final Mission mission;
   private final int agent;
   private final List<Reducer> reducers;
-  private final Track[] tracks;
+  private final AgentTracks tracks;
   private final EventSource source;
   private final FoldSink sink;
   private final FoldedLog log = new FoldedLog();
   private final RangeSet windows = new RangeSet();
   private final NavigableMap<Long, Marker> waitingMarkers = new TreeMap<>();
-  private final LimitsCheck limits;
-  private final PositionTracker positionTracker;
+  private final OrderedChecks checks;
   private final Sealer sealer;
   private final StrayCheck strayCheck;
   private final LatePieces late;
-  private final FlightPath path;
-  private final long countsFromMs;
-  private final long leavesMs;
-  private final boolean lost;
   private final List<Lookback> lookbacks = new ArrayList<>(0);
-  private Missing.@Nullable Cause fault;
   private boolean unreported;
 
   @SuppressWarnings("UnusedVariable") // The compiler would drop reads that lead to nothing.
   private long prefetched;
-
-  /**
-   * Carried events were checked with their neighbours when they arrived, so they raise no breach
-   * now.
-   */
-  private boolean skipping;
 
   AgentFold(
       Rulebook rulebook, int agent, List<Reducer> reducers, SquadEvents stored, FoldSink sink) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
-    this.countsFromMs = mission.countsFromMs(agent);
-    this.leavesMs = mission.service(agent).leavesMs();
-    this.lost = mission.service(agent).lost();
     this.reducers = reducers;
-    this.tracks = reducers.stream().map(reducer -> reducer.newTrack(agent)).toArray(Track[]::new);
     this.source = stored.source();
-    this.late = new LatePieces(rulebook, agent, tracks, stored, sink);
     this.sink = sink;
-    this.limits = new LimitsCheck(rulebook, agent, this::breached);
-    this.positionTracker = new PositionTracker(rulebook, agent, sink);
-    this.path = new FlightPath(mission, agent, countsFromMs, tracks);
-    this.sealer = new Sealer(mission, agent, positionTracker);
-    this.strayCheck = new StrayCheck(rulebook, agent, sealer);
+    Track[] byRule = reducers.stream().map(rule -> rule.newTrack(agent)).toArray(Track[]::new);
+    this.tracks = new AgentTracks(rulebook, agent, byRule);
+    this.late = new LatePieces(rulebook, agent, byRule, stored, sink);
+    this.checks = new OrderedChecks(rulebook, agent, late, sink);
+    this.sealer = checks.sealer;
+    this.strayCheck = checks.strayCheck;
   }
 
   FoldedLog log() {
@@ -126,7 +103,7 @@ final class AgentFold {
     while (run.hasMore()) {
       run.skipTo(log.numbers().nextAbsent(run.nextSeq()));
       if (run.hasMore()) {
-        read(run, log.numbers().nextPresent(run.nextSeq()) - 1);
+        checks.read(run, log.numbers().nextPresent(run.nextSeq()) - 1);
         foldNew(run);
       }
     }
@@ -138,54 +115,23 @@ final class AgentFold {
 
   /** Thousands of agents take turns, so this one's state has left the cache since its last. */
   private void prefetch() {
-    long sum = log.prefetch() + sealer.prefetch() + limits.prefetch() + positionTracker.prefetch();
-    for (Track track : tracks) {
-      sum += track.prefetch();
-    }
     prefetched =
-        sum
-            + waitingMarkers.size()
+        log.prefetch()
+            + checks.prefetch()
+            + tracks.prefetch()
             + late.prefetch()
-            + lookbacks.size()
-            + path.agent()
-            + strayCheck.lastSeq();
-  }
-
-  /**
-   * Decodes the next run. An event outside the agent's service, or behind its marker, needs its own
-   * checks and so is a run by itself.
-   */
-  private void read(DecodedRun run, long throughSeq) {
-    long timeMs = run.nextTimeMs();
-    boolean alone = timeMs < Math.max(countsFromMs, sealer.markedEndMs()) || timeMs >= leavesMs;
-    Tolerance tolerance = mission.tolerance();
-    run.read(
-        throughSeq,
-        alone || lost ? 0 : Math.min(leavesMs, mission.endOf(mission.windowOf(timeMs))),
-        tolerance.isNone() ? Long.MAX_VALUE : tolerance.silenceMs());
+            + waitingMarkers.size()
+            + lookbacks.size();
   }
 
   /** Takes all up to the base as folded and sealed. Nothing after it may have been folded. */
   void skipTo(LogBase base) {
     ExpiredDoubt.raise(rulebook, base, sink);
-    skipping = true;
-    for (Event carriedEvent : base.carriedEvents()) {
-      if (carriedEvent.seq() >= sealer.nextSeq() && !LogBase.isPlaceholder(carriedEvent)) {
-        if (counts(carriedEvent)) {
-          limits.accept(carriedEvent);
-        } else {
-          limits.acceptEarly(carriedEvent);
-        }
-        positionTracker.accept(carriedEvent);
-      }
-    }
-    skipping = false;
+    checks.skipTo(base);
     if (!base.carriedEvents().isEmpty()) {
       log.skipTo(base.carriedEvents().getLast());
     }
     windows.add(0, base.marker().window());
-    sealer.skipTo(base);
-    strayCheck.sealed(List.of());
     reportSealedStay();
     reportCoverage();
   }
@@ -199,7 +145,7 @@ final class AgentFold {
     if (mission.endOf(marker.window()) > sealer.markedEndMs()) {
       waitingMarkers.put(marker.window(), marker);
       unreported = true;
-      stayed(log.edge(marker.lastSeq()), mission.endOf(marker.window()));
+      tracks.stayed(log.edge(marker.lastSeq()), mission.endOf(marker.window()));
       sealWaitingMarkers();
     }
   }
@@ -208,10 +154,8 @@ final class AgentFold {
    * The agent gave two accounts, so nothing more of it is sealed. {@code seq} is 0 for a marker.
    */
   void twoAccounts(long seq) {
-    if (fault != Missing.Cause.TWO_ACCOUNTS) {
-      fault = Missing.Cause.TWO_ACCOUNTS;
-      reportTwoAccounts(
-          Math.min(mission.windowOf(sealer.markedEndMs()), mission.lastWindow()), seq);
+    if (checks.fault() != Missing.Cause.TWO_ACCOUNTS) {
+      checks.twoAccounts(seq);
       reportCoverage();
     }
   }
@@ -237,8 +181,8 @@ final class AgentFold {
     if (batch != null) {
       DecodedRun run = RUNS.get();
       for (run.open(batch); run.hasMore(); ) {
-        read(run, Long.MAX_VALUE);
-        acceptInOrder(run);
+        checks.read(run, Long.MAX_VALUE);
+        checks.accept(run);
       }
     }
     int recounted = owesTotals() ? late.recount() : 0;
@@ -293,7 +237,7 @@ final class AgentFold {
     Lookback oldest = lookbacks.getFirst();
     int read =
         oldest.advance(
-            Math.min(maxEvents, MOST_EVENTS_PER_READ), source, reducers, positionTracker);
+            Math.min(maxEvents, MOST_EVENTS_PER_READ), source, reducers, checks.positionTracker);
     if (oldest.isDone()) {
       lookbacks.removeFirst();
       reportCoverage();
@@ -311,14 +255,8 @@ final class AgentFold {
 
   void reportCoverage() {
     unreported = false;
-    flush();
+    tracks.flush();
     sink.coverage(coverage());
-  }
-
-  private void flush() {
-    for (Track track : tracks) {
-      track.flush();
-    }
   }
 
   Coverage coverage() {
@@ -327,14 +265,14 @@ final class AgentFold {
     return new Coverage(
         agent,
         sealer.markedEndMs(),
-        fault == null ? sealed.offUntilMs() : 0,
+        checks.fault() == null ? sealed.offUntilMs() : 0,
         sealed.seq(),
         sealed.anchor(),
         receivedAfter(sealed.seq()),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
         strayCheck.lastSeq() > sealed.seq() ? strayCheck.lastSeq() : 0,
-        fault,
+        checks.fault(),
         mission.changeNumber(),
         lookbacks.isEmpty() ? mission.changeNumber() : lookbacks.getFirst().afterChangeNumber());
   }
@@ -355,98 +293,34 @@ final class AgentFold {
     late.noteFolded(run);
     unreported = true;
     if (run.first().seq() == sealer.nextSeq() && sealer.isReadyFor(run, source)) {
-      acceptInOrder(run);
-    } else if (counts(run.first())) {
-      for (int i = 0; i < run.size(); i++) {
-        limits.inspect(run.get(i));
-      }
-      reportIfBehindMarker(run.first());
-    }
-    path.fold(run, before, after);
-    if (counts(run.first())) {
-      carryOver(before, run.first());
-      for (Track track : tracks) {
-        track.fold(run, ifCounted(before), ifCounted(after));
-      }
+      checks.accept(run);
     } else {
-      carryOver(run.last(), after);
+      checks.inspect(run);
     }
+    tracks.fold(run, before, after);
     log.add(run);
     if (!waitingMarkers.isEmpty()) {
       for (Marker marker : waitingMarkers.descendingMap().values()) {
         if (marker.lastSeq() <= lastSeq) {
-          stayed(marker.lastSeq() == lastSeq ? run.last() : null, mission.endOf(marker.window()));
+          tracks.stayed(
+              marker.lastSeq() == lastSeq ? run.last() : null, mission.endOf(marker.window()));
           break;
         }
       }
     }
   }
 
-  /** Folds the stay that an early event began, if the next event proves that it counts. */
-  private void carryOver(@Nullable EventView early, @Nullable EventView next) {
-    if (early != null && !counts(early) && next != null && next.timeMs() > countsFromMs) {
-      Event carried = early.toEvent().carriedTo(countsFromMs);
-      for (Rule rule : rulebook.rules()) {
-        if (carried != null && rule.countsPresence()) {
-          tracks[rule.index()].fold(DecodedRun.of(agent, carried), null, next);
-        }
-      }
-    }
-  }
-
-  private @Nullable EventView ifCounted(@Nullable EventView event) {
-    return event != null && counts(event) ? event : null;
-  }
-
-  private void acceptInOrder(DecodedRun run) {
-    EventView first = run.first();
-    sealer.accept(run);
-    if (counts(first)) {
-      limits.accept(run);
-      // No marker of a retired agent proves its stays, so its next event can prove a long one.
-      Event stayedAt = first.timeMs() >= leavesMs ? positionTracker.lastCountedFix() : null;
-      if (stayedAt != null) {
-        late.noteRuledOut(stayedAt, first.timeMs());
-      }
-      positionTracker.accept(run);
-      reportIfBehindMarker(first);
-    } else {
-      limits.acceptEarly(first);
-      positionTracker.accept(run);
-    }
-  }
-
-  private void reportIfBehindMarker(EventView event) {
-    if (event.timeMs() < sealer.markedEndMs()) {
-      reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
-    }
-    if (event.timeMs() < sealer.markedEndMs()
-        || event.timeMs() >= leavesMs
-        || (strayCheck.lastSeq() > 0 && lost)) {
-      late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
-    }
-  }
-
-  private boolean counts(EventView event) {
-    return event.timeMs() >= countsFromMs;
-  }
-
   private boolean hasMarkerToSeal() {
     return !waitingMarkers.isEmpty()
         && !owesTotals()
-        && fault != Missing.Cause.TWO_ACCOUNTS
+        && checks.fault() != Missing.Cause.TWO_ACCOUNTS
         && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq();
   }
 
   private void sealWaitingMarkers() {
     boolean settledAny = false;
     while (hasMarkerToSeal() && sealer.rehash(source)) {
-      Marker marker = waitingMarkers.pollFirstEntry().getValue();
-      Sealer.Outcome outcome = sealer.seal(marker);
-      fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
-      if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
-        reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
-      } else if (outcome == Sealer.Outcome.SEALED) {
+      if (checks.seal(waitingMarkers.pollFirstEntry().getValue())) {
         reportSealedStay();
       }
       settledAny = true;
@@ -459,47 +333,16 @@ final class AgentFold {
 
   private void reportSealedStay() {
     long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
-    stayed(sealer.sealed().last(), untilMs);
-    path.sealed(sealer.sealed().last(), Math.min(untilMs, leavesMs));
-    positionTracker.sealed(sealer.sealed().seq(), sealer.markedEndMs(), untilMs);
-  }
-
-  private void stayed(@Nullable EventView last, long untilMs) {
-    long inServiceMs = Math.min(untilMs, leavesMs);
-    Event held = last == null ? null : last.toEvent().carriedTo(countsFromMs);
-    if (held != null) {
-      for (Track track : tracks) {
-        track.stayed(held, inServiceMs);
-      }
-    }
-  }
-
-  private void reportTwoAccounts(long window, long seq) {
-    List<EventRange> events = seq > 0 ? List.of(new EventRange(agent, seq, seq)) : List.of();
-    sink.breach(new Breach(agent, window, Limit.TWO_ACCOUNTS, events));
-  }
-
-  private void breached(Breach breach, EventView event) {
-    if (skipping) {
-      return;
-    }
-    sink.breach(breach);
-    strayCheck.breached(breach.limit(), event);
+    tracks.sealed(sealer.sealed().last(), untilMs);
+    checks.positionTracker.sealed(sealer.sealed().seq(), sealer.markedEndMs(), untilMs);
   }
 
   void write(ByteWriter out) {
-    flush();
+    tracks.flush();
     log.write(out);
     windows.write(out);
     out.list(waitingMarkers.values(), Marker::write);
-    strayCheck.write(out);
-    out.bool(fault != null);
-    if (fault != null) {
-      out.choice(fault);
-    }
-    limits.write(out);
-    positionTracker.write(log.tail(), out);
-    sealer.write(log.tail(), out);
+    checks.write(log.tail(), out);
     out.list(lookbacks, Lookback::write);
     late.write(out);
   }
@@ -509,11 +352,7 @@ final class AgentFold {
     windows.addAll(RangeSet.read(in));
     in.list(from -> Marker.read(agent, from))
         .forEach(marker -> waitingMarkers.put(marker.window(), marker));
-    strayCheck.restore(in, version);
-    fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
-    limits.restore(in, version);
-    positionTracker.restore(log.tail(), in, version);
-    sealer.restore(log.tail(), in);
+    checks.restore(log.tail(), in, version);
     lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from, version)));
     if (version > 2) {
       late.restore(in);

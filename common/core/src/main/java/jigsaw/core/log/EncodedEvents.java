@@ -1,7 +1,7 @@
 package jigsaw.core.log;
 
-import java.util.Arrays;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.RandomAccess;
 import jigsaw.core.bytes.ByteReader;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package jigsaw.core.log;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;

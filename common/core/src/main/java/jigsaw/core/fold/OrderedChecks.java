@@ -1,0 +1,190 @@
+package jigsaw.core.fold;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.DecodedRun;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
+import jigsaw.core.log.LogBase;
+import jigsaw.core.log.Marker;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that need one agent's log in order: its digest, its limits and its position. It
+ * reports what they find.
+ */
+final class OrderedChecks {
+  final PositionTracker positionTracker;
+  final Sealer sealer;
+  final StrayCheck strayCheck;
+
+  private final Mission mission;
+  private final int agent;
+  private final FoldSink sink;
+  private final LimitsCheck limits;
+  private final LatePieces late;
+  private final long countsFromMs;
+  private final long leavesMs;
+  private final boolean lost;
+  private Missing.@Nullable Cause fault;
+
+  /** Carried events were checked when they arrived, so they raise no breach now. */
+  private boolean skipping;
+
+  OrderedChecks(Rulebook rulebook, int agent, LatePieces late, FoldSink sink) {
+    this.mission = rulebook.mission();
+    this.agent = agent;
+    this.sink = sink;
+    this.late = late;
+    this.countsFromMs = mission.countsFromMs(agent);
+    this.leavesMs = mission.service(agent).leavesMs();
+    this.lost = mission.service(agent).lost();
+    this.limits = new LimitsCheck(rulebook, agent, this::breached);
+    this.positionTracker = new PositionTracker(rulebook, agent, sink);
+    this.sealer = new Sealer(mission, agent, positionTracker);
+    this.strayCheck = new StrayCheck(rulebook, agent, sealer);
+  }
+
+  long prefetch() {
+    return sealer.prefetch()
+        + limits.prefetch()
+        + positionTracker.prefetch()
+        + strayCheck.lastSeq();
+  }
+
+  /** Why the log does not seal, or null. */
+  Missing.@Nullable Cause fault() {
+    return fault;
+  }
+
+  /**
+   * Decodes the next run. An event outside the agent's service, or behind its marker, needs its own
+   * checks and so is a run by itself.
+   */
+  void read(DecodedRun run, long throughSeq) {
+    long timeMs = run.nextTimeMs();
+    boolean alone = timeMs < Math.max(countsFromMs, sealer.markedEndMs()) || timeMs >= leavesMs;
+    run.read(
+        throughSeq,
+        alone || lost ? 0 : Math.min(leavesMs, mission.endOf(mission.windowOf(timeMs))),
+        mission.tolerance().isNone() ? Long.MAX_VALUE : mission.tolerance().silenceMs());
+  }
+
+  /** Takes the log's next events. */
+  void accept(DecodedRun run) {
+    EventView first = run.first();
+    sealer.accept(run);
+    if (counts(first)) {
+      limits.accept(run);
+      // No marker of a retired agent proves its stays, so its next event can prove a long one.
+      Event stayedAt = first.timeMs() >= leavesMs ? positionTracker.lastCountedFix() : null;
+      if (stayedAt != null) {
+        late.noteRuledOut(stayedAt, first.timeMs());
+      }
+      positionTracker.accept(run);
+      reportIfBehindMarker(first);
+    } else {
+      limits.acceptEarly(first);
+      positionTracker.accept(run);
+    }
+  }
+
+  /** Checks events from beyond a gap against the log before it. */
+  void inspect(DecodedRun run) {
+    if (counts(run.first())) {
+      for (int i = 0; i < run.size(); i++) {
+        limits.inspect(run.get(i));
+      }
+      reportIfBehindMarker(run.first());
+    }
+  }
+
+  /** Takes a marker all of whose events have been accepted, and says whether it sealed them. */
+  boolean seal(Marker marker) {
+    Sealer.Outcome outcome = sealer.seal(marker);
+    fault = outcome == Sealer.Outcome.SEALED ? null : Missing.Cause.WRONG_DIGEST;
+    if (outcome == Sealer.Outcome.EVENTS_BEHIND_IT) {
+      reportTwoAccounts(marker.window(), marker.lastSeq() + 1);
+    }
+    return outcome == Sealer.Outcome.SEALED;
+  }
+
+  /** Goes on from the base as if its marker had just sealed. */
+  void skipTo(LogBase base) {
+    skipping = true;
+    for (Event carriedEvent : base.carriedEvents()) {
+      if (carriedEvent.seq() >= sealer.nextSeq() && !LogBase.isPlaceholder(carriedEvent)) {
+        if (counts(carriedEvent)) {
+          limits.accept(carriedEvent);
+        } else {
+          limits.acceptEarly(carriedEvent);
+        }
+        positionTracker.accept(carriedEvent);
+      }
+    }
+    skipping = false;
+    sealer.skipTo(base);
+    strayCheck.sealed(List.of());
+  }
+
+  /** Nothing more may be sealed. {@code seq} is 0 for a marker. */
+  void twoAccounts(long seq) {
+    fault = Missing.Cause.TWO_ACCOUNTS;
+    reportTwoAccounts(Math.min(mission.windowOf(sealer.markedEndMs()), mission.lastWindow()), seq);
+  }
+
+  private void reportIfBehindMarker(EventView event) {
+    if (event.timeMs() < sealer.markedEndMs()) {
+      reportTwoAccounts(mission.windowOf(event.timeMs()), event.seq());
+    }
+    if (event.timeMs() < sealer.markedEndMs()
+        || event.timeMs() >= leavesMs
+        || (strayCheck.lastSeq() > 0 && lost)) {
+      late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
+    }
+  }
+
+  private boolean counts(EventView event) {
+    return event.timeMs() >= countsFromMs;
+  }
+
+  private void reportTwoAccounts(long window, long seq) {
+    List<EventRange> events = seq > 0 ? List.of(new EventRange(agent, seq, seq)) : List.of();
+    sink.breach(new Breach(agent, window, Limit.TWO_ACCOUNTS, events));
+  }
+
+  private void breached(Breach breach, EventView event) {
+    if (!skipping) {
+      sink.breach(breach);
+      strayCheck.breached(breach.limit(), event);
+    }
+  }
+
+  /** {@code tail} is the last folded event, which need not be written again. */
+  void write(@Nullable EventView tail, ByteWriter out) {
+    strayCheck.write(out);
+    out.bool(fault != null);
+    if (fault != null) {
+      out.choice(fault);
+    }
+    limits.write(out);
+    positionTracker.write(tail, out);
+    sealer.write(tail, out);
+  }
+
+  void restore(@Nullable EventView tail, ByteReader in, int version) {
+    strayCheck.restore(in, version);
+    fault = in.bool() ? in.choice(Missing.Cause.values()) : null;
+    limits.restore(in, version);
+    positionTracker.restore(tail, in, version);
+    sealer.restore(tail, in);
+  }
+}

@@ -123,6 +123,7 @@ final class Acceptor {
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, BACKLOG)
         .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.RECVBUF_ALLOCATOR, Connection.readBuffers(maxFrameBytes))
         .childHandler(
             new ChannelInitializer<>() {
               @Override

@@ -1,5 +1,7 @@
 package jigsaw.net;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -9,7 +11,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import jigsaw.core.bytes.MalformedException;
@@ -23,7 +24,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
 
   private final Channel channel;
   private final Framing framing = new Framing();
-  private final AtomicLong queuedBytes = new AtomicLong();
   private final Runnable flushTask = this::flush;
   private NettyLoop loop;
   private Handler handler;
@@ -31,6 +31,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private byte[] binding = {};
   private @Nullable ByteBuf unflushed;
   private @Nullable List<byte[]> readWhileMoving;
+  /** Only its loop writes it. */
+  private volatile long queuedBytes;
+
   private boolean polled;
 
   /** Whether it is on its way between its loop's two sets of sockets, and cannot write. */
@@ -42,6 +45,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     this.channel = channel;
     this.loop = loop;
     this.handler = handler;
+  }
+
+  /**
+   * The buffers for reading frames of up to that size. Netty's own shrink to 64 bytes between small
+   * frames, and then take several calls to read a larger one.
+   */
+  static RecvByteBufAllocator readBuffers(int maxFrameBytes) {
+    int least = Math.clamp(maxFrameBytes / 256, 1 << 10, 32 << 10);
+    return new AdaptiveRecvByteBufAllocator(least, 2 * least, 64 << 10);
   }
 
   Channel channel() {
@@ -77,7 +89,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
         () -> {
           readWhileMoving = null;
           if (!closed) {
-            deliver(() -> handler = arrive.get());
+            takeHandler(arrive);
             frames.forEach(this::deliverFrame);
           }
         };
@@ -132,7 +144,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     int before = unflushed.readableBytes();
     Framing.write(frame, unflushed);
-    queuedBytes.addAndGet(unflushed.readableBytes() - before);
+    countQueued(unflushed.readableBytes() - before);
   }
 
   void flush() {
@@ -142,16 +154,26 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
     }
     unflushed = null;
     int count = bytes.readableBytes();
-    channel.writeAndFlush(bytes).addListener(_ -> queuedBytes.addAndGet(-count));
-    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+    ChannelFuture written = channel.writeAndFlush(bytes);
+    if (written.isDone()) {
+      countQueued(-count);
+    } else {
+      written.addListener(_ -> countQueued(-count));
+    }
+    if (queuedBytes > MAX_QUEUED_BYTES) {
       refuse("it has stopped reading");
     }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+  private void countQueued(long bytes) {
+    queuedBytes += bytes;
   }
 
   /** Any thread may call this. */
   @Override
   public long queuedBytes() {
-    return queuedBytes.get();
+    return queuedBytes;
   }
 
   @Override
@@ -221,18 +243,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   }
 
   private void deliverFrame(byte[] frame) {
-    if (!closed) {
-      deliver(() -> handler.onFrame(frame));
+    try {
+      if (!closed) {
+        handler.onFrame(frame);
+      }
+    } catch (RuntimeException | Error e) {
+      onHandlerFailure(e);
     }
   }
 
-  private void deliver(Runnable call) {
+  private void takeHandler(Supplier<Handler> arrive) {
     try {
-      call.run();
-    } catch (MalformedException e) {
-      refuse(String.valueOf(e.getMessage()));
+      handler = arrive.get();
     } catch (RuntimeException | Error e) {
-      loop.fail(e);
+      onHandlerFailure(e);
+    }
+  }
+
+  private void onHandlerFailure(Throwable cause) {
+    if (cause instanceof MalformedException) {
+      refuse(String.valueOf(cause.getMessage()));
+    } else {
+      loop.fail(cause);
     }
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.squad.replication;
 
+import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.squad.Counters;
 import jigsaw.squad.peer.Peer;
@@ -27,11 +28,33 @@ public final class LocalCopy {
   private final Replicas replicas;
   private final PeerChannels channels;
 
+  @SuppressWarnings("UnusedVariable") // The compiler would drop reads that lead to nothing.
+  private long prefetched;
+
   LocalCopy(StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
     this.stripe = stripe;
     this.logs = logs;
     this.replicas = replicas;
     this.channels = channels;
+  }
+
+  /** Reads what storing and settling these agents' batches will, a link of the chain at a time. */
+  void prefetch(int[] agents, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      AgentReplica agent = replicas.agent(agents[i]);
+      sum += agent == null ? 0 : agent.index;
+    }
+    for (int i = 0; i < count; i++) {
+      AgentReplica agent = replicas.agent(agents[i]);
+      sum += agent == null ? 0 : agent.durable.events().rangeCount();
+    }
+    for (int i = 0; i < count; i++) {
+      if (replicas.agent(agents[i]) != null) {
+        sum += logs.held(agents[i], LogKind.EVENTS).rangeCount();
+      }
+    }
+    prefetched = sum;
   }
 
   /** Stores the batch if none of its numbers is held, and says whether it did. */

@@ -58,6 +58,7 @@ final class StreamReceiver {
   private final PeerChannels channels;
   private final Peer peer;
   private final EncodedBatch view = new EncodedBatch();
+  private final int[] agents = new int[256];
 
   /** The blocks that wait for a sync, here or at the sender. The sender's window bounds them. */
   private final Deque<PendingBlock> unsynced = new ArrayDeque<>();
@@ -126,7 +127,21 @@ final class StreamReceiver {
     }
   }
 
+  /**
+   * Each agent's state has left the cache since its last batch. Reading all of a block's in one tight
+   * loop lets the processor wait for many misses at once.
+   */
+  private void prefetch(PendingBlock block) {
+    int count = 0;
+    for (ByteReader in = block.records(); in.remaining() > 0 && count < agents.length; ) {
+      in.varint();
+      agents[count++] = view.readRecord(block.append.records(), in).agent();
+    }
+    copy.prefetch(agents, count);
+  }
+
   private int store(PendingBlock block) {
+    prefetch(block);
     int events = 0;
     for (ByteReader in = block.records(); in.remaining() > 0 && !closed; ) {
       in.varint();
@@ -160,6 +175,7 @@ final class StreamReceiver {
       orphan(block);
       return 0;
     }
+    prefetch(block);
     int events = 0;
     long position = block.append.from();
     ByteReader in = block.records();

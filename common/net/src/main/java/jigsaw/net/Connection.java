@@ -1,12 +1,12 @@
 package jigsaw.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,12 +25,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
   private final Channel channel;
   private final Framing framing = new Framing();
   private final Runnable flushTask = this::flush;
-  private NettyLoop loop;
+  private volatile NettyLoop loop;
   private Handler handler;
   private int maxFrameBytes = Greeting.MAX_FIRST_FRAME_BYTES;
   private byte[] binding = {};
   private @Nullable ByteBuf unflushed;
   private @Nullable List<byte[]> readWhileMoving;
+
   /** Only its loop writes it. */
   private volatile long queuedBytes;
 
@@ -83,6 +84,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements L
    * not called if the connection breaks on the way.
    */
   void moveTo(NettyLoop target, Supplier<Handler> arrive) {
+    if (readWhileMoving != null) {
+      return;
+    }
     List<byte[]> frames = new ArrayList<>();
     readWhileMoving = frames;
     Runnable resume =

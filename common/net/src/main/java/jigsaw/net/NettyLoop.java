@@ -24,6 +24,7 @@ final class NettyLoop implements Loop {
   /** About a tenth of a millisecond's work. */
   private static final int SOCKETS_PER_POLL = 8;
 
+  private final String name;
   private final SingleThreadEventLoop events;
   private final WallClock clock;
   private final NameLookups names;
@@ -37,6 +38,7 @@ final class NettyLoop implements Loop {
       WallClock clock,
       NameLookups names,
       Consumer<Throwable> onFailure) {
+    this.name = name;
     this.clock = clock;
     this.names = names;
     this.onFailure = onFailure;
@@ -68,6 +70,10 @@ final class NettyLoop implements Loop {
   /** The loop of the calling thread, or null if it has none. */
   static @Nullable NettyLoop current() {
     return CURRENT.get();
+  }
+
+  String name() {
+    return name;
   }
 
   NameLookups names() {

@@ -3,20 +3,29 @@ package jigsaw.net;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 
-/** The first frame of a connection to a peer, which then carries that topic's messages one way. */
-record PeerHello(int node, long incarnation, String topic) {
+/**
+ * The first frame of a connection to a peer, which then carries one way what that loop of the node
+ * sends on that topic.
+ */
+record PeerHello(int node, long incarnation, String topic, String loop) {
   /** No messages: the accepting node sends heartbeats back. */
   static final String PULSE = "";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   byte[] encode() {
-    return new ByteWriter().u8(VERSION).varint(node).int64(incarnation).text(topic).toBytes();
+    return new ByteWriter()
+        .u8(VERSION)
+        .varint(node)
+        .int64(incarnation)
+        .text(topic)
+        .text(loop)
+        .toBytes();
   }
 
   static PeerHello decode(byte[] frame, int nodeCount) {
     ByteReader in = new ByteReader(frame);
     in.version(VERSION, "the peer's hello");
-    return new PeerHello(in.index(nodeCount), in.int64(), in.text());
+    return new PeerHello(in.index(nodeCount), in.int64(), in.text(), in.text());
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.net;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +19,7 @@ final class PeerInbox {
 
   private final int node;
   private final Map<String, Listener> listeners;
-  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<List<String>, Connection> connections = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> handedOffBytes = new ConcurrentHashMap<>();
   private volatile long incarnation;
   private volatile boolean shut;
@@ -52,9 +53,10 @@ final class PeerInbox {
     return shut;
   }
 
-  /** Takes a connection, on its loop, in place of the topic's earlier one. */
+  /** Takes a connection, on its loop, in place of the same sender's earlier one. */
   Link.Handler attach(PeerHello hello, Connection connection) {
-    close(connections.put(hello.topic(), connection));
+    List<String> sender = List.of(hello.topic(), hello.loop());
+    close(connections.put(sender, connection));
     if (hello.topic().equals(PeerHello.PULSE)) {
       beat(connection);
     }
@@ -62,11 +64,16 @@ final class PeerInbox {
       @Override
       public void onFrame(byte[] message) {
         deliver(hello.topic(), hello.incarnation(), message, connection.loop());
+        // The peer may have called before anybody listened.
+        Listener listener = listeners.get(hello.topic());
+        if (listener != null && !listener.loop.equals(connection.loop()) && connection.isOpen()) {
+          NettyLoop.withSockets(listener.loop).ifPresent(to -> connection.moveTo(to, () -> this));
+        }
       }
 
       @Override
       public void onClose() {
-        connections.remove(hello.topic(), connection);
+        connections.remove(sender, connection);
       }
     };
   }

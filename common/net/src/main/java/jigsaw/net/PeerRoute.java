@@ -4,8 +4,8 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import jigsaw.host.Link;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +24,14 @@ final class PeerRoute implements Link.Handler {
   private static final int MIN_REDIAL_MICROS = 20_000;
   private static final int MAX_REDIAL_MICROS = 100_000;
 
+  private record Sender(String topic, NettyLoop loop) {}
+
   private final String name;
   private final InetSocketAddress address;
   private final Dial.Terms terms;
-  private final Function<String, PeerHello> hello;
+  private final BiFunction<String, NettyLoop, PeerHello> hello;
   private final NettyLoop pulseLoop;
-  private final Map<String, TopicConnection> lines = new ConcurrentHashMap<>();
+  private final Map<Sender, TopicConnection> lines = new ConcurrentHashMap<>();
   private volatile boolean up;
   private volatile boolean stopped;
   private int silentTicks;
@@ -38,7 +40,7 @@ final class PeerRoute implements Link.Handler {
       String name,
       InetSocketAddress address,
       Dial.Terms terms,
-      Function<String, PeerHello> hello,
+      BiFunction<String, NettyLoop, PeerHello> hello,
       NettyLoop pulseLoop) {
     this.name = name;
     this.address = address;
@@ -62,22 +64,22 @@ final class PeerRoute implements Link.Handler {
     return up && !stopped;
   }
 
-  /** A topic's connection lives on the loop that first sends on it, if that can carry sockets. */
+  /** Each loop that can carry sockets has its own connection, so that none waits for another. */
   boolean send(String topic, byte[] message, NettyLoop fallback) {
     if (!isUp()) {
       return false;
     }
-    return lines
-        .computeIfAbsent(
-            topic,
-            _ ->
-                new TopicConnection(
-                    this, topic, NettyLoop.withSockets(NettyLoop.current()).orElse(fallback)))
-        .send(message);
+    Sender sender = new Sender(topic, NettyLoop.withSockets(NettyLoop.current()).orElse(fallback));
+    TopicConnection line = lines.get(sender);
+    if (line == null) {
+      line = lines.computeIfAbsent(sender, _ -> new TopicConnection(this, topic, sender.loop));
+    }
+    return line.send(message);
   }
 
   Runnable dial(String topic, NettyLoop loop, Consumer<Connection> opened, Link.Handler handler) {
-    Consumer<Connection> introduce = connection -> connection.send(hello.apply(topic).encode());
+    Consumer<Connection> introduce =
+        connection -> connection.send(hello.apply(topic, loop).encode());
     return Dial.start(
         terms, Dial.Callee.only(name), address, loop, introduce.andThen(opened), handler);
   }

@@ -15,7 +15,7 @@ import jigsaw.host.Peers;
 import jigsaw.wire.Placement;
 
 /**
- * Peers over mutual TLS, with a connection for each peer, topic and direction. Each end lives on
+ * Peers over mutual TLS, with a connection for each peer, topic and sending loop. Each end lives on
  * the loop that uses it, so a stripe's messages change threads on neither node.
  */
 public final class TlsPeers implements Peers {
@@ -89,7 +89,7 @@ public final class TlsPeers implements Peers {
               node.name(),
               addresses.apply(node),
               terms,
-              topic -> new PeerHello(self, incarnation, topic),
+              (topic, loop) -> new PeerHello(self, incarnation, topic, loop.name()),
               pulseLoop);
       if (node.isRevoked()) {
         route.stop();

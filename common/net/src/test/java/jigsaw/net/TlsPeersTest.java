@@ -110,6 +110,47 @@ class TlsPeersTest {
   }
 
   @Test
+  void aBusyLoopHoldsUpNoOtherOnTheSameTopic() throws Exception {
+    Running a = start(0);
+    Running b = start(1);
+    b.peers.listen("live", b.host.newLoop("shard"), this::hear);
+    await(() -> a.peers.reaches(1));
+    Loop first = a.host.newLoop("stripe-0");
+    first.execute(() -> a.peers.send(1, "live", new byte[1]));
+    assertThat(next(heard).bytes).isEqualTo(1);
+
+    Semaphore stall = new Semaphore(0);
+    first.execute(stall::acquireUninterruptibly);
+    a.host.newLoop("stripe-1").execute(() -> a.peers.send(1, "live", new byte[2]));
+
+    assertThat(next(heard).bytes).isEqualTo(2);
+    stall.release();
+  }
+
+  @Test
+  void aConnectionFollowsItsListenerToAnotherLoop() throws Exception {
+    Running a = start(0);
+    Running b = start(1);
+    Loop earlier = b.host.newLoop("earlier");
+    b.peers.listen("live", earlier, this::hear);
+    await(() -> a.peers.send(1, "live", new byte[1]));
+    assertThat(next(heard).thread).isEqualTo("earlier");
+    b.peers.listen("live", b.host.newLoop("stripe"), this::hear);
+    a.peers.send(1, "live", new byte[2]);
+    assertThat(next(heard).thread).isEqualTo("stripe");
+    a.peers.send(1, "live", new byte[3]);
+    assertThat(next(heard).bytes).isEqualTo(3);
+
+    Semaphore stall = new Semaphore(0);
+    earlier.schedule(1000, stall::acquireUninterruptibly);
+    await(stall::hasQueuedThreads);
+    a.peers.send(1, "live", new byte[4]);
+
+    assertThat(next(heard).bytes).isEqualTo(4);
+    stall.release();
+  }
+
+  @Test
   void aMalformedMessageIsDroppedAndTheNextIsHeard() throws Exception {
     Running a = start(0);
     Running b = start(1);
@@ -175,7 +216,7 @@ class TlsPeersTest {
         Dial.Callee.only("n1"),
         TlsPeers.directAddress(nodes.getFirst()),
         NettyLoop.requireSockets(sockets.newHost().newLoop("caller")),
-        connection -> connection.send(new PeerHello(1, 5, PeerHello.PULSE).encode()),
+        connection -> connection.send(new PeerHello(1, 5, PeerHello.PULSE, "").encode()),
         new Link.Handler() {
           @Override
           public void onFrame(byte[] pulse) {

@@ -128,8 +128,8 @@ final class StreamReceiver {
   }
 
   /**
-   * Each agent's state has left the cache since its last batch. Reading all of a block's in one tight
-   * loop lets the processor wait for many misses at once.
+   * Each agent's state has left the cache since its last batch. Reading all of a block's in one
+   * tight loop lets the processor wait for many misses at once.
    */
   private void prefetch(PendingBlock block) {
     int count = 0;

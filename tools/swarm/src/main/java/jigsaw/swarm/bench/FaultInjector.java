@@ -7,6 +7,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.NodeFolder;
@@ -144,7 +148,7 @@ final class FaultInjector implements AutoCloseable {
         yield () -> {
           freeSpace.run();
           Thread.sleep(200);
-          each(hit, nodes::start);
+          startTogether(hit);
         };
       }
       case STALLED_READER -> operator.stallReaders(hit.size())::run;
@@ -154,7 +158,26 @@ final class FaultInjector implements AutoCloseable {
   private Undo whileDown(List<Integer> hit, OnNode harm) throws IOException, InterruptedException {
     hit.parallelStream().forEach(nodes::kill);
     each(hit, harm);
-    return () -> each(hit, nodes::start);
+    return () -> startTogether(hit);
+  }
+
+  private void startTogether(List<Integer> hit) throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<Future<Integer>> starts = new ArrayList<>();
+      for (int node : hit) {
+        starts.add(
+            threads.submit(
+                () -> {
+                  nodes.start(node);
+                  return node;
+                }));
+      }
+      for (Future<Integer> start : starts) {
+        start.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   private Undo withDisks(List<Integer> hit, FaultyHost.State state)

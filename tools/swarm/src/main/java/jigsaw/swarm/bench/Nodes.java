@@ -90,9 +90,23 @@ final class Nodes implements Testbed {
   }
 
   /** Starts the node if it is down. */
+  /**
+   * A process gets the cores of the thread that starts it. Were it pinned only afterwards, it would
+   * spend its first second on the agents' cores.
+   */
   void start(int node) throws IOException, InterruptedException {
-    cluster.start(node);
-    pin(node);
+    if (options.nodeCpus().isEmpty()) {
+      cluster.start(node);
+      return;
+    }
+    long thread = Processes.currentThread();
+    String own = Processes.status(thread, "Cpus_allowed_list");
+    Processes.pinThread(thread, options.nodeCpus().get(node));
+    try {
+      cluster.start(node);
+    } finally {
+      Processes.pinThread(thread, own);
+    }
   }
 
   void signal(int node, String signal) throws IOException, InterruptedException {

@@ -26,6 +26,15 @@ public final class Processes {
     }
   }
 
+  /** The kernel's id of the calling thread, which must be a platform thread. */
+  static long currentThread() throws IOException {
+    return Long.parseLong(Path.of("/proc/thread-self").toRealPath().toFile().getName());
+  }
+
+  static void pinThread(long thread, String cpus) throws IOException, InterruptedException {
+    run("taskset", "-p", "-c", cpus, Long.toString(thread));
+  }
+
   /** How many cores a list such as {@code 0-3,8} names. */
   static int cpuCount(String cpus) {
     if (!cpus.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {

@@ -143,11 +143,14 @@ class TakeoverTest {
     assertThat(takeovers()).isZero();
   }
 
-  @Test
-  void standbysThatAreFarBehindWaitOutAStallButNotADeath() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whereOneSideIsFarBehindAStallIsWaitedOutButNotADeath(boolean primaryIsBehind) {
     world.runFor(3000);
     List<TestLink> links =
-        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 1 + agent % 2)).toList();
+        IntStream.range(0, 4)
+            .mapToObj(agent -> cluster.connect(agent, primaryIsBehind ? 0 : 1 + agent % 2))
+            .toList();
     for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
       world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
       world.runFor(200);

@@ -16,7 +16,10 @@ public final class PeerHealth {
   public static final long SLOW_SYNC_MS = 100;
 
   /** However much this stripe is held up, a dead peer must be found out. */
-  private static final long MOST_ALLOWANCE_MS = 2000;
+  private static final long MOST_ALLOWANCE_MS = 1000;
+
+  /** Where either stripe is far behind, a takeover would put it further behind. */
+  private static final long BEHIND_ALLOWANCE_MS = 2000;
 
   /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
   private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
@@ -65,11 +68,16 @@ public final class PeerHealth {
   }
 
   /** Returns why the peer is unhealthy, if it has only now become so. */
-  public @Nullable String tick(long nowMs, long allowanceMs, List<ReportStream> streams) {
+  public @Nullable String tick(
+      long nowMs, long allowanceMs, long ownLagMs, List<ReportStream> streams) {
     boolean inTouch = peer.lastHeardMs != seenHeardMs && status != null && status.hearsYou();
     seenHeardMs = peer.lastHeardMs;
     silentTicks = inTouch ? 0 : silentTicks + 1;
-    long cappedMs = Math.min(allowanceMs, MOST_ALLOWANCE_MS);
+    long lagMs = Math.max(ownLagMs, status == null ? 0 : status.lagMs());
+    long cappedMs =
+        lagMs > Timings.LEAST_LAG_MS
+            ? BEHIND_ALLOWANCE_MS
+            : Math.min(allowanceMs, MOST_ALLOWANCE_MS);
     String trouble = null;
     if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
       trouble = "it is out of touch";

@@ -32,7 +32,12 @@ public sealed interface PeerMessage {
           new Roll(in.int64(), in.varint(), in.bool(), in.index(), in.list(Summary::readBody));
       case 8 ->
           new Status(
-              in.bool(), in.varint(), RangeSet.read(in), RangeSet.read(in), RangeSet.read(in));
+              in.bool(),
+              in.varint(),
+              in.varint(),
+              RangeSet.read(in),
+              RangeSet.read(in),
+              RangeSet.read(in));
       case 11 -> new SnapshotPart(in.int64(), in.index(), in.bool(), in.blob());
       case 9 -> new NewBase(LogBase.read(in));
       default -> new Proof(EntryBatch.read(in));
@@ -200,6 +205,7 @@ public sealed interface PeerMessage {
    * What a standby needs to know of the sender.
    *
    * @param syncWaitMs the longest that its disk has lately kept it waiting. Huge if that is full
+   * @param lagMs the furthest that it has lately been behind its agents
    * @param stalledShards those that have acknowledged none of its waiting reports for a while
    * @param active the squads that it folds and reports
    * @param incomplete the squads of which it may lack evidence
@@ -207,13 +213,14 @@ public sealed interface PeerMessage {
   record Status(
       boolean hearsYou,
       long syncWaitMs,
+      long lagMs,
       RangeSet stalledShards,
       RangeSet active,
       RangeSet incomplete)
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
-      stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs));
+      stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs).varint(lagMs));
       active.write(out);
       incomplete.write(out);
     }

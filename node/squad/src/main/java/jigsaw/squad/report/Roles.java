@@ -49,6 +49,8 @@ public final class Roles {
   private final Map<Peer, PeerHealth> healths = new LinkedHashMap<>();
   private final RecentPeak syncWaits = new RecentPeak(500);
   private final RecentPeak ownDelays = new RecentPeak(4000);
+  private final RecentPeak lags = new RecentPeak(2000);
+  private long lagMs;
   private long tickedMs;
   private long syncWaitMs;
   private long ownDelayMs;
@@ -94,12 +96,12 @@ public final class Roles {
   }
 
   /** With {@code heartbeat}, the peers get this stripe's status even if it has not changed. */
-  public void tick(boolean heartbeat, long lagMs) {
+  public void tick(boolean heartbeat, long presentLagMs) {
     long nowMs = stripe.nowMs();
-    examineSelf(nowMs, lagMs);
+    examineSelf(nowMs, presentLagMs);
     healths.forEach(
         (peer, health) -> {
-          String trouble = health.tick(nowMs, allowanceMs, reports.streams());
+          String trouble = health.tick(nowMs, allowanceMs, lagMs, reports.streams());
           if (trouble != null) {
             LOG.info(
                 "{} is not relied on to report, as {}", stripe.peers().nameOf(peer.node), trouble);
@@ -117,15 +119,13 @@ public final class Roles {
     }
   }
 
-  private void examineSelf(long nowMs, long lagMs) {
+  private void examineSelf(long nowMs, long presentLagMs) {
     long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
     tickedMs = nowMs;
     long waitMs = logs.syncWaitMs();
     ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
     allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
-    if (lagMs > Timings.LEAST_LAG_MS) {
-      allowanceMs = Math.max(allowanceMs, 4 * lagMs);
-    }
+    lagMs = lags.add(nowMs, presentLagMs);
     // A sync may have ended while the loop was away.
     long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
     RangeSet stalled = reports.stalledShards();
@@ -227,7 +227,7 @@ public final class Roles {
       channels.send(
           peer,
           Priority.LIVE,
-          new PeerMessage.Status(heard, syncWaitMs, stalledShards, active, incomplete));
+          new PeerMessage.Status(heard, syncWaitMs, lagMs, stalledShards, active, incomplete));
     }
   }
 }

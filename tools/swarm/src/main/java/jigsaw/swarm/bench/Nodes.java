@@ -89,10 +89,9 @@ final class Nodes implements Testbed {
     Folders.delete(cluster.folder().node(node).data());
   }
 
-  /** Starts the node if it is down. */
   /**
-   * A process gets the cores of the thread that starts it. Were it pinned only afterwards, it would
-   * spend its first second on the agents' cores.
+   * Starts the node if it is down. A process gets the cores of the thread that starts it. Were it
+   * pinned only afterwards, it would spend its first second on the agents' cores.
    */
   void start(int node) throws IOException, InterruptedException {
     if (options.nodeCpus().isEmpty()) {

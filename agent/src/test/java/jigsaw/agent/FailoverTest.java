@@ -53,7 +53,7 @@ class FailoverTest {
     Event routine = rig.step();
     rig.idle(500);
 
-    assertThat(squad.arrivalsOf(urgent.seq())).extracting(Arrival::node).containsExactly(1);
+    assertThat(squad.arrivalsOf(urgent.seq())).hasSize(2);
     assertThat(squad.arrivalsOf(routine.seq())).extracting(Arrival::node).containsExactly(0);
   }
 

@@ -14,7 +14,7 @@ class PollingTest {
 
   @Test
   void anUrgentEventTakesTheStandbyAndRoutineOnesThePolledLink() {
-    rig.work(6000);
+    rig.work(12_000);
     Event urgent = rig.cross();
     rig.idle(100);
     Event routine = rig.step();
@@ -27,7 +27,7 @@ class PollingTest {
 
   @Test
   void aHintHurriesWhatMayStillWaitForTheTick() {
-    rig.work(6000);
+    rig.work(12_000);
     squad.withholding.add(0);
     Event routine = rig.step();
     while (squad.arrivalsOf(routine.seq()).isEmpty()) {
@@ -43,7 +43,7 @@ class PollingTest {
 
   @Test
   void theOnlyLinkIsReadAtOnce() {
-    rig.work(6000);
+    rig.work(12_000);
     rig.world.machine(1).kill();
     rig.world.machine(2).kill();
     rig.work(1000);
@@ -56,12 +56,29 @@ class PollingTest {
 
   @Test
   void anUrgentEventThatTheStandbyLeavesUnansweredTakesTheOtherLink() {
-    rig.work(6000);
+    rig.work(12_000);
     squad.withholding.add(1);
     Event urgent = rig.cross();
     rig.idle(120);
 
     assertThat(squad.arrivalsOf(urgent.seq())).extracting(Arrival::node).containsExactly(1, 0);
     assertThat(squad.polled).isEmpty();
+  }
+
+  @Test
+  void aStandbyThatWasSuspectIsNotReliedOnAtOnce() {
+    rig.work(12_000);
+    squad.links.getFirst().send(new ToAgent.Nudge(1).encode());
+    rig.work(3000);
+    assertThat(squad.arrivalOf(crossed().seq()).node()).isZero();
+
+    rig.work(5000);
+    assertThat(squad.arrivalOf(crossed().seq()).node()).isEqualTo(1);
+  }
+
+  private Event crossed() {
+    Event urgent = rig.cross();
+    rig.idle(100);
+    return urgent;
   }
 }

@@ -124,7 +124,7 @@ final class FrameRouter {
       routineSentMs = nowMs;
     }
     if (!active.isPolled() || live == null) {
-      choosePolling();
+      choosePolling(nowMs);
     }
   }
 
@@ -137,16 +137,19 @@ final class FrameRouter {
 
   /**
    * A node reads many links for far less on its tick. The active link can wait for that while the
-   * standby is as good a way for urgent frames, and no backlog waits for credit.
+   * standby is as good a way for urgent frames, and no backlog waits for credit. A node that has
+   * just come back answers well before it keeps up, and the agent has a reason to be away from
+   * home.
    */
-  void choosePolling() {
+  void choosePolling(long nowMs) {
     ReplicaLink active = links.active();
     ReplicaLink standby = links.standby();
     boolean allowed =
         active != null
             && standby != null
             && active.health().answers()
-            && standby.health() == Health.GOOD
+            && nowMs - standby.goodSinceMs() >= Timings.STANDBY_TRIAL_MS
+            && !standby.equals(links.home())
             && standby.detector.roundTripMs() < LONG_LINK_MS
             && backlog.waiting.isEmpty()
             && !active.owesReplay();

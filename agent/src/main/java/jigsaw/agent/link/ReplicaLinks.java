@@ -265,7 +265,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         && link.detector.lagMs() <= Timings.LEAST_LAG_MS;
   }
 
-  private @Nullable ReplicaLink home() {
+  /** The link to the most preferred replica. */
+  @Nullable ReplicaLink home() {
     return linkTo(redialers.getFirst().node);
   }
 

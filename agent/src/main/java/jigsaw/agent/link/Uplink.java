@@ -193,7 +193,7 @@ public final class Uplink {
     }
     long nowMs = Alarm.nowMs(loop);
     links.choose(nowMs);
-    router.choosePolling();
+    router.choosePolling(nowMs);
     ReplicaLink active = links.active();
     if (active != null && active.health().answers() && isLiveWorseOffThanOn(active)) {
       router.copyLive(active, nowMs);

@@ -49,6 +49,11 @@ public final class Timings {
   /** A replica that was left gets its agents back over one to two times this, once it is well. */
   public static final long HOLD_DOWN_MS = 12_000;
 
+  /**
+   * A standby gets urgent frames in place of the active link once it has been good for this long.
+   */
+  public static final long STANDBY_TRIAL_MS = 6000;
+
   /** An agent with one link calls a standby within this. */
   public static final long STANDBY_SPREAD_MS = 4000;
 

@@ -54,6 +54,9 @@ final class Intake implements StreamEntry.Outcome {
   /** Urgent frames have this much room beyond those. */
   private static final long URGENT_ROOM_BYTES = 256 << 10;
 
+  /** A backlog's urgent frames pass its queues on the live stream, up to this much at a time. */
+  private static final long OVERTAKING_BYTES = 16 << 10;
+
   /** A frame costs at least as much as this many events. */
   private static final int LEAST_FRAME_EVENTS = 16;
 
@@ -68,12 +71,14 @@ final class Intake implements StreamEntry.Outcome {
   private final Replicas replicas;
   private final LocalCopy copy;
   private final ReplicationStream stream;
+  private final ReplicationStream liveStream;
   private final Signatures signatures;
   private final AckSender acknowledgements;
   private final WaitingFrames<Session> waiting;
   private final EventReader reader = new EventReader();
   private final EncodedBatch view = new EncodedBatch();
   private long uncheckedBytes;
+  private long overtakingBytes;
   private boolean stepQueued;
 
   /** The latest entry that the present frame has given. */
@@ -97,6 +102,7 @@ final class Intake implements StreamEntry.Outcome {
     this.replicas = replicas;
     this.copy = replication.copy;
     this.stream = live ? replication.live : replication.replay;
+    this.liveStream = replication.live;
     this.signatures = signatures;
     this.acknowledgements = acknowledgements;
   }
@@ -318,7 +324,9 @@ final class Intake implements StreamEntry.Outcome {
   }
 
   private void replicate(Session session, EncodedBatch batch, boolean urgent) {
-    lastEntry = stream.append(session.agent, batch, urgent, this);
+    boolean overtakes = urgent && lane == Lane.REPLAY && overtakingBytes < OVERTAKING_BYTES;
+    lastEntry = (overtakes ? liveStream : stream).append(session.agent, batch, urgent, this);
+    overtakingBytes += overtakes ? lastEntry.length() : 0;
     lastEntry.session = session;
     lastEntry.creditBytes = 0;
   }
@@ -354,6 +362,7 @@ final class Intake implements StreamEntry.Outcome {
     if (!answered) {
       refuseForLackOfCopy(session);
     }
+    overtakingBytes -= entry.urgent && lane == Lane.REPLAY ? entry.length() : 0;
     release(session, entry.creditBytes, entry.urgent);
     queueStep();
   }

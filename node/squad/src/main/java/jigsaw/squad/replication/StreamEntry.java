@@ -48,4 +48,8 @@ public final class StreamEntry {
 
   /** The numbers of which every partner so far has another account; null before a conflict. */
   @Nullable RangeSet contradicted;
+
+  public int length() {
+    return length;
+  }
 }

@@ -31,6 +31,9 @@ public final class Reports implements FoldSink {
   /** Input that is older than this when it is folded is no live traffic. */
   static final long LIVE_AGE_MS = 3000;
 
+  /** Input that is older than this was held up, and its facts do not also wait for a batch. */
+  private static final long HELD_UP_MS = 1200;
+
   private final StripeContext stripe;
 
   /** Those of the squads that have a fold here. */
@@ -52,7 +55,9 @@ public final class Reports implements FoldSink {
   private @Nullable OpenReports inherited;
 
   private boolean urgent;
-  private boolean past = true;
+
+  /** Of the input that is being folded. */
+  private long ageMs = Long.MAX_VALUE;
 
   public Reports(StripeContext stripe, Placement placement) {
     this.stripe = stripe;
@@ -158,12 +163,12 @@ public final class Reports implements FoldSink {
   /** Says whether what is folded next came in an urgent batch, and when it was recorded. */
   void beginFolding(boolean isUrgent, long recordedMs) {
     urgent = isUrgent;
-    past = stripe.loop().wallMs() - recordedMs > LIVE_AGE_MS;
+    ageMs = stripe.loop().wallMs() - recordedMs;
   }
 
   void endFolding() {
     urgent = false;
-    past = true;
+    ageMs = Long.MAX_VALUE;
   }
 
   public boolean isBackedUp() {
@@ -189,7 +194,7 @@ public final class Reports implements FoldSink {
   /** Whether a continuation that is being folded is known to complete no violation. */
   boolean canWait(Fact fact) {
     return hinted[placement.shardOf(fact.rule(), fact.place())]
-        && !past
+        && ageMs <= LIVE_AGE_MS
         && !hot.contains(fact.rule(), fact.place());
   }
 
@@ -270,7 +275,7 @@ public final class Reports implements FoldSink {
       sendUrgent.request();
     } else {
       stream.lazy.fact(fact);
-      if (past) {
+      if (ageMs > HELD_UP_MS) {
         stream.hurryBatch();
       }
     }

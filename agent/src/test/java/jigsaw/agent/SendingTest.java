@@ -273,6 +273,22 @@ class SendingTest {
   }
 
   @Test
+  void aBacklogThatIsMostlyPiecesGoesInOrder() {
+    rig.robot.radio().jam();
+    rig.work(10_000);
+    rig.cross();
+    rig.work(10_000);
+    Event staying = rig.step();
+    rig.work(70_000);
+    rig.robot.radio().up();
+    rig.idle(3000);
+
+    assertThat(squad.arrivals)
+        .containsSubsequence(squad.arrivalOf(10), squad.arrivalOf(staying.seq()));
+    squad.assertSealed();
+  }
+
+  @Test
   void slowPongsAloneDoNotShrinkTheBursts() {
     rig.work(1000);
     rig.robot.radio().jam();

@@ -57,6 +57,28 @@ class ReportingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 60, 120})
+  void aPieceThatAShortJamHeldUpDoesNotWaitEither(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(1500 + phaseMs);
+
+    cluster.connect(0, 0).replay(piece);
+
+    cluster.await(() -> shard.hasViolation(0), 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8, 16})
+  void aBacklogsUrgentPieceWaitsForNoTick(int phaseMs) {
+    EventBatch piece = cluster.emission(0, 1, 100);
+    world.runFor(5000 + phaseMs);
+
+    cluster.connect(0, 1).sendFrame(new FromAgent.Events(Lane.REPLAY, true, piece).encode());
+
+    cluster.await(() -> shard.hasViolation(0), 15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120})
   void aClearDoesNotWaitForTheNextBatch(int phaseMs) {
     world.runFor(TestCluster.WINDOW_MS + phaseMs);
     for (int agent = 0; agent < TestCluster.AGENTS; agent++) {

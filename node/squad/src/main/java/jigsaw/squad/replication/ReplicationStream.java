@@ -63,6 +63,10 @@ public final class ReplicationStream {
   private long endAtLastTick;
   private long unfinishedBytes;
   private int unfinishedUrgent;
+
+  /** The position after the last urgent batch that is to be folded here. */
+  private long awaitedUntil;
+
   private boolean settling;
   private Loop.@Nullable Timer hedge;
 
@@ -111,6 +115,7 @@ public final class ReplicationStream {
       syncAndSend.request();
     } else if (urgent) {
       unfinishedUrgent++;
+      awaitedUntil = agent.squad.active ? buffer.end() : awaitedUntil;
       senderTo(promptPartner(agent.squad)).hurry(buffer.end());
       syncAndSend.request();
     }
@@ -185,7 +190,8 @@ public final class ReplicationStream {
       return;
     }
     senderTo(peer).onAck(ack);
-    if (unfinishedUrgent > 0) {
+    if (awaitedUntil > buffer.start() && buffer.at(awaitedUntil - 1).awaited > 0) {
+      // A Violation may be waiting for it, behind all earlier batches.
       settle(Integer.MAX_VALUE, Long.MAX_VALUE);
     } else if (!settling) {
       settling = true;

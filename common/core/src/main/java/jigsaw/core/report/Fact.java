@@ -20,6 +20,11 @@ public interface Fact {
     return throughMs();
   }
 
+  /** Of a total, the part that came in pieces which are urgent by their size. */
+  default long large() {
+    return 0;
+  }
+
   /** Tells apart the facts of one rule and place that cannot be merged into one. */
   long key();
 

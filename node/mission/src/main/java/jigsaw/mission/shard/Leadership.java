@@ -174,16 +174,7 @@ final class Leadership {
 
   private void proposeSlice(long nowMs) {
     RoutineQueue.Slice slice = routine.take(nowMs, quickestCommitNanos);
-    propose(
-        new Entry(
-            nowMs,
-            Entry.NOTHING_URGENT,
-            slice.reports().stream().map(ReportSequencer.Waiting::report).toList(),
-            eventRequester.routine.take(),
-            recalls.takeParts(),
-            slice.workUnits(),
-            slice.scope()),
-        slice);
+    propose(slice.toEntry(nowMs, eventRequester.routine.take(), recalls.takeParts()), slice);
   }
 
   private void propose(Entry entry, RoutineQueue.@Nullable Slice slice) {

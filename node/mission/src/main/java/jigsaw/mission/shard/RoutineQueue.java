@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.Recall;
 import jigsaw.core.decide.TaskScope;
+import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
 
@@ -43,7 +45,13 @@ final class RoutineQueue {
   private static final TaskScope BUT_LATEST = new TaskScope(false, true);
 
   /** What one entry takes. */
-  record Slice(List<ReportSequencer.Waiting> reports, long workUnits, TaskScope scope) {}
+  record Slice(List<ReportSequencer.Waiting> reports, long workUnits, TaskScope scope) {
+    Entry toEntry(long nowMs, List<EventResponse> responses, List<Recall.Part> recalled) {
+      List<Entry.StreamReport> taken =
+          reports.stream().map(ReportSequencer.Waiting::report).toList();
+      return new Entry(nowMs, Entry.NOTHING_URGENT, taken, responses, recalled, workUnits, scope);
+    }
+  }
 
   private final ShardState state;
   private final Deque<ReportSequencer.Waiting> reports = new ArrayDeque<>();
@@ -77,11 +85,14 @@ final class RoutineQueue {
     inputDueMs = Math.min(inputDueMs, timeMs);
   }
 
-  /** Call it before the time is proposed. */
+  /**
+   * Call it before the time is proposed. Unknowns that are withheld wait for the next window's, so
+   * that is done only where a window is not much longer than the fleet takes to call in.
+   */
   void noteLateness(long nowMs) {
-    if (nowMs - OUTAGE_MS > state.decider().nextDueMs()) {
-      long callingMs = CALLING_MS_PER_AGENT * mission().agents().size();
-      announcesFromMs = nowMs + Math.min(callingMs, MOST_CALLING_MS);
+    long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);
+    if (nowMs - OUTAGE_MS > state.decider().nextDueMs() && mission().windowMs() <= 2 * callingMs) {
+      announcesFromMs = nowMs + callingMs;
     }
   }
 

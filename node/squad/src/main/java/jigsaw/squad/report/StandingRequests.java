@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
-import jigsaw.core.rule.budget.SquadTotal;
 
 /**
  * Event requests about a lookback that has not ended. A large emission in its last second is likely
@@ -16,24 +16,22 @@ final class StandingRequests {
   private static final int MOST = 4096;
   private static final long KEPT_MS = 1000;
 
-  private record Key(int rule, int place, int squad, long toMs) {}
+  private record Lookback(int rule, int place, long toMs) {}
 
   private static final class Standing {
-    final Runnable answer;
-    long large;
+    final Map<Integer, Runnable> answerBySquad = new TreeMap<>();
 
-    Standing(Runnable answer) {
-      this.answer = answer;
-    }
+    /** By {@link Fact#key}, what has been answered for. */
+    final Map<Long, Long> large = new HashMap<>();
   }
 
-  private final Map<Key, Standing> standing = new HashMap<>();
+  private final Map<Lookback, Standing> standing = new HashMap<>();
   private final List<Standing> due = new ArrayList<>();
 
   void add(EventRequest request, int squad, long wallMs, Runnable answer) {
     if (request.toMs() > wallMs - KEPT_MS && standing.size() < MOST) {
-      standing.put(
-          new Key(request.rule(), request.place(), squad, request.toMs()), new Standing(answer));
+      Lookback about = new Lookback(request.rule(), request.place(), request.toMs());
+      standing.computeIfAbsent(about, _ -> new Standing()).answerBySquad.put(squad, answer);
     }
   }
 
@@ -44,21 +42,21 @@ final class StandingRequests {
   }
 
   void noteUrgent(Fact fact) {
-    if (fact instanceof SquadTotal total && total.large() > 0) {
-      Standing one =
-          standing.get(new Key(total.rule(), total.place(), total.squad(), total.throughMs() + 1));
-      if (one != null && total.large() > one.large) {
-        one.large = total.large();
-        if (!due.contains(one)) {
-          due.add(one);
-        }
+    Standing one =
+        fact.large() == 0
+            ? null
+            : standing.get(new Lookback(fact.rule(), fact.place(), fact.throughMs() + 1));
+    if (one != null && fact.large() > one.large.getOrDefault(fact.key(), 0L)) {
+      one.large.put(fact.key(), fact.large());
+      if (!due.contains(one)) {
+        due.add(one);
       }
     }
   }
 
   /** Call it between folds, before the urgent facts leave. */
   void answerDue() {
-    due.forEach(one -> one.answer.run());
+    due.forEach(one -> one.answerBySquad.values().forEach(Runnable::run));
     due.clear();
   }
 }

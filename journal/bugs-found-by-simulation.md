@@ -172,3 +172,8 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   the feed said so; in the second the Violation came 2 ms after the check. In both a query had joined lost windows that had the same
   agents, and showed only the last one's causes. The earlier fix had covered one pair of causes. Runs now need the same causes for each
   agent (`LostRunTest`).
+- **A ledger's only copy** (seed 1480101215, one in 56,000). A leader let its snapshot rest on a follower's word that it had *applied* that
+  far. The follower lost power before its ledger was synced, came back, and adopted that snapshot at the gate, dropping the entries that
+  could rebuild it. The third member was still fetching. When the leader then lost its disk, 221 bytes of ledger were on no machine, and
+  the shard never served again. Members now tell each other how far their ledger is *synced*, and followers wait for that word too
+  (`GroupTest.noSnapshotRestsOnALedgerThatASecondMemberHasNotSynced`, which failed before).

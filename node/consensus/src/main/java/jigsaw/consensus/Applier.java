@@ -138,22 +138,24 @@ final class Applier implements io.microraft.statemachine.StateMachine {
     captures.take(machine.snapshot(), state -> unused = new Capture(state, entries, bytes));
   }
 
+  /** The last index in the capture that snapshots do not hold yet, or 0. */
+  long unusedCaptureIndex() {
+    return unused == null ? 0 : appliedSinceCapture.get(unused.entries - 1).index;
+  }
+
   /**
    * Lets snapshots hold the newest capture, if it goes no further than the index. Whoever adopts
-   * such a snapshot can no longer rebuild that much of the ledger, so a second member must have it
-   * already.
-   *
-   * @return whether there was such a capture
+   * such a snapshot can no longer rebuild that much of the ledger, so a second member must have
+   * synced it already.
    */
-  boolean useCaptureThrough(long index) {
-    if (unused == null || appliedSinceCapture.get(unused.entries - 1).index > index) {
-      return false;
+  void useCaptureThrough(long index) {
+    if (unused == null || unusedCaptureIndex() > index) {
+      return;
     }
     captured = unused.state;
     appliedSinceCapture.subList(0, unused.entries).clear();
     bytesSinceCapture -= unused.bytes;
     unused = null;
-    return true;
   }
 
   void stop() {

@@ -15,8 +15,7 @@ final class MemberReadiness {
   private final Loop loop;
   private final long lifeNanos;
   private final Map<Integer, Word> words = new HashMap<>();
-  private long appliedElsewhere;
-  private long toldIndex;
+  private long syncedElsewhere;
 
   MemberReadiness(Channel channel, Loop loop, int heartbeatMs) {
     this.channel = channel;
@@ -29,24 +28,19 @@ final class MemberReadiness {
         Channel.Kind.READY,
         (node, in) -> {
           words.put(node, new Word(in.varint(), loop.monotonicNanos()));
-          appliedElsewhere = Math.max(appliedElsewhere, in.varint());
+          syncedElsewhere = Math.max(syncedElsewhere, in.varint());
         });
   }
 
-  /** Says that this member serves, and has applied the goal and all through the index. */
-  void tell(int leader, TargetMembers goal, long appliedIndex, boolean membersAreChanging) {
-    if (membersAreChanging || appliedIndex > toldIndex) {
-      toldIndex = appliedIndex;
-      channel.send(
-          leader,
-          Channel.Kind.READY,
-          out -> out.varint(goal.placementVersion()).varint(appliedIndex));
-    }
+  /** Says that this member serves, has applied the goal, and has synced its ledger that far. */
+  void tell(int node, TargetMembers goal, long syncedIndex) {
+    channel.send(
+        node, Channel.Kind.READY, out -> out.varint(goal.placementVersion()).varint(syncedIndex));
   }
 
-  /** The highest index that another member has said it has applied. */
-  long appliedElsewhere() {
-    return appliedElsewhere;
+  /** The highest index through which another member has said that its ledger is synced. */
+  long syncedElsewhere() {
+    return syncedElsewhere;
   }
 
   /** Whether the node has just said so of this goal. */

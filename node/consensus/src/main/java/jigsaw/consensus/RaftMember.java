@@ -33,6 +33,9 @@ final class RaftMember {
   /** While no change of members is wanted, only every so many beats look at them. */
   private static final int SETTLED_BEATS = 10;
 
+  /** A member syncs for its own captures. This is for another's that was taken at another index. */
+  private static final int LEDGER_SYNC_BEATS = 100;
+
   private static final int MAX_PROPOSALS = 1024;
   private static final long MAX_PROPOSED_BYTES = 32 << 20;
 
@@ -70,7 +73,9 @@ final class RaftMember {
   private int proposals;
   private long proposedBytes;
   private boolean changing;
-  private long settledBeats;
+  private long beats;
+  private long ledgerSyncedIndex;
+  private boolean syncingLedger;
 
   /** The store must hold the history already, with this member's vote for itself. */
   RaftMember(Parts parts, RaftHistory history, StateMachine machine, Runnable afterStep) {
@@ -170,7 +175,10 @@ final class RaftMember {
     if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
       tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
     }
-    if (isSettled(wanted) && ++settledBeats % SETTLED_BEATS != 0) {
+    if (++beats % LEDGER_SYNC_BEATS == 0) {
+      syncLedger();
+    }
+    if (isSettled(wanted) && beats % SETTLED_BEATS != 0) {
       return;
     }
     if (leading() && !changing) {
@@ -197,9 +205,28 @@ final class RaftMember {
   }
 
   private void tellLeader() {
-    if (serving() && follows()) {
-      TargetMembers goal = applier.goal().without(revoked);
-      readiness.tell(leader(), goal, appliedIndex, !Replacement.isReached(node.state(), goal));
+    TargetMembers goal = applier.goal().without(revoked);
+    if (serving() && follows() && !Replacement.isReached(node.state(), goal)) {
+      readiness.tell(leader(), goal, ledgerSyncedIndex);
+    }
+  }
+
+  /** The others' snapshots may go only as far as this tells them. */
+  private void syncLedger() {
+    long index = appliedIndex;
+    if (serving() && !syncingLedger && index > ledgerSyncedIndex) {
+      syncingLedger = true;
+      applier.syncLedger(() -> parts.loop.execute(() -> onLedgerSynced(index)));
+    }
+  }
+
+  private void onLedgerSynced(long index) {
+    syncingLedger = false;
+    ledgerSyncedIndex = index;
+    if (serving() && node.getStatus() != RaftNodeStatus.TERMINATED) {
+      for (int other : Endpoint.nodesOf(node.state().remoteMembers())) {
+        readiness.tell(other, applier.goal().without(revoked), index);
+      }
     }
   }
 
@@ -317,10 +344,10 @@ final class RaftMember {
     if (serving()) {
       appliedIndex = applier.appliedOf(node.state().lastApplied());
     }
-    // A leader's ledger is whole, so a follower's is never the only one.
-    if (applier.useCaptureThrough(follows() ? Long.MAX_VALUE : readiness.appliedElsewhere())) {
-      tellLeader();
+    if (applier.unusedCaptureIndex() > ledgerSyncedIndex) {
+      syncLedger();
     }
+    applier.useCaptureThrough(readiness.syncedElsewhere());
     afterStep.run();
     if (serving()) {
       reads.onApplied(appliedIndex);

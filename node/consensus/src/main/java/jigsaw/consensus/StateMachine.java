@@ -26,7 +26,7 @@ public interface StateMachine {
   Image snapshot();
 
   /**
-   * Makes the ledger durable through the last {@link #snapshot}, which is stored only afterwards.
+   * Makes the ledger durable through all that has been applied.
    *
    * @param synced may be run later and on any thread, so the sync can go to a worker
    */

@@ -242,6 +242,41 @@ class GroupTest {
   }
 
   @Test
+  void noSnapshotRestsOnALedgerThatASecondMemberHasNotSynced() {
+    for (int applied = 40; applied < 60; applied++) {
+      cluster = new SimCluster(applied, 20);
+      int leader = settle();
+      int fetching = (leader + 1) % 3;
+      int cutOff = (leader + 2) % 3;
+      assertThat(cluster.commit(30)).isTrue();
+      world().runFor(100);
+      world().network().dropIf((_, _, topic, _) -> topic.equals("ledger"));
+      world().machine(fetching).disk().wipe();
+      world().machine(fetching).restart();
+      world().runFor(1_000);
+      assertThat(cluster.commit(applied - 30)).isTrue();
+      world().runFor(400);
+      world().machine(cutOff).crash();
+      assertThat(cluster.commit(60)).isTrue();
+
+      // It adopts the leader's snapshot, and with that drops the entries that rebuild its ledger.
+      world().machine(cutOff).restart();
+      world().runFor(1_000);
+      world().network().isolate(fetching);
+      assertThat(cluster.commit(60)).isTrue();
+      world().network().heal();
+      world().runFor(1_000);
+
+      world().machine(leader).disk().wipe();
+      world().network().dropIf((_, _, _, _) -> false);
+      world().machine(leader).restart();
+      int all = applied + 120;
+      assertThat(world().runUntil(() -> cluster.allCaughtUp(all), 5_000)).as("%d", all).isTrue();
+      assertThat(cluster.broken).isEmpty();
+    }
+  }
+
+  @Test
   void theWholeGroupSurvivesAPowerCut() {
     cluster = new SimCluster(1, 20);
     for (int round = 1; round <= 10; round++) {

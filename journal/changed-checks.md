@@ -136,7 +136,9 @@ A model that wrote none of it read every change to an existing check since `32b3
 | sabotage `gate-skips-newcomers` | none | **Dead:** the wait for successors covered for it. It now drops both waits, and seed 8 catches it. `gate-skips-successors` drops the new one alone. Random seeds hardly ever meet that, so `FormerMembersRun` stages it, and 18 of 20 of its seeds catch it |
 | black-box `keys` | awaits the last marker's Ack | Right: a Pong never promised that a marker was stored. The deadlines are the same |
 | `FailoverTest`, `SendingTest` | a queue of handshakes lasts 9 s again; one case needs no Pace | Restored. The case without a Nudge allows `ACK_HOLD_MS` more than the old 1,400 ms, which `LiveWaitTest` keeps for real replicas. `StallTest` replaces `StallWatchTest` |
-| `FailoverTest` | an urgent event reaches only the standby, not both nodes | The design changed. `PollingTest` demands the other link within 120 ms |
+| `BeforeTheCommitTest` | cuts Raft off at the first record, and then counts entries | As strict: the Violation still takes one entry. The reports now follow in another |
+| `SchedulerTest`, `TakeoverTest`, `EncodingTest` | a shorter slice; a second case; new signatures | As strict |
+| the benchmark's restarts | nodes start together, and on their own cores | Fairer, since a node had used the agents' cores. **Times after a restart of all do not compare with 0.3.0's** |
 | `StolenNodeTest` | took any refusal for an answer | **Too loose:** also that of a wrong key. Now only Welcome or `BUSY`. No test on real processes follows a Moved from a port that was taken over |
 | `Poller`, `Shown` | excuse unknown places only in an answer marked unconfirmed | Stricter |
 | oracle's `Loss` | doubt for what only looks like an action | Follows the contract. It shares `Lookalike` with the fold, so only `DishonestAgentsTest` checks that definition from outside |

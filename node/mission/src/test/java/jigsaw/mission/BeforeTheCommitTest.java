@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.consensus.Group;
+import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.decide.PendingRequest;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -63,6 +64,25 @@ class BeforeTheCommitTest {
                 .mapToLong(node -> cluster.tier(node).groups().getFirst().status().appliedIndex())
                 .max())
         .hasValue(before + 1);
+  }
+
+  @Test
+  void nothingIsAskedAboutAWindowAfterTheMission() {
+    watchFrom(cluster.fleet.mission().endsMs() - World.START_MS - 80);
+    List<Long> asked = new ArrayList<>();
+    world
+        .network()
+        .dropIf(
+            (_, _, topic, message) -> {
+              if (topic.equals(FromShard.topic(0))
+                  && FromShard.read(message) instanceof FromShard.Ask ask) {
+                asked.add(EventRequest.read(new ByteReader(ask.eventRequest())).window());
+              }
+              return false;
+            });
+    overspend();
+    world.runFor(100);
+    assertThat(asked).containsOnly(cluster.fleet.mission().lastWindow());
   }
 
   @Test

@@ -120,7 +120,9 @@ final class PlaceDecider {
   }
 
   boolean isInForce(long window) {
-    return window >= findings.firstWindow() && window < findings.endWindow();
+    return window >= findings.firstWindow()
+        && window < findings.endWindow()
+        && window <= mission.lastWindow();
   }
 
   int blockingSquad() {

@@ -102,15 +102,18 @@ public final class Dispatcher {
     long savedMark = deliveries.mark();
     long savedAtMs = 0;
     long askedLaterMs = 0;
+    long changedMs = 0;
     while (true) {
       Configuration now = configuration.get();
       List<Integer> members = now.placement().controlMembers();
       List<AlertRoute> left = unserved(routesOf(now), members);
-      boolean steady = left.equals(own) && left.stream().allMatch(this::isAble);
-      if (!left.isEmpty()
-          && (!steady || Math.abs(clockMs.getAsLong() - askedLaterMs) > ASK_LATER_EVERY_MS)) {
+      long nowMs = clockMs.getAsLong();
+      changedMs = left.equals(own) && left.stream().allMatch(this::isAble) ? changedMs : nowMs;
+      // The member that hands over goes on sending for a moment.
+      boolean settled = nowMs - changedMs > ASK_LATER_EVERY_MS;
+      if (!left.isEmpty() && (!settled || Math.abs(nowMs - askedLaterMs) > ASK_LATER_EVERY_MS)) {
         members.stream().filter(member -> member > self).forEach(this::copyFrom);
-        askedLaterMs = left.stream().allMatch(this::isAble) ? clockMs.getAsLong() : 0;
+        askedLaterMs = nowMs;
       }
       own = left;
       if (deliveries.mark() != savedMark

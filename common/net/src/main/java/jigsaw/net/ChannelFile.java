@@ -23,7 +23,8 @@ final class ChannelFile implements DiskFile {
   private static final InPlace IN_PLACE = new InPlace();
 
   // The JDK copies a heap buffer through a direct one of the same size, and keeps that for good.
-  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  // Linux caches a write as one piece, and a later sync of any byte of it walks through all of it.
+  private static final int MAX_TRANSFER_BYTES = 64 << 10;
 
   private final Path path;
   private final Consumer<Throwable> onFailedSync;

@@ -67,6 +67,8 @@ final class Tls {
       return builder
           .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
           .protocols("TLSv1.3")
+          // The store never leaves memory, and PKCS12 would spend 20,000 rounds on hiding the key.
+          .keyStoreType("JKS")
           // The default group adds 2 KB to each handshake, which a jammed radio repeats often.
           .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"})
           // By default Netty deflates the one small certificate anew for each handshake.

@@ -1,4 +1,8 @@
 package jigsaw.server.http;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -6,20 +10,23 @@ import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** The OpenAPI description. */
+/** The OpenAPI description. It is read only when asked for, as that would slow a start. */
 final class ApiDescription {
-  private final ObjectNode document =
-      (ObjectNode)
-          new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
+  private final List<String> paths = new ArrayList<>();
+  private final Map<String, AdminEndpoints.Action> orders = new LinkedHashMap<>();
 
   /**
    * A route that the file lacks is listed with no content, which fails the test of the description.
    */
   void list(String path) {
-    document.withObjectProperty("paths").withObjectProperty(path);
+    paths.add(path);
   }
 
   void addOrder(String name, AdminEndpoints.Action action) {
+    orders.put(name, action);
+  }
+
+  private static void describe(ObjectNode document, String name, AdminEndpoints.Action action) {
     ObjectNode post =
         document.withObjectProperty("paths").putObject("/v1/admin/" + name).putObject("post");
     post.put(
@@ -42,6 +49,11 @@ final class ApiDescription {
   }
 
   void serve(Context request, Reply reply) throws IOException {
+    ObjectNode document =
+      (ObjectNode)
+          new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
+    paths.forEach(document.withObjectProperty("paths")::withObjectProperty);
+    orders.forEach((name, action) -> describe(document, name, action));
     reply.document(document);
   }
 }

@@ -1,6 +1,15 @@
 # shellcheck shell=bash
 # Sourced by the launchers. A class-data archive shortens the start of a command.
 
+# add_node_options NODE_DIR: adds to the array `java`. A node makes its own archive, from this list.
+add_node_options() {
+  java+=(-XX:DumpLoadedClassList="$1/classes.list")
+  if [ -f "$1/classes.jsa" ]; then
+    java+=(-XX:SharedArchiveFile="$1/classes.jsa" -XX:+VerifySharedSpaces)
+  fi
+  java+=("@$1/jvm.options")
+}
+
 # run_with_archive ARCHIVE COMMAND JAVA ARGS...: runs Java with the archive, and does not return.
 # The first `status` that succeeds makes it, since that loads what every query needs: TLS, HTTP
 # and JSON. Java ignores an archive that other jars made.

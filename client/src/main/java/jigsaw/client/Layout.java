@@ -72,6 +72,31 @@ public final class Layout {
     return placement;
   }
 
+  /**
+   * The least cluster on loopback, for a short while. The system picks its ports, so they are free
+   * even on a busy machine, and are none that a stopped node expects to find again.
+   */
+  public static Placement ephemeral(Mission mission) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    try {
+      List<Placement.Node> nodes = new ArrayList<>();
+      while (nodes.size() < MIN_NODES) {
+        String name = "n" + (nodes.size() + 1);
+        nodes.add(new Placement.Node(name, "local", LOOPBACK, hold(held), hold(held), hold(held)));
+      }
+      return PlacementPlanner.plan(mission, nodes, DEFAULT_STRIPES);
+    } finally {
+      for (ServerSocket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  private static int hold(List<ServerSocket> held) throws IOException {
+    held.add(new ServerSocket(0, 1, InetAddress.ofLiteral(LOOPBACK)));
+    return held.getLast().getLocalPort();
+  }
+
   private static int pickBasePort(int portCount) {
     return ThreadLocalRandom.current()
         .ints(PICKS, FIRST_PICKED_PORT / 10, LAST_PICKED_PORT / 10)

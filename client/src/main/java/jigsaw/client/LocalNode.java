@@ -122,6 +122,12 @@ final class LocalNode {
     // Its own session, so that neither Ctrl-C nor a closed terminal reaches it. Both tools exec.
     command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xlog:disable", "-Xlog:all=warning,cds*=off,aot*=off:stderr"));
+    command.add("-XX:DumpLoadedClassList=" + folder.classList());
+    if (Files.exists(folder.classArchive())) {
+      command.addAll(
+          List.of("-XX:SharedArchiveFile=" + folder.classArchive(), "-XX:+VerifySharedSpaces"));
+    }
     command.add("@" + folder.jvmOptions());
     String classPath =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))

@@ -47,11 +47,11 @@ public final class NodeFolder extends SettingsFolder {
       # Collect early and by the clock. Left alone, each window's markers set off a late collection.
       -XX:SoftMaxHeapSize={usual}m
       -XX:ZCollectionIntervalMinor=4.3
-      # Signature checks and the compiler give way to the threads that carry evidence.
+      # Signature checks give way to the threads that carry evidence. The compiler hardly does,
+      # or a node that is behind would stay in slow code.
       -XX:ThreadPriorityPolicy=1
       -XX:JavaPriority1_To_OSPriority=8
       -XX:JavaPriority9_To_OSPriority=1
-      -XX:CompilerThreadPriority=5
       -XX:-PrintWarnings
       # Compile rare branches too. Otherwise a window's end or a failover discards the hot code.
       -XX:PerMethodTrapLimit=0
@@ -63,6 +63,8 @@ public final class NodeFolder extends SettingsFolder {
       -XX:LoopOptsCount=5
       -XX:LoopMaxUnroll=2
       -XX:+UseCompactObjectHeaders
+      # Even where the heap cannot have them, compiled code does.
+      -XX:+UseTransparentHugePages
       -XX:+ExitOnOutOfMemoryError
       # Counters in a mapped file would let a busy disk stretch a pause.
       -XX:+PerfDisableSharedMem
@@ -231,6 +233,16 @@ public final class NodeFolder extends SettingsFolder {
 
   public Path jvmOptions() {
     return path().resolve(JVM_OPTIONS);
+  }
+
+  /** Where the JVM lists the classes that it loads. scripts/class-archive.sh names it too. */
+  public Path classList() {
+    return path().resolve("classes.list");
+  }
+
+  /** What the node makes from that list. scripts/class-archive.sh names it too. */
+  public Path classArchive() {
+    return path().resolve("classes.jsa");
   }
 
   private String setting(String key) {

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import jigsaw.client.NodeFolder;
@@ -77,17 +78,20 @@ public final class NodeProcess {
   }
 
   /**
-   * Runs the node until the process ends, or it hears that it is revoked.
+   * Runs the node until its thread is interrupted or it hears that it is revoked, and closes the
+   * host.
    *
    * @param wrap gives the host that the node's roles see
+   * @param onServing is told once, and given a count of the events stored since the start
    */
-  public static void run(NodeFolder folder, LongSupplier machineMs, UnaryOperator<Host> wrap)
+  public static void run(
+      NodeFolder folder, NettyHost host, UnaryOperator<Host> wrap, Consumer<LongSupplier> onServing)
       throws IOException, InterruptedException {
     try (NodeLock _ = NodeLock.acquire(folder);
         NodeLock _ = NodeLock.acquireData(folder);
-        NettyHost host = NettyHost.withClock(folder.data(), machineMs)) {
+        host) {
       LOG.info("Node {} starts as process {}", folder.name(), ProcessHandle.current().pid());
-      new NodeProcess(folder, host, wrap.apply(host)).serve();
+      new NodeProcess(folder, host, wrap.apply(host)).serve(onServing);
     } catch (ForeignDataException e) {
       throw new InputException(folder.data().toString(), 0, String.valueOf(e.getMessage()));
     } catch (BindException e) {
@@ -95,7 +99,7 @@ public final class NodeProcess {
     }
   }
 
-  private void serve() throws BindException, InterruptedException {
+  private void serve(Consumer<LongSupplier> onServing) throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
     node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
     node.control().subscribe(watcher, latest -> keepOutsideData(watcher, latest));
@@ -110,7 +114,8 @@ public final class NodeProcess {
         node.squads()::accept);
     try (HttpApi api = openHttpApi()) {
       watcher.execute(() -> identity.watch(watcher, api::renew));
-      watcher.execute(() -> logProgress(watcher, List.of("")));
+      Runnable served = () -> onServing.accept(() -> node.squads().eventsStored().join());
+      watcher.execute(() -> logProgress(watcher, List.of(""), served));
       revoked.await();
     }
     throw revocation();
@@ -156,7 +161,7 @@ public final class NodeProcess {
   }
 
   /** Logs what the node awaits whenever that changes, until it serves. */
-  private void logProgress(Loop watcher, List<String> logged) {
+  private void logProgress(Loop watcher, List<String> logged, Runnable served) {
     List<String> awaited = node.awaited();
     if (awaited.isEmpty()) {
       LOG.info(
@@ -164,11 +169,12 @@ public final class NodeProcess {
           self.name(),
           self.agentPort(),
           self.httpPort());
+      served.run();
       return;
     }
     if (!awaited.equals(logged)) {
       LOG.info("Not serving yet: {}", String.join("; ", awaited));
     }
-    watcher.schedule(WATCH_MICROS, () -> logProgress(watcher, awaited));
+    watcher.schedule(WATCH_MICROS, () -> logProgress(watcher, awaited, served));
   }
 }

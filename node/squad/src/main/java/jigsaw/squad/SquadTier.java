@@ -57,6 +57,7 @@ public final class SquadTier {
   /** A stripe's loop, and the stripe once it has recovered. */
   private static final class Slot {
     final Loop loop;
+    final Counters counters = new Counters();
     volatile @Nullable Stripe stripe;
 
     /** Set once the disk is read, until the stripe has started. */
@@ -110,7 +111,7 @@ public final class SquadTier {
               new AtomicReference<>(rulebook),
               host.newRandom(),
               new Scheduler(loop),
-              new Counters()),
+              slot.counters),
           slot);
     }
   }
@@ -281,6 +282,16 @@ public final class SquadTier {
       }
     }
     return all;
+  }
+
+  /** How many events have become durable here since the start. It is far cheaper than a status. */
+  public CompletableFuture<Long> eventsStored() {
+    return slots.stream()
+        .map(
+            slot ->
+                CompletableFuture.supplyAsync(
+                    () -> slot.counters.get(Counters.Name.EVENTS_DURABLE), slot.loop))
+        .reduce(CompletableFuture.completedFuture(0L), (a, b) -> a.thenCombine(b, Long::sum));
   }
 
   /** A snapshot. It leaves out the squads of a stripe that is still recovering. */

@@ -1,11 +1,11 @@
 package jigsaw.server.http;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -50,8 +50,8 @@ final class ApiDescription {
 
   void serve(Context request, Reply reply) throws IOException {
     ObjectNode document =
-      (ObjectNode)
-          new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
+        (ObjectNode)
+            new YAMLMapper().readTree(ApiDescription.class.getResourceAsStream("/openapi.yaml"));
     paths.forEach(document.withObjectProperty("paths")::withObjectProperty);
     orders.forEach((name, action) -> describe(document, name, action));
     reply.document(document);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import jigsaw.cli.io.Logging;
 import jigsaw.client.NodeFolder;
+import jigsaw.net.NettyHost;
 import jigsaw.server.NodeProcess;
 import jigsaw.swarm.bench.FaultyClock;
 import jigsaw.swarm.bench.FaultyHost;
@@ -31,7 +32,12 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     System.setProperty(Logging.FORMAT, logJson ? Logging.JSON : Logging.TIMED);
     try {
-      NodeProcess.run(NodeFolder.open(dir), FaultyClock.ifAskedFor(), FaultyHost::ifAskedFor);
+      NodeFolder folder = NodeFolder.open(dir);
+      NodeProcess.run(
+          folder,
+          NettyHost.withClock(folder.data(), FaultyClock.ifAskedFor()),
+          FaultyHost::ifAskedFor,
+          new WarmUp(folder)::start);
       return 0;
     } catch (IOException | RuntimeException e) {
       if (!mayPass(e)) {

@@ -8,7 +8,9 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.Layout;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -36,6 +38,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
     appender.setContext(logs);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(
+        new Filter<>() {
+          @Override
+          public FilterReply decide(ILoggingEvent event) {
+            return MutedThreads.includeCurrent() ? FilterReply.DENY : FilterReply.NEUTRAL;
+          }
+        });
     appender.start();
 
     Logger root = logs.getLogger(Logger.ROOT_LOGGER_NAME);

@@ -11,9 +11,10 @@ import java.util.stream.Stream;
 public final class Folders {
   private Folders() {}
 
-  static void delete(Path folder) {
-    List<Path> paths = walk(folder);
-    paths.reversed().forEach(path -> path.toFile().delete());
+  public static void delete(Path folder) {
+    if (Files.exists(folder)) {
+      walk(folder).reversed().forEach(path -> path.toFile().delete());
+    }
   }
 
   static void copy(Path from, Path to) throws IOException {

@@ -108,7 +108,9 @@ public final class Swarm {
                   "A trace has been played into this cluster before. Events that it already has"
                       + " count once; other events under the same numbers are rejected.");
         }
-        return crew.play(workload != null && workload.burstMs() > 1);
+        return crew.play(
+            WorkerCommand.jvmOptions(
+                layout, options.light(), workload != null && workload.burstMs() > 1));
       }
     } catch (IOException e) {
       throw InputException.of(cluster.path().toString(), e);

@@ -10,7 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param processes how many processes host the agents, or 0 for one for each 750
  * @param acks the file that gets a line for each acknowledgement
  * @param progress takes lines for a person, from any thread
+ * @param light whether the processes are to be small, however many agents they host
  */
-public record SwarmOptions(int processes, @Nullable Path acks, Consumer<String> progress) {
+public record SwarmOptions(
+    int processes, @Nullable Path acks, Consumer<String> progress, boolean light) {
+  /** For a play that nobody times or hears. */
+  public static final SwarmOptions LIGHT = new SwarmOptions(1, null, _ -> {}, true);
+
   public static final int MAX_PROCESSES = 1000;
+
+  public SwarmOptions(int processes, @Nullable Path acks, Consumer<String> progress) {
+    this(processes, acks, progress, false);
+  }
 }

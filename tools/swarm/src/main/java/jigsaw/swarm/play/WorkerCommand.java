@@ -47,26 +47,33 @@ final class WorkerCommand {
 
   private WorkerCommand() {}
 
-  static List<String> of(SwarmRun run, int process, boolean dense) {
-    FleetLayout layout = run.layout();
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(COMMON);
+  static List<String> jvmOptions(FleetLayout layout, boolean light, boolean dense) {
     int agents = layout.agents() / layout.processes();
-    command.addAll(agents < BUSY_AGENTS ? SMALL : dense ? DENSE : BUSY);
-    if (agents >= BUSY_AGENTS && dense) {
+    List<String> options = new ArrayList<>(COMMON);
+    if (light || agents < BUSY_AGENTS) {
+      options.addAll(SMALL);
+    } else if (dense) {
       int youngMib = Math.max(512, agents / 3);
-      command.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
-    } else if (agents >= BUSY_AGENTS) {
+      options.addAll(DENSE);
+      options.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
+    } else {
       // Each process plans the whole fleet, whichever part of it is played here.
       int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40;
+      options.addAll(BUSY);
       // A heap that grows would have the agents' threads wait for the kernel's pages.
-      command.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
+      options.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
     }
     String extra = System.getenv("JIGSAW_SWARM_JAVA_OPTIONS");
-    if (extra != null && !extra.isBlank()) {
-      command.addAll(List.of(extra.strip().split("\\s+", -1)));
+    if (!light && extra != null && !extra.isBlank()) {
+      options.addAll(List.of(extra.strip().split("\\s+", -1)));
     }
+    return options;
+  }
+
+  static List<String> of(SwarmRun run, int process, List<String> jvmOptions) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
     command.add(Integer.toString(process));
     command.addAll(run.toArguments());

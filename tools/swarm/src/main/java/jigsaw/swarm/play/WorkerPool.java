@@ -50,11 +50,11 @@ final class WorkerPool implements AutoCloseable {
     this.progress = progress;
   }
 
-  PlayReport play(boolean dense) throws IOException, InterruptedException {
+  PlayReport play(List<String> jvmOptions) throws IOException, InterruptedException {
     for (int process = 0; process < run.layout().processes() && !outcome.isDone(); process++) {
       starting.acquire();
       Process worker =
-          new ProcessBuilder(WorkerCommand.of(run, process, dense))
+          new ProcessBuilder(WorkerCommand.of(run, process, jvmOptions))
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       workers.add(worker);

@@ -1,0 +1,88 @@
+package jigsaw.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.FeedSubscription;
+import jigsaw.client.Polling;
+import jigsaw.core.verdict.Answer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RehearsalTest {
+  @TempDir private Path temp;
+
+  @Test
+  void itLeavesNothingBehindWhenItIsStopped() throws Exception {
+    Path folder = temp.resolve("rehearsal");
+
+    boolean whole = Rehearsal.run(folder, () -> hasChild() && !stripes().isEmpty());
+
+    assertThat(whole).isFalse();
+    assertThat(folder).doesNotExist();
+    assertThat(hasChild()).isFalse();
+    Polling.until(Duration.ofSeconds(10), () -> stripes().isEmpty());
+    assertThat(stripes()).isEmpty();
+  }
+
+  @Test
+  void itsFailureIsReportedWithItsCause() throws Exception {
+    Path notAFolder = Files.writeString(temp.resolve("file"), "");
+
+    assertThatThrownBy(() -> Rehearsal.run(notAFolder.resolve("rehearsal"), () -> false))
+        .isInstanceOf(ExecutionException.class)
+        .hasMessageContaining(notAFolder.toString());
+  }
+
+  @Test
+  @Tag("slow")
+  void itBreaksEveryRuleButNoLimit() throws Exception {
+    Path folder = temp.resolve("rehearsal");
+    Set<Integer> broken = ConcurrentHashMap.newKeySet();
+    Thread reader = Thread.ofPlatform().start(() -> noteBrokenRules(folder, broken));
+
+    boolean whole = Rehearsal.run(folder, () -> false);
+
+    reader.interrupt();
+    assertThat(whole).isTrue();
+    assertThat(broken).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  private static void noteBrokenRules(Path folder, Set<Integer> broken) {
+    Polling.until(Duration.ofSeconds(10), () -> ClusterFolder.exists(folder));
+    ClusterClient client = new ClusterClient(ClusterFolder.open(folder));
+    try (FeedSubscription _ =
+        client.watch(
+            client.start(),
+            record -> {
+              if (record.verdict().answer() == Answer.VIOLATION) {
+                broken.add(record.verdict().rule());
+              }
+            })) {
+      Thread.sleep(Long.MAX_VALUE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static boolean hasChild() {
+    return ProcessHandle.current().children().findAny().isPresent();
+  }
+
+  private static List<String> stripes() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .map(Thread::getName)
+        .filter(name -> name.startsWith("stripe-"))
+        .toList();
+  }
+}

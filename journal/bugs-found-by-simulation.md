@@ -177,3 +177,5 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   could rebuild it. The third member was still fetching. When the leader then lost its disk, 221 bytes of ledger were on no machine, and
   the shard never served again. Members now tell each other how far their ledger is *synced*, and followers wait for that word too
   (`GroupTest.noSnapshotRestsOnALedgerThatASecondMemberHasNotSynced`, which failed before).
+- **A Violation named expired events** (seed 460208715). A retired agent that worked on fell quiet in a cell. No marker prolongs such a stay,
+  so it counted as over and its start expired; the next event then prolonged it. A retired agent's open stay is now kept.

@@ -171,6 +171,29 @@ class LateEvidenceTest {
     assertThat(shard.verdict(ZONES, 10).evidence()).isEqualTo(Evidence.COMPLETE);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {100, 140, 200, 260, 320, 450})
+  void aRetiredAgentsStayIsKeptWhileItsNextEventMayProlongIt(long back) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 30));
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), false));
+    for (long second = 10; second <= back; second += 10) {
+      if (second <= 50) {
+        shard.record(LATE, position(second - 5, 0));
+      }
+      shard.record(OTHER, position(second - 5, 30));
+      shard.run(second, second, LATE, OTHER);
+      shard.expire();
+    }
+
+    shard.record(LATE, position(back + 5, 0));
+    shard.record(OTHER, position(back + 5, 0));
+    shard.decide(back + 6);
+
+    assertThat(shard.verdict(CELLS, back).events())
+        .hasSize(2)
+        .noneMatch(named -> shard.expired(named.agent()).intersects(named.first(), named.last()));
+  }
+
   /** After the longer silence the stay has left memory by the time that the agent is given up. */
   @ParameterizedTest
   @ValueSource(longs = {130, 2000})

@@ -216,7 +216,12 @@ final class CellState implements PlaceState {
                     stay ->
                         pieces.accept(
                             new EventRange(agent, stay.firstSeq(), stay.lastSeq()),
-                            stay.toMs() >= timeMs)));
+                            stay.toMs() >= timeMs || mayGoOn(agent, stay))));
+  }
+
+  /** No marker prolongs a retired agent's stay, but its next event still can. */
+  private boolean mayGoOn(int agent, Stay stay) {
+    return stay.open() && mission.service(agent).leaves();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package jigsaw.core.fold;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,18 +31,23 @@ class SpeedCheckTest {
 
   @Test
   void theFirstFixThatIsTooFarFromAnyEarlierOneIsTheFirstBreach() {
-    compareWithEveryPair(this::firstBreach);
+    compareWithEveryPair(this::walk, this::firstBreach);
   }
 
   @Test
   void soItIsInFramesOfAnySizeAndAcrossSnapshots() {
-    compareWithEveryPair(this::firstBreachInFrames);
+    compareWithEveryPair(this::walk, this::firstBreachInFrames);
   }
 
-  private void compareWithEveryPair(ToIntFunction<List<Event>> firstBreach) {
+  @Test
+  void aJumpIsFoundAmongFixesThatStandStill() {
+    compareWithEveryPair(this::hops, this::firstBreachInFrames);
+  }
+
+  private void compareWithEveryPair(Function<Random, List<Event>> logs, ToIntFunction<List<Event>> firstBreach) {
     int breached = 0;
     for (int seed = 0; seed < 300; seed++) {
-      List<Event> walk = walk(new Random(seed));
+      List<Event> walk = logs.apply(new Random(seed));
       int expected = firstTooFar(walk, 1);
       // Only a log with over 128 fixes that still constrain may be judged 0.5% short.
       int latest = expected <= 128 ? expected : firstTooFar(walk, 0.995);
@@ -69,6 +75,20 @@ class SpeedCheckTest {
       walk.add(Event.position(0, lat, lon).stamped(seq, Field.START_MS + (long) seq * periodMs));
     }
     return walk;
+  }
+
+  /** It hovers, and now and then is suddenly somewhere else nearby. */
+  private List<Event> hops(Random random) {
+    double furthestM = mission.positionErrorM() * random.nextDouble(0.35, 0.75);
+    int fixesInPlace = 2 + random.nextInt(60);
+    double northM = 0;
+    List<Event> hops = new ArrayList<>();
+    for (int seq = 1; seq <= FIXES; seq++) {
+      northM = random.nextInt(fixesInPlace) == 0 ? furthestM * random.nextDouble(-1, 1) : northM;
+      Event fix = Event.position(0, Field.lat(northM), Field.lon(0));
+      hops.add(fix.stamped(seq, Field.START_MS + 10L * seq));
+    }
+    return hops;
   }
 
   private int firstBreach(List<Event> walk) {

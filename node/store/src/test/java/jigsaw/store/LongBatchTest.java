@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LongBatchTest {
   @ParameterizedTest
   @CsvSource({"5000, 0", "2049, 0", "600, 4000"})
-  void aBatchThatIsTooLongForOneBlockReadsBackFromMemoryAndFromItsSegment(int count, int siteChars) {
+  void aBatchThatIsTooLongForOneBlockReadsBackFromMemoryAndFromItsSegment(
+      int count, int siteChars) {
     List<Event> events = new ArrayList<>();
     for (int seq = 1; seq <= count; seq++) {
       Event event =

@@ -166,6 +166,10 @@ final class SpeedCheck {
 
   /** Whether the pivot's bound is enough to pass it. */
   private boolean passes(EventView fix, boolean keep) {
+    if (pivotExcessM == Double.POSITIVE_INFINITY) {
+      // There may be no pivot yet, and the distance to one on another continent is dear.
+      return false;
+    }
     double distanceM = fromPivotM(fix.latE7(), fix.lonE7());
     double legalM = speedMpms * (double) (fix.timeMs() - pivotMs);
     if (pivotExcessM + distanceM - legalM >= TRUSTED_SHARE * errorM || (keep && fixes.isFull())) {

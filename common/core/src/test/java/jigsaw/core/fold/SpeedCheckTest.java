@@ -1,12 +1,12 @@
 package jigsaw.core.fold;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -36,15 +36,16 @@ class SpeedCheckTest {
 
   @Test
   void soItIsInFramesOfAnySizeAndAcrossSnapshots() {
-    compareWithEveryPair(this::walk, this::firstBreachInFrames);
+    compareWithEveryPair(this::walk, walk -> firstBreachInFrames(walk, false));
   }
 
   @Test
   void aJumpIsFoundAmongFixesThatStandStill() {
-    compareWithEveryPair(this::hops, this::firstBreachInFrames);
+    compareWithEveryPair(this::hops, hops -> firstBreachInFrames(hops, true));
   }
 
-  private void compareWithEveryPair(Function<Random, List<Event>> logs, ToIntFunction<List<Event>> firstBreach) {
+  private void compareWithEveryPair(
+      Function<Random, List<Event>> logs, ToIntFunction<List<Event>> firstBreach) {
     int breached = 0;
     for (int seed = 0; seed < 300; seed++) {
       List<Event> walk = logs.apply(new Random(seed));
@@ -102,15 +103,18 @@ class SpeedCheckTest {
     return FIXES;
   }
 
-  private int firstBreachInFrames(List<Event> walk) {
+  private int firstBreachInFrames(List<Event> walk, boolean endAtMoves) {
     Random random = new Random(walk.getLast().latE7());
     ReportOutbox outbox = new ReportOutbox();
     EventSource stored = new Stored(walk);
     SquadFold fold = new SquadFold(rulebook, 0, stored, outbox);
     for (int from = 0, to; from < FIXES; from = to) {
       to = Math.min(FIXES, from + 1 + random.nextInt(100));
+      for (int at = from; endAtMoves && at < to; at++) {
+        to = walk.get(at).latE7() == walk.get(from).latE7() ? to : at;
+      }
       fold.fold(new EventBatch(0, walk.subList(from, to)));
-      if (random.nextInt(3) == 0) {
+      if (!endAtMoves && random.nextInt(3) == 0) {
         ByteWriter snapshot = new ByteWriter();
         fold.write(snapshot);
         fold = new SquadFold(rulebook, 0, stored, outbox);

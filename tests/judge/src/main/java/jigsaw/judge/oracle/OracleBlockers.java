@@ -1,5 +1,6 @@
 package jigsaw.judge.oracle;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ public final class OracleBlockers {
                     Stream.concat(
                         Loss.of(oracle.trace(), agent, rule).stream(),
                         FixGaps.of(oracle.trace(), agent, rule).stream()))
+            .sorted(Comparator.comparingLong(Loss::fromMs))
             .toList();
   }
 
@@ -80,7 +82,10 @@ public final class OracleBlockers {
 
   /** The losses that could hide a piece for this verdict. */
   public Stream<Loss> mustDoubt(int place, long window) {
-    return losses.stream().filter(loss -> surelyBlocks(loss, place, window));
+    // Every agent has a loss after its last fix, and a large run has millions of verdicts.
+    return losses.stream()
+        .takeWhile(loss -> loss.fromMs() < mission.endOf(window))
+        .filter(loss -> surelyBlocks(loss, place, window));
   }
 
   /** The losses for which a monitor may call this verdict's evidence lost. */

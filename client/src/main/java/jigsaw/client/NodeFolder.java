@@ -65,6 +65,7 @@ public final class NodeFolder extends SettingsFolder {
       -XX:+UseCompactObjectHeaders
       # Even where the heap cannot have them, compiled code does.
       -XX:+UseTransparentHugePages
+      -Xlog:pagesize=off:stderr
       -XX:+ExitOnOutOfMemoryError
       # Counters in a mapped file would let a busy disk stretch a pause.
       -XX:+PerfDisableSharedMem

@@ -78,9 +78,10 @@ final class IntakeMeter {
   /** Takes how late the loop is, as frames wait in their sockets for that long. */
   void tick(long nowMs, long loopLateMs) {
     long waitMs = Math.max(loopLateMs, live.waitMs(Lane.LIVE, nowMs));
-    if (replay.waitMs(Lane.REPLAY, nowMs) > USUAL_REPLAY_WAIT_MS) {
+    long replayWaitMs = replay.waitMs(Lane.REPLAY, nowMs);
+    if (replayWaitMs > USUAL_REPLAY_WAIT_MS) {
       // Slower live batches are what leaves the backlog its share.
-      waitMs = Math.max(waitMs, 2 * Timings.LEAST_LAG_MS);
+      waitMs = Math.max(waitMs, Math.max(2 * Timings.LEAST_LAG_MS, replayWaitMs - USUAL_REPLAY_WAIT_MS));
     }
     if (waitMs > Math.max(Timings.BEHIND_MS, lagMs / 2)) {
       lagMs = Math.max(lagMs, Timings.LEAST_LAG_MS);

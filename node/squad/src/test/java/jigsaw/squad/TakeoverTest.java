@@ -86,6 +86,16 @@ class TakeoverTest {
   }
 
   @Test
+  void aPrimaryWhoseProcessHasDiedIsNotWaitedFor() {
+    TestLink link = cluster.connect(0, 1);
+    world.runFor(SHIPPED_MS);
+    cluster.node(0).kill();
+    link.sendUrgent(cluster.emission(0, 1, 100));
+
+    cluster.await(() -> shard.hasViolation(0), 60);
+  }
+
+  @Test
   void oneStandbyIsEnough() {
     world.runFor(SHIPPED_MS);
     cluster.node(0).crash();

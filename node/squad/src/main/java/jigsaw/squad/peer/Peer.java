@@ -12,6 +12,10 @@ public final class Peer {
 
   public long lastHeardMs = Long.MIN_VALUE / 2;
 
+  /** Whether a live message could not be sent to it, and it has not been heard since. */
+  boolean unreachable;
+
+
   /** What it last said of {@link PeerChannels#mayHaveMissedBlocks}. */
   public boolean mayHaveMissedBlocks;
 

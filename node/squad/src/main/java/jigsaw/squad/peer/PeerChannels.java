@@ -52,8 +52,13 @@ public final class PeerChannels {
 
     void flush(int priority) {
       ByteWriter out = unsent.get(priority);
-      if (out.size() > 0 && stripe.peers().send(peer.node, topics.get(priority), out.toBytes())) {
+      if (out.size() == 0) {
+        return;
+      }
+      if (stripe.peers().send(peer.node, topics.get(priority), out.toBytes())) {
         stripe.count(Counters.Name.BYTES_TO_PEERS, out.size());
+      } else if (priority == Priority.LIVE.ordinal()) {
+        peer.unreachable = true;
       }
       out.clear();
     }
@@ -161,6 +166,7 @@ public final class PeerChannels {
     }
     Peer peer = channel.peer;
     peer.lastHeardMs = stripe.nowMs();
+    peer.unreachable = false;
     peer.mayHaveMissedBlocks = in.bool();
     if (peer.incarnation != incarnation) {
       peer.incarnation = incarnation;

@@ -79,7 +79,11 @@ public final class PeerHealth {
             ? BEHIND_ALLOWANCE_MS
             : Math.min(allowanceMs, MOST_ALLOWANCE_MS);
     String trouble = null;
-    if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
+    if (peer.unreachable && status != null && lagMs <= Timings.LEAST_LAG_MS) {
+      // A process that dies closes its connections, so its silence need not be waited for.
+      silentTicks = Math.max(silentTicks, SILENT_TICKS);
+      trouble = "it is unreachable";
+    } else if (silentTicks >= SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
       trouble = "it is out of touch";
     } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
       trouble = "its disk is slow or full";

@@ -2,6 +2,7 @@ package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import jigsaw.core.log.EventBatch;
 import jigsaw.host.sim.World;
 import jigsaw.wire.Timings;
@@ -94,6 +95,18 @@ class HeldAcknowledgementTest {
         .containsExactly(new ToAgent.Pace(250, false), new ToAgent.Pace(500, false));
     world.runFor(5000);
     assertThat(link.paces.getLast()).isEqualTo(ToAgent.Pace.KEEPING_UP);
+  }
+
+  @Test
+  void theLongerABacklogWaitsTheMoreLagItsReplicaReports() {
+    TestLink link = settled(0);
+    List.of(1, 2).forEach(node -> cluster.node(node).disk().holdSyncs(3000));
+    link.replay(TestCluster.positions(0, 1, 100));
+    world.runFor(2500);
+    link.sendFrame(new FromAgent.Ping(ToAgent.Pong.NO_TIME).encode());
+    world.runFor(50);
+
+    assertThat(link.paces).extracting(ToAgent.Pace::lagMs).startsWith(500L).endsWith(2000L);
   }
 
   @Test

@@ -81,7 +81,8 @@ final class IntakeMeter {
     long replayWaitMs = replay.waitMs(Lane.REPLAY, nowMs);
     if (replayWaitMs > USUAL_REPLAY_WAIT_MS) {
       // Slower live batches are what leaves the backlog its share.
-      waitMs = Math.max(waitMs, Math.max(2 * Timings.LEAST_LAG_MS, replayWaitMs - USUAL_REPLAY_WAIT_MS));
+      waitMs =
+          Math.max(waitMs, Math.max(2 * Timings.LEAST_LAG_MS, replayWaitMs - USUAL_REPLAY_WAIT_MS));
     }
     if (waitMs > Math.max(Timings.BEHIND_MS, lagMs / 2)) {
       lagMs = Math.max(lagMs, Timings.LEAST_LAG_MS);

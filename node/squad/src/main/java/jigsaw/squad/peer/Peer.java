@@ -15,7 +15,6 @@ public final class Peer {
   /** Whether a live message could not be sent to it, and it has not been heard since. */
   boolean unreachable;
 
-
   /** What it last said of {@link PeerChannels#mayHaveMissedBlocks}. */
   public boolean mayHaveMissedBlocks;
 

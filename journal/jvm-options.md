@@ -44,3 +44,30 @@ built. An overloaded loop never sleeps, which hides just that cost. With CPU to 
 and take 2.0 cores of 3.7: about 0.2 in the wait for sockets, 0.25 in reading and decrypting, 0.18 in sending and 0.15 in
 syncs, with no method of ours over 3%. Each wake-up also meets cold caches. The tick, with urgent frames on the agent's
 other link, and one loop for all of a small node's stripes, are the largest steps left.
+
+## The collectors again, for 0.4.0
+
+3,000 agents for 30 s with consoles, nodes and generator alike, on one noisy machine of 8 cores. One judged run each, in this order. Pauses
+are one node's, over 23 s of the load. All but ZGC have their heap in huge pages.
+
+| collector | cores | pauses: number; sum and worst, ms | worst live wait, ms |
+|---|---|---|---|
+| ZGC | 3.05 | 18; 15, 3.6 | 182 |
+| generational Shenandoah | 4.24 | 8; 38, 17 | 718 |
+| G1, 48 MiB young | 3.06 | 19; 402, 82 | 136 |
+| Serial, 24 MiB young | 2.96 | 46; 1,237, 83 | 172 |
+| **ZGC, with huge pages for code** | 2.66 | 21; 6, 2.3 | 161 |
+| Parallel, 300 MiB young | 2.74 | 4; 196, 92 | 142 |
+| Shenandoah | 3.58 | 13; 33, 14 | 379 |
+| ZGC | 3.06 | 15; 20, 19 | 196 |
+
+A small young generation does not give short pauses: they averaged 21 ms under G1 and 27 under Serial. The worst waits were all in or just
+after the replay, and say little about the collector. ZGC stays. Its heap is shared memory, which gets huge pages only where
+`shmem_enabled` allows, and these machines do not. A later pair showed no gain from huge pages beyond the noise (3.28 without; 3.22 and 3.00 with).
+Promoting after one collection (`ZTenuringThreshold=1`) did not shorten a node's minor collections.
+
+The compiler's threads are no longer at nice 5. With the cores saturated they starved, and the node stayed in slow code: after all nodes
+restarted on two cores each, the last link opened at 14 s, against 11 s without it (single runs).
+
+Signature checks take 0.05 cores of the cluster, on threads that give way to all others. The Corretto provider would halve that, for a native
+library on each platform, and was not adopted.

@@ -1,0 +1,61 @@
+# Cold code: a node's start and its first minute
+
+## The problem
+
+The live p99 is taken from a cold start, and after all nodes restart every second before the first link adds to the backlog.
+
+A log of class loading in a 40 s run of the standard load showed about 750 classes and lambdas loaded on one node during the live part:
+at the first frames, the first Violation of each rule, the first boundary, the replay and the first snapshot. With seed 11 and 3,000
+agents the same four waits were slow in run after run: the first collection (17 to 45 ms), the first budget (17 to 39), a crowding
+in the replay and one at the boundary after it.
+
+A start on two cores took 3.4 to 4.0 s to the agents' port, with 5.9 to 7.0 s of CPU. It loads 7,300 classes, of which 1,300 are
+lambdas and their forms, and has no one large step.
+
+## The first minute
+
+Three nodes and the generator on one noisy machine of 8 cores, 3,000 agents for 30 s, consoles on, seed 11. Each line is one judged run.
+Each rule has under 20 breaches, so the figure is the worst wait and no p99.
+
+| nodes | worst wait, ms: collection, budget, crowding | cores |
+|---|---|---|
+| cold | 240, 215, 502 | 3.22 |
+| cold | 47, 48, 90 | 2.86 |
+| cold | 75, 42, 75 | 3.28 |
+| cold | 96, 39, 108 | 3.00 |
+| rehearsed | 20, 25, 24 | 2.48 |
+| rehearsed, with the generator under `perf` | 89, 63, 82 | 2.93 |
+
+The machine's noise is as large as the gain. What does show each time is that the first collection and the first budget leave the list of
+the slowest waits. With 6,000 agents on quiet cores, about 100 classes are still loaded in the live part, nearly all by snapshots and
+compaction, and the optimising compiler takes 0.4 cores of the cluster where it took 0.55.
+
+A rehearsal costs 13 s, at two to three cores for each node, and raises a node's peak memory from about 1.15 to 1.4 GiB.
+
+- **Its own trace, and not a preset.** The generator's fleets break a rule a few times a minute at this size. Random circles over tight
+  places give 50 Violations a second, and the node is not tuned to the benchmark's load.
+- **Real sockets and files, and not the simulated host.** The compiler would have learnt the wrong types.
+- **Restarting the stopped node** failed whenever it was slow to close, and was dropped.
+- **Ports from the range that `cluster up` picks from** were all in `TIME_WAIT` on a machine whose outgoing ports overlap it. The system now picks.
+- **Low priority for its threads** was not tried: the JVM's shared pools start threads on demand, and those would keep it.
+
+## The start
+
+Seconds from `exec` to the agents' port, and CPU until the node serves. Three nodes with the standard mission and no evidence, two cores
+each, on a busy machine.
+
+| | port | CPU |
+|---|---|---|
+| before | 3.38, 3.99 | 6.5, 7.8 |
+| no PKCS12 key store, and the API's description read on demand | 3.44, 3.84 | 5.9, 7.1 |
+| and the class archive | 2.87, 2.85 | 5.1, 5.2 |
+
+**JDK 25's AOT cache does less than a plain archive here.** Under ZGC it holds no heap objects, so 1,300 lambdas were still made at run time,
+and picocli's old class files were left out. The main thread took 2.6 s of CPU against 3.0. A static archive from a class list leaves about 150
+classes, and took 1.9 s. The cache also needs a run in recording mode, where a class list is a by-product of any run. Its profiles were not
+timed again; they hold no compiled code, and the rehearsal gives that. Look again on a JDK whose cache has heap objects under ZGC.
+
+Writing the archive takes 10 to 13 s of CPU, at the lowest priority. It is another process, so the benchmark's CPU figure leaves it out.
+
+What remains is spread over class initialisers: the JVM 0.35 s, arguments and logging 0.3, TLS 0.3, the mission and its decider 0.4,
+peers' handshakes and two elections 1.0, with the HTTP server starting beside them.

@@ -6,6 +6,7 @@ import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Urgency;
+import jigsaw.wire.Timings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,7 @@ final class Batcher {
   Batcher(GroupParts group, Uplink uplink) {
     this.group = group;
     this.uplink = uplink;
-    alarm = new Alarm(group.loop(), () -> flush(false));
+    alarm = new Alarm(group.loop(), () -> flush(timedFor == Urgency.NOW && isLive()));
   }
 
   boolean isEmpty() {
@@ -118,8 +119,11 @@ final class Batcher {
     if (!isLive()) {
       // An agent that has fallen behind must not also send more frames than one that has not.
       alarm.ringWithin(urgency == Urgency.NOW ? PAST_MS : Math.max(uplink.paceMs(), SOON_MS));
-    } else if (urgency == Urgency.NOW) {
+    } else if (urgency == Urgency.NOW && uplink.paceMs() < Timings.MOST_LAG_MS) {
       flush(true);
+    } else if (urgency == Urgency.NOW) {
+      // Each urgent frame costs two syncs and a commit, and gains little at a node so far behind.
+      alarm.ringWithin(SOON_MS);
     } else {
       alarm.ringWithin(Math.max(uplink.paceMs(), urgency == Urgency.SOON ? SOON_MS : LATER_MS));
     }

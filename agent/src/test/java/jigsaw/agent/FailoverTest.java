@@ -177,6 +177,30 @@ class FailoverTest {
   }
 
   @Test
+  void aQueueOfHandshakesThatOutlastsTheFirstCallsIsWaitedOut() {
+    rig.work(1000);
+    squad.welcomeDelayMs = 20_000;
+    rig.robot.radio().reset();
+    rig.idle(34_000);
+
+    assertThat(rig.agent().linkCount()).isPositive();
+  }
+
+  @Test
+  void urgentEventsGatherAtReplicasThatAreAllFarBehind() {
+    rig.work(6000);
+    squad.links.forEach(link -> link.send(new ToAgent.Pace(2000, false).encode()));
+    rig.idle(100);
+    Event first = rig.cross();
+    rig.world.runFor(100);
+    Event second = rig.cross();
+    rig.idle(200);
+
+    assertThat(squad.arrivalOf(second.seq())).isEqualTo(squad.arrivalOf(first.seq()));
+    assertThat(squad.arrivalOf(first.seq()).frame().urgent()).isTrue();
+  }
+
+  @Test
   void handshakesThatNeverEndAreGivenUp() {
     rig.work(6000);
     rig.world.machine(2).kill();

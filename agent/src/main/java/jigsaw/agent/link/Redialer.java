@@ -20,6 +20,9 @@ final class Redialer {
    */
   private static final long HANDSHAKE_MS = 12_000;
 
+  /** The same for a spare call, or after one was given up. Else a long queue never gets shorter. */
+  private static final long PATIENT_HANDSHAKE_MS = 40_000;
+
   /**
    * The rest after a refusal doubles each time. It stays shorter for home, so that when all nodes
    * return, the first of them does not get the whole fleet.
@@ -41,6 +44,7 @@ final class Redialer {
   private final RandomGenerator random;
   private @Nullable ReplicaLink call;
   private long unansweredMs;
+  private long handshakeMs;
   private long restUntilMs = Long.MIN_VALUE;
   private long lastChanceMs;
   private int calls;
@@ -98,9 +102,10 @@ final class Redialer {
   }
 
   /** A call that is made beside another's handshake has the shorter patience. */
-  void dial(ReplicaLink link, Dialer dialer, boolean besideHandshake) {
+  void dial(ReplicaLink link, Dialer dialer, boolean besideHandshake, boolean spare) {
     call = link;
     alone = !besideHandshake;
+    handshakeMs = spare || hangingSinceMs != Long.MAX_VALUE ? PATIENT_HANDSHAKE_MS : HANDSHAKE_MS;
     lastChanceMs = Long.MIN_VALUE;
     if (calls++ == 0) {
       callingSinceMs = link.dialledMs;
@@ -116,7 +121,7 @@ final class Redialer {
   long expiresMs() {
     return call == null
         ? Long.MAX_VALUE
-        : Math.max(lastChanceMs, call.dialledMs + (call.reached() ? HANDSHAKE_MS : unansweredMs));
+        : Math.max(lastChanceMs, call.dialledMs + (call.reached() ? handshakeMs : unansweredMs));
   }
 
   /**

@@ -348,6 +348,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
    * One call at a time: when a whole fleet returns, its standbys must not delay its first links.
    */
   private long tendCalls(long nowMs, boolean lacking) {
+    boolean spare = active != null && active.health().answers() && !active.gate.holding();
     long nextMs = FailureDetector.NEVER;
     for (int rank = 0; rank < redialers.size(); rank++) {
       Redialer redialer = redialers.get(rank);
@@ -357,9 +358,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         redialer.hangUp();
       }
       if (!linked && (lacking || rank == 0) && redialer.call() == null) {
-        long fromMs =
-            redialer.restUntilMs(
-                active != null && active.health().answers() && !active.gate.holding());
+        long fromMs = redialer.restUntilMs(spare);
         for (int other = 0; rank > 0 && other < redialers.size(); other++) {
           fromMs = Math.max(fromMs, redialers.get(other).blocksUntilMs(redialer, nowMs));
         }
@@ -367,7 +366,8 @@ final class ReplicaLinks implements ReplicaLink.Owner {
           redialer.dial(
               new ReplicaLink(redialer.node, loop, mission, backoff, this),
               search.dialer(),
-              isHandshaking());
+              isHandshaking(),
+              spare);
         } else {
           nextMs = Math.min(nextMs, fromMs);
         }

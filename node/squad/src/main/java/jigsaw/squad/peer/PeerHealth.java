@@ -21,6 +21,11 @@ public final class PeerHealth {
   /** Where either stripe is far behind, a takeover would put it further behind. */
   private static final long BEHIND_ALLOWANCE_MS = 2000;
 
+  /**
+   * Commits then take seconds. It is bounded, since a peer that a shard cannot hear falls behind.
+   */
+  private static final long BEHIND_STALL_MS = 20_000;
+
   /** Counted in this stripe's ticks, so that its own pauses and load make no peer seem silent. */
   private static final long SILENT_TICKS = Timings.TAKEOVER_SILENCE_MS / Timings.STRIPE_TICK_MS;
 
@@ -78,6 +83,7 @@ public final class PeerHealth {
         lagMs > Timings.LEAST_LAG_MS
             ? BEHIND_ALLOWANCE_MS
             : Math.min(allowanceMs, MOST_ALLOWANCE_MS);
+    long stallAllowanceMs = lagMs > Timings.LEAST_LAG_MS ? BEHIND_STALL_MS : cappedMs;
     String trouble = null;
     if (peer.unreachable && status != null && lagMs <= Timings.LEAST_LAG_MS) {
       // A process that dies closes its connections, so its silence need not be waited for.
@@ -93,7 +99,7 @@ public final class PeerHealth {
       if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
         stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
       }
-      if (trouble == null && stall.isThePeersAlone(nowMs, healthy ? cappedMs : 0)) {
+      if (trouble == null && stall.isThePeersAlone(nowMs, healthy ? stallAllowanceMs : 0)) {
         trouble = "a shard does not answer it";
       }
     }

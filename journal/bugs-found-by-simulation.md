@@ -179,3 +179,7 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   (`GroupTest.noSnapshotRestsOnALedgerThatASecondMemberHasNotSynced`, which failed before).
 - **A Violation named expired events** (seed 460208715). A retired agent that worked on fell quiet in a cell. No marker prolongs such a stay,
   so it counted as over and its start expired; the next event then prolonged it. A retired agent's open stay is now kept.
+- **Two faults of the check** (seeds 1500302184 and 1500100959). In the first, a robot whose clock had run six seconds ahead was scrapped at 4 s.
+  Its wiped spool held events dated after its service had ended, and the oracle took them for the truth. Such an event breaks the agent's
+  limits, and can contradict a Clear only if it arrives. In the second, the Violation came 22 ms after the final query: nothing waits for a
+  retired agent that works on, so the run did not either. It now waits a second, of the five that are promised.

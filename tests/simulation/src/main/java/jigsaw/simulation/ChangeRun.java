@@ -36,6 +36,7 @@ final class ChangeRun {
   private static final long LENGTH_MS = 30_000;
   private static final long EXPIRING_EXTRA_MS = 20_000;
   private static final long PATIENCE_MS = 20_000;
+  private static final long REPORT_MS = 1000;
   private static final long LARGEST_CLOCK_STEP_MS = 2000;
 
   private static final long FOR_GOOD_MS = 3_600_000;
@@ -58,6 +59,7 @@ final class ChangeRun {
   private final long lostMs;
   private Mission latest;
   private boolean endMoves;
+  private boolean retiredAgentWorksOn;
   private @Nullable ExpiryWatch expiry;
 
   private final long extraMs;
@@ -111,6 +113,7 @@ final class ChangeRun {
   private SimRobot retiring(int agent) {
     long retiresMs = latest.endOf(latest.windowOf(World.START_MS + random.nextInt(3000, 20_000)));
     boolean stops = random.nextBoolean();
+    retiredAgentWorksOn = !stops;
     String name = latest.agents().get(agent).name();
     orders.after(
         retiresMs - world.wallMs() + random.nextInt(-3000, 3000),
@@ -188,7 +191,13 @@ final class ChangeRun {
     }
     lost.machine().radio().up();
     robots.add(lost);
-    List<Verdict> finals = settle(verdict -> !verdict.settled() || awaitsLostRobot(verdict));
+    Predicate<Verdict> open = verdict -> !verdict.settled() || awaitsLostRobot(verdict);
+    List<Verdict> finals = settle(open);
+    if (retiredAgentWorksOn) {
+      // No verdict waits for it, so nothing shows that its last pieces are still being reported.
+      world.runFor(REPORT_MS);
+      finals = settle(open);
+    }
     cluster.noteAudit();
     if (latest.endsMs() != stage.mission().endsMs()) {
       stage.invariantChecker().note("ends early", "");

@@ -147,8 +147,22 @@ final class ChangedMissionCheck {
    */
   private boolean isBrokenOnlyInAWipedSpoolBeyondLimits(Cell cell) {
     return !wiped.isEmpty()
-        && wiped.stream().allMatch(a -> keptFirstLimitsUntilMs(a) < mission.endOf(cell.window))
+        && wiped.stream()
+            .allMatch(
+                a ->
+                    Math.min(keptFirstLimitsUntilMs(a), keptServiceUntilMs(a))
+                        < mission.endOf(cell.window))
         && !isBroken(cell, Reference::delivered);
+  }
+
+  /** A clock that has run ahead stamps events after the agent has left, which breaks its limits. */
+  private long keptServiceUntilMs(int agent) {
+    long leavesMs = mission.service(agent).leavesMs();
+    return stage.logs().get(agent).events().values().stream()
+        .mapToLong(Event::timeMs)
+        .filter(timeMs -> timeMs >= leavesMs)
+        .min()
+        .orElse(Mission.NO_END);
   }
 
   private boolean isBroken(Cell cell, Function<Reference, Oracle> by) {

@@ -1,4 +1,6 @@
 package jigsaw.swarm.play;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ final class WorkerCommand {
   private static final List<String> COMMON =
       List.of(
           "-Xlog:disable",
-          "-Xlog:all=warning,cds*=off,aot*=off:stderr",
+          "-Xlog:all=warning,cds*=off,aot*=off,pagesize=off:stderr",
           "--enable-native-access=ALL-UNNAMED",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
@@ -20,11 +22,24 @@ final class WorkerCommand {
   private static final List<String> BUSY =
       List.of(
           "-XX:+UseZGC",
-          "-XX:ZCollectionIntervalMinor=4.3",
+          "-XX:-ZProactive",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+UseTransparentHugePages",
           "-XX:ThreadPriorityPolicy=1",
           "-XX:JavaPriority1_To_OSPriority=8",
           "-XX:JavaPriority9_To_OSPriority=1",
+          "-XX:CompilerThreadPriority=5",
           "-XX:-PrintWarnings",
+          // Compile sooner and less deeply, to be done while the agents connect. A window's markers
+          // in slow code would make every line late.
+          "-XX:Tier4InvocationThreshold=1000",
+          "-XX:Tier4MinInvocationThreshold=200",
+          "-XX:Tier4CompileThreshold=2000",
+          "-XX:Tier4LoadFeedback=30",
+          "-XX:FreqInlineSize=70",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=6",
+          "-XX:LoopOptsCount=5",
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:ConcGCThreads=2",
@@ -58,7 +73,7 @@ final class WorkerCommand {
       options.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
     } else {
       // Each process plans the whole fleet, whichever part of it is played here.
-      int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40;
+      int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40 + garbageMib(layout);
       options.addAll(BUSY);
       // A heap that grows would have the agents' threads wait for the kernel's pages.
       options.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));
@@ -68,6 +83,13 @@ final class WorkerCommand {
       options.addAll(List.of(extra.strip().split("\\s+", -1)));
     }
     return options;
+  }
+
+  /** Each collection makes lines late, so there is room for half a minute of the standard load. */
+  private static int garbageMib(FleetLayout layout) {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return (int) Math.min(layout.agents() * 2L / 5, machineMib / 8) / layout.processes();
   }
 
   static List<String> of(SwarmRun run, int process, List<String> jvmOptions) {

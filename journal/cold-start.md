@@ -59,3 +59,21 @@ Writing the archive takes 10 to 13 s of CPU, at the lowest priority. It is anoth
 
 What remains is spread over class initialisers: the JVM 0.35 s, arguments and logging 0.3, TLS 0.3, the mission and its decider 0.4,
 peers' handshakes and two elections 1.0, with the HTTP server starting beside them.
+
+## The generator
+
+With the nodes warm, nearly every slow wait had late lines in it. On four cores the generator takes 2.7 to 3.0 of them, in a flat profile of cache
+misses and wake-ups, and a window's markers add more than one. These are its latest lines, in ms, with 6,000 agents and seed 11. Each row is one
+judged run.
+
+| options | first second | boundary at 10 s | at 20 s, in the replay | at 30 s | its optimising compiler from 8 s on, cores |
+|---|---|---|---|---|---|
+| a collection every 4.3 s, promoting at once | | | 254 | 173 | 0.03 |
+| room for 30 s of garbage | 92 | 332 | 252 | 41 | 0.13 |
+| **and compiling sooner and less deeply** | 304 | 14 | 109 | 20 | 0.02 |
+
+With 3,000 agents on two cores, the lines of the replay were 335 ms late as before, 101 with these options, and 158 with no optimising compiler;
+those of the first boundary 287, under 15, and 16. Parallel took a fifth less CPU, and paused for up to 686 ms.
+
+It is still a limit on four cores: in the first second, when every agent ends its `off` at once, and in a replay, whose agents share threads with
+the others. Real robots have a processor each. Give it twelve cores or more when waits are the question.

@@ -1,7 +1,7 @@
 package jigsaw.swarm.play;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,8 @@ final class WorkerCommand {
       options.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
     } else {
       // Each process plans the whole fleet, whichever part of it is played here.
-      int heapMib = 256 + agents / 10 + layout.agents() * layout.portion().count() / 40 + garbageMib(layout);
+      int heapMib =
+          256 + agents / 10 + layout.agents() * layout.portion().count() / 40 + garbageMib(layout);
       options.addAll(BUSY);
       // A heap that grows would have the agents' threads wait for the kernel's pages.
       options.addAll(List.of("-Xms" + heapMib + "m", "-XX:SoftMaxHeapSize=" + heapMib + "m"));

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * What the node of a large fleet does about cold code, once it serves: a {@link Rehearsal} for as
  * long as it is idle, and then a {@link ClassArchive} for its next start.
  */
-final class WarmUp {
+public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** Cold code keeps up with a smaller fleet. */
@@ -38,6 +38,11 @@ final class WarmUp {
   private final NodeFolder node;
   private final Path rehearsalFolder;
   private final Duration quiet;
+
+  /** How much sooner than this fleet its nodes should start. */
+  public static long leadMs(int agents) {
+    return agents < LEAST_AGENTS ? 0 : 10_000;
+  }
 
   /** Make it before the node starts. */
   WarmUp(NodeFolder node) {

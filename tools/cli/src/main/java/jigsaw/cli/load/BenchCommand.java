@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import jigsaw.cli.cluster.WarmUp;
 import jigsaw.cli.io.Output;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.InputException;
@@ -91,7 +92,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--lead",
       paramLabel = "D",
       description =
-          "The least time to start nodes and connect agents in (default: 20s, and 2ms an agent, or 4ms on under 16 cores).")
+          "The least time to start nodes and connect agents in (default: 20s, and 2ms an agent, or 4ms on under 16 cores; 10s more from 1,000 agents, for the nodes to warm up).")
   private @Nullable String lead;
 
   @Option(
@@ -193,7 +194,9 @@ public final class BenchCommand implements Callable<Integer> {
   /** With few cores, the fleet's handshakes compete with the compilers of four cold JVMs. */
   private long usualLeadMs(Workload workload) {
     long perAgentMs = Runtime.getRuntime().availableProcessors() < 16 ? 4 : 2;
-    return (quick ? 12_000 : 20_000) + perAgentMs * workload.agents();
+    return (quick ? 12_000 : 20_000)
+        + perAgentMs * workload.agents()
+        + WarmUp.leadMs(workload.agents());
   }
 
   private BenchOptions options() {

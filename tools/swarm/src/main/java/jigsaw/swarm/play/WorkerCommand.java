@@ -47,10 +47,10 @@ final class WorkerCommand {
           "-XX:MetaspaceSize=128m",
           "-XX:CICompilerCount=2");
 
-  /** Bursts are late by design, so throughput matters and a short pause does not. */
+  /** Bursts are late by design, so a short pause does no harm. A heap that grows makes a long one. */
   private static final List<String> DENSE =
       List.of(
-          "-XX:+UseParallelGC",
+          "-XX:+UseG1GC",
           "-XX:ParallelGCThreads=4",
           "-XX:+AlwaysPreTouch",
           "-XX:MaxTenuringThreshold=0",
@@ -70,7 +70,7 @@ final class WorkerCommand {
     } else if (dense) {
       int youngMib = Math.max(512, agents / 3);
       options.addAll(DENSE);
-      options.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 2 * youngMib + "m"));
+      options.addAll(List.of("-Xmn" + youngMib + "m", "-Xms" + 3 * youngMib + "m"));
     } else {
       // Each process plans the whole fleet, whichever part of it is played here.
       int heapMib =

@@ -47,7 +47,9 @@ final class WorkerCommand {
           "-XX:MetaspaceSize=128m",
           "-XX:CICompilerCount=2");
 
-  /** Bursts are late by design, so a short pause does no harm. A heap that grows makes a long one. */
+  /**
+   * Bursts are late by design, so a short pause does no harm. A heap that grows makes a long one.
+   */
   private static final List<String> DENSE =
       List.of(
           "-XX:+UseG1GC",

@@ -137,9 +137,10 @@ paths:
       summary: Verdict records as they are decided, without end
       parameters:
         - {name: cursor, in: query, description: By default now, schema: {type: string}}
+        - {name: format, in: query, schema: {enum: [json, brief]}}
         - {name: pause, in: query, description: "Waits this long after each write, up to 500ms", schema: {type: string}, example: 200ms}
       responses:
-        "200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}
+        "200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/verdicts:
     get:
@@ -152,7 +153,8 @@ paths:
         - {name: rollup, in: query, schema: {enum: [rule, mission, region, squad, agent]}}
         - {name: name, in: query, description: "The one squad, region or agent of a roll-up", schema: {type: string}, example: ""}
         - {name: missing, in: query, description: "With false, open verdicts name no blockers and every Unknown is at risk", schema: {type: boolean}}
-      responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Verdict"}}}}, default: {$ref: "#/components/responses/Error"}}
+        - {name: format, in: query, schema: {enum: [json, brief]}}
+      responses: {"200": {description: Records, content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}}}, default: {$ref: "#/components/responses/Error"}}
   /v1/evidence:
     get:
       summary: An agent's durable events, from a replica of its squad
@@ -358,6 +360,25 @@ components:
       type: object
       required: [total, next_offset]
       properties: {total: {type: integer}, next_offset: {type: [integer, "null"]}}
+    Record:
+      oneOf: [{$ref: "#/components/schemas/Verdict"}, {$ref: "#/components/schemas/Brief"}]
+    Brief:
+      description: With format=brief
+      type: object
+      required: [rule, places, from, to, answer, evidence, blockers, first_blockers, causes]
+      properties:
+        rule: {type: string}
+        places: {type: array, items: {type: string}}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        answer: {$ref: "#/components/schemas/Answer"}
+        evidence: {enum: [incomplete, complete, lost]}
+        at_risk: {type: boolean}
+        contradicted: {type: boolean}
+        blockers: {type: integer}
+        first_blockers: {type: array, items: {type: string}}
+        causes: {type: array, items: {type: string}}
+        cursor: {type: string}
     Verdict:
       type: object
       required: [rule, place, from, to, answer, events, missing]

@@ -5,7 +5,7 @@ import { outdateBy, pause } from "./poll.js";
 import { redrawSoon } from "./redraw.js";
 import { msSince, nowMs } from "./time.js";
 
-/** @import { Mission, Missing, Place, Verdict } from "./types.js" */
+/** @import { Brief, BriefRun, Mission, Missing, Place } from "./types.js" */
 
 /** A verdict is due this long after its window's end; the feed has named it Unknown by then. */
 const DUE_MS = 2500;
@@ -25,6 +25,11 @@ export const SHARD_AWAY = "a shard that decides verdicts cannot be reached";
 /** @param {string} rule @param {string} place */
 export function keyOf(rule, place) {
   return JSON.stringify([rule, place]);
+}
+
+/** @param {BriefRun} run @returns {Brief[]} */
+function eachPlace({ places, ...shared }) {
+  return places.map((place) => ({ ...shared, place }));
 }
 
 export class Board {
@@ -101,7 +106,7 @@ export class Board {
     return latest.evidence === "lost" ? "unknown" : "clear";
   }
 
-  /** @param {Verdict} verdict */
+  /** @param {Brief} verdict */
   accept(verdict) {
     const { rule, place: name, answer } = verdict;
     const toMs = Date.parse(verdict.to);
@@ -117,7 +122,7 @@ export class Board {
     while (!this.stopped) {
       try {
         cursor ||= await this.load();
-        for await (const line of stream("feed", { cursor, pause: "200ms" })) {
+        for await (const line of stream("feed", { cursor, format: "brief", pause: "200ms" })) {
           if (this.stopped) return;
           cursor = line.heartbeat?.cursor ?? line.cursor ?? cursor;
           retryMs = FIRST_RETRY_MS;
@@ -133,14 +138,16 @@ export class Board {
     }
   }
 
-  /** @param {Verdict & {heartbeat?: {unavailable_shards?: number[]}}} line */
+  /** @param {BriefRun & {heartbeat?: {unavailable_shards?: number[]}}} line */
   hear(line) {
     if (line.heartbeat) {
       // Other shards' records keep coming while one is away. A heartbeat tells of each change.
       this.shardAway = Boolean(line.heartbeat.unavailable_shards?.length);
     } else {
-      this.accept(line);
-      outdateBy(line);
+      for (const verdict of eachPlace(line)) {
+        this.accept(verdict);
+        outdateBy(verdict);
+      }
     }
     if (!this.shardAway) this.heardAt = performance.now();
     this.failure = "";
@@ -151,11 +158,11 @@ export class Board {
   async load() {
     const { cursor } = await ask("cursor", { at: "now" });
     const dueMs = this.dueBy(nowMs());
-    /** @type {Verdict[]} */
-    const found = await records("verdicts", { from: dueMs - 1, missing: false });
+    /** @type {BriefRun[]} */
+    const found = await records("verdicts", { from: dueMs - 1, missing: false, format: "brief" });
     if (found.some(({ answer }) => answer === "unavailable")) throw new Failure(SHARD_AWAY);
-    const isUnknown = (/** @type {Verdict} */ { answer }) => answer === "unknown";
-    for (const verdict of found) {
+    const isUnknown = (/** @type {Brief} */ { answer }) => answer === "unknown";
+    for (const verdict of found.flatMap(eachPlace)) {
       if (!isUnknown(verdict)) this.accept(verdict);
       else if (Date.parse(verdict.from) < dueMs)
         this.accept({
@@ -173,13 +180,11 @@ export class Board {
   }
 
   /** Replaces those of the records that are still the latest. */
-  async nameBlockers(
-    /** @type {Set<Verdict | undefined>} */ nameless,
-    /** @type {number} */ dueMs,
-  ) {
-    for (const verdict of await records("verdicts", { from: dueMs - 1, to: dueMs })) {
+  async nameBlockers(/** @type {Set<Brief | undefined>} */ nameless, /** @type {number} */ dueMs) {
+    const found = await records("verdicts", { from: dueMs - 1, to: dueMs, format: "brief" });
+    for (const verdict of found.filter(({ answer }) => answer === "unknown").flatMap(eachPlace)) {
       const place = this.places.get(keyOf(verdict.rule, verdict.place));
-      if (verdict.answer === "unknown" && nameless.has(place?.latest)) this.accept(verdict);
+      if (nameless.has(place?.latest)) this.accept(verdict);
     }
   }
 }

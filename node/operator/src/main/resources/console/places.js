@@ -23,14 +23,14 @@ export function unknownPlaces(now) {
 export function placeRow(now, { rule, place, latest, toMs }) {
   const key = keyOf(rule, place);
   const state = now.states.get(key);
-  const names = someOf(latest?.missing.map(({ agent }) => agent) ?? []);
+  const names = latest ? someOf(latest.first_blockers, latest.blockers) : "";
   let text = latest ? `through ${clock(latest.to)}` : "";
   if (state === "risk" || state === "unknown") {
     if (!latest || latest.answer === "violation" || !names)
       text =
         latest?.answer === "unknown" ? "open it for its blockers" : "its verdict has not come yet";
     else if (latest.evidence !== "lost") text = `waits for ${names}`;
-    else text = `${someOf(latest.missing.map(({ cause }) => causeWords(cause)))}: ${names}`;
+    else text = `${someOf(latest.causes.map((cause) => causeWords(cause)))}: ${names}`;
   } else if (state === "contradicted") {
     text = "a Clear here was proved wrong";
   } else if (!state && toMs < Infinity) {

@@ -3,7 +3,7 @@
 import { redrawSoon } from "./redraw.js";
 import { age, msSince } from "./time.js";
 
-/** @import { Verdict } from "./types.js" */
+/** @import { Brief } from "./types.js" */
 
 const RETRY_MS = 3000;
 const LEAST_PAUSE_MS = 500;
@@ -19,7 +19,7 @@ const BACK_OFF = 2;
  * @typedef {object} Question
  * @property {() => Promise<T>} load
  * @property {(last: T) => number} pauseMs
- * @property {(record: Verdict) => boolean} [changedBy] which records of the feed outdate the answer
+ * @property {(record: Brief) => boolean} [changedBy] which records of the feed outdate the answer
  */
 
 /**
@@ -110,7 +110,7 @@ export function dropUnshown() {
   }
 }
 
-/** @param {Verdict} record */
+/** @param {Brief} record */
 export function outdateBy(record) {
   for (const held of polls.values()) held.outdated ||= held.question.changedBy?.(record) ?? false;
 }

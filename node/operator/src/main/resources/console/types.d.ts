@@ -22,6 +22,14 @@ export interface Verdict {
   missing: Missing[];
   events: { agent: string; first: number; last: number }[];
 }
+export interface Brief extends Omit<Verdict, "broke" | "missing" | "events"> {
+  blockers: number;
+  first_blockers: string[];
+  causes: string[];
+}
+export interface BriefRun extends Omit<Brief, "place"> {
+  places: string[];
+}
 export interface Mission {
   mission: string;
   version: number;
@@ -53,7 +61,7 @@ export interface Place {
   /** The end of its latest Violation, or 0. */
   violatedMs: number;
   /** The record of its latest window. */
-  latest?: Verdict;
+  latest?: Brief;
 }
 export interface Agent {
   agent: string;

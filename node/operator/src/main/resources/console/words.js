@@ -54,10 +54,10 @@ export function counted(count, noun) {
   return `${figure(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
-/** @param {string[]} names */
-export function someOf(names) {
+/** @param {string[]} names @param {number} [total] if these are only the first */
+export function someOf(names, total) {
   const different = [...new Set(names)];
-  const more = different.length - 3;
+  const more = (total ?? different.length) - 3;
   return different.slice(0, 3).join(", ") + (more > 0 ? ` and ${figure(more)} more` : "");
 }
 

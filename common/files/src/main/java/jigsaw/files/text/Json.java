@@ -1,9 +1,12 @@
 package jigsaw.files.text;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -13,6 +16,15 @@ public final class Json {
       JsonMapper.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
 
   private Json() {}
+
+  /** One value in UTF-8, written without a tree. */
+  public static byte[] bytesOf(Consumer<JsonGenerator> value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
+    try (JsonGenerator out = MAPPER.createGenerator(bytes)) {
+      value.accept(out);
+    }
+    return bytes.toByteArray();
+  }
 
   /** How an enum constant is spelt in files. */
   public static String word(Enum<?> constant) {

@@ -1,8 +1,8 @@
 package jigsaw.files.verdict;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Span;
@@ -17,10 +17,10 @@ import jigsaw.files.text.Json;
 import jigsaw.files.text.JsonLines;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
 /** The verdict record as users' programs see it. Thread-safe. */
 public final class VerdictJson {
@@ -35,7 +35,7 @@ public final class VerdictJson {
 
   private static final int MOST_BLOCKER_TEXTS = 16_384;
 
-  private final Map<Missing, RawValue> blockerTexts = new ConcurrentHashMap<>();
+  private final Map<Missing, SerializedString> blockerTexts = new ConcurrentHashMap<>();
   private final Mission mission;
   private final Names names;
 
@@ -58,66 +58,97 @@ public final class VerdictJson {
 
   /** The record as one line, without its line break. */
   public String write(Verdict verdict, @Nullable String cursor) {
-    return toJson(verdict, cursor, (list, entry) -> list.addRawValue(textOf(entry))).toString();
+    return new String(bytesOf(verdict, cursor), StandardCharsets.UTF_8);
+  }
+
+  /** The same in UTF-8. */
+  public byte[] bytesOf(Verdict verdict, @Nullable String cursor) {
+    return Json.bytesOf(out -> write(verdict, cursor, out));
   }
 
   public ObjectNode toJson(Verdict verdict, @Nullable String cursor) {
-    return toJson(verdict, cursor, (list, entry) -> list.add(toJson(entry)));
+    return (ObjectNode) Json.MAPPER.readTree(bytesOf(verdict, cursor));
   }
 
-  /** Neighbouring records name the same blockers, which are most of a feed's text. */
-  private RawValue textOf(Missing entry) {
-    if (blockerTexts.size() >= MOST_BLOCKER_TEXTS) {
-      blockerTexts.clear();
-    }
-    return blockerTexts.computeIfAbsent(entry, _ -> new RawValue(toJson(entry).toString()));
-  }
-
-  private ObjectNode toJson(
-      Verdict verdict, @Nullable String cursor, BiConsumer<ArrayNode, Missing> addMissing) {
-    ObjectNode json = toJson(verdict.subject());
-    json.put("answer", Json.word(verdict.answer())).put("evidence", Json.word(verdict.evidence()));
+  private void write(Verdict verdict, @Nullable String cursor, JsonGenerator out) {
+    writeSubject(verdict.subject(), out.writeStartObject());
+    out.writeStringProperty("answer", Json.word(verdict.answer()));
+    out.writeStringProperty("evidence", Json.word(verdict.evidence()));
     if (verdict.rule() != Verdict.LIMITS) {
-      json.put("scope", Json.word(scopeOf(verdict.rule())));
+      out.writeStringProperty("scope", Json.word(scopeOf(verdict.rule())));
       if (verdict.place() != ALL_PLACES) {
         Span span = mission.rules().get(verdict.rule()).places().get(verdict.place()).span();
-        json.put("version", mission.versionOf(span.changeNumber()));
+        out.writeNumberProperty("version", mission.versionOf(span.changeNumber()));
       }
     }
     if (verdict.answer() == Answer.UNKNOWN) {
-      json.put("at_risk", verdict.atRisk());
+      out.writeBooleanProperty("at_risk", verdict.atRisk());
     }
     if (verdict.contradicted()) {
-      json.put("contradicted", true);
+      out.writeBooleanProperty("contradicted", true);
     }
     if (verdict.broke() != null) {
-      json.put("broke", Json.word(verdict.broke()));
+      out.writeStringProperty("broke", Json.word(verdict.broke()));
     }
-    ArrayNode events = json.putArray("events");
+    out.writeArrayPropertyStart("events");
     for (EventRange range : verdict.events()) {
-      putAgent(events.addObject(), range.agent())
-          .put("first", range.first())
-          .put("last", range.last());
+      writeAgent(range.agent(), out.writeStartObject());
+      out.writeNumberProperty("first", range.first()).writeNumberProperty("last", range.last());
+      out.writeEndObject();
     }
-    ArrayNode missing = json.putArray("missing");
-    verdict.missing().forEach(entry -> addMissing.accept(missing, entry));
+    out.writeEndArray().writeArrayPropertyStart("missing");
+    for (Missing entry : verdict.missing()) {
+      out.writeRawValue(textOf(entry));
+    }
+    out.writeEndArray();
     if (!verdict.contradicts().isEmpty()) {
-      ArrayNode contradicts = json.putArray("contradicts");
-      verdict.contradicts().forEach(subject -> contradicts.add(toJson(subject)));
+      out.writeArrayPropertyStart("contradicts");
+      for (Verdict.Subject subject : verdict.contradicts()) {
+        writeSubject(subject, out.writeStartObject());
+        out.writeEndObject();
+      }
+      out.writeEndArray();
     }
-    return cursor == null ? json : json.put("cursor", cursor);
+    if (cursor != null) {
+      out.writeStringProperty("cursor", cursor);
+    }
+    out.writeEndObject();
+  }
+
+  /** Neighbouring records name the same blockers, which are most of a feed's text. */
+  private SerializedString textOf(Missing entry) {
+    SerializedString text = blockerTexts.get(entry);
+    if (text == null) {
+      if (blockerTexts.size() >= MOST_BLOCKER_TEXTS) {
+        blockerTexts.clear();
+      }
+      text = new SerializedString(new String(bytesOf(entry), StandardCharsets.UTF_8));
+      blockerTexts.put(entry, text);
+    }
+    return text;
   }
 
   public ObjectNode toJson(Missing missing) {
-    ObjectNode json =
-        putAgent(Json.MAPPER.createObjectNode(), missing.agent())
-            .put("first", missing.first())
-            .put("last", missing.last() == Missing.OPEN ? null : Long.valueOf(missing.last()))
-            .put("since", Times.format(missing.sinceMs()))
-            .put("cause", Json.word(missing.cause()));
-    return missing.untilMs() == Missing.UNTOLD
-        ? json
-        : json.put("until", Times.format(missing.untilMs()));
+    return (ObjectNode) Json.MAPPER.readTree(bytesOf(missing));
+  }
+
+  private byte[] bytesOf(Missing missing) {
+    return Json.bytesOf(
+        out -> {
+          writeAgent(missing.agent(), out.writeStartObject());
+          out.writeNumberProperty("first", missing.first());
+          if (missing.last() == Missing.OPEN) {
+            out.writeNullProperty("last");
+          } else {
+            out.writeNumberProperty("last", missing.last());
+          }
+          out.writeStringProperty("since", Times.format(missing.sinceMs()));
+          out.writeStringProperty("cause", Json.word(missing.cause()));
+          if (missing.untilMs() != Missing.UNTOLD) {
+            out.writeStringProperty("until", Times.format(missing.untilMs()));
+          }
+          out.writeEndObject();
+        });
   }
 
   /**
@@ -167,13 +198,12 @@ public final class VerdictJson {
     return reach ? RuleSpec.Scope.REACH : RuleSpec.Scope.FLEET;
   }
 
-  private ObjectNode toJson(Verdict.Subject about) {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("rule", about.rule() == ALL_RULES ? null : names.rule(about.rule()))
-        .put("place", about.place() == ALL_PLACES ? null : names.place(about.rule(), about.place()))
-        .put("from", Times.format(about.fromMs()))
-        .put("to", Times.format(about.toMs()));
+  private void writeSubject(Verdict.Subject about, JsonGenerator out) {
+    out.writeStringProperty("rule", about.rule() == ALL_RULES ? null : names.rule(about.rule()));
+    out.writeStringProperty(
+        "place", about.place() == ALL_PLACES ? null : names.place(about.rule(), about.place()));
+    out.writeStringProperty("from", Times.format(about.fromMs()));
+    out.writeStringProperty("to", Times.format(about.toMs()));
   }
 
   private Verdict.Subject readSubject(JsonNode json) {
@@ -188,9 +218,11 @@ public final class VerdictJson {
   }
 
   /** Numbers start again when an agent is enrolled again, so later logs say which they are. */
-  private ObjectNode putAgent(ObjectNode json, int agent) {
-    json.put("agent", names.agent(agent));
-    return mission.logNumber(agent) == 1 ? json : json.put("log", mission.logNumber(agent));
+  private void writeAgent(int agent, JsonGenerator out) {
+    out.writeStringProperty("agent", names.agent(agent));
+    if (mission.logNumber(agent) != 1) {
+      out.writeNumberProperty("log", mission.logNumber(agent));
+    }
   }
 
   private int readAgent(JsonNode json) {

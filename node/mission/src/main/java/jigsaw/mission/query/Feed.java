@@ -2,7 +2,7 @@ package jigsaw.mission.query;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.FeedBlock;
@@ -23,16 +23,21 @@ public interface Feed {
 
   /** A block of one shard's records. Those before the cursor are not part of the page. */
   record Part(int shard, FeedBlock block, Cursor after) {
+    /** Unpacks them at each call. */
+    public List<Verdict> records() {
+      int passed = (int) (after.positions().get(shard) - block.firstPosition());
+      return block.records().subList(passed, block.count());
+    }
+
+    /** Resumes after that many of the {@link #records}. */
+    public Cursor cursorAfter(int count) {
+      return after.with(shard, after.positions().get(shard) + count);
+    }
+
     public Stream<Item> items() {
-      List<Verdict> records = block.records();
-      long first = block.firstPosition();
-      return LongStream.range(after.positions().get(shard), block.endPosition())
-          .mapToObj(
-              at ->
-                  new Item(
-                      records.get((int) (at - first)),
-                      block.decidedMs(),
-                      after.with(shard, at + 1)));
+      List<Verdict> records = records();
+      return IntStream.range(0, records.size())
+          .mapToObj(at -> new Item(records.get(at), block.decidedMs(), cursorAfter(at + 1)));
     }
   }
 

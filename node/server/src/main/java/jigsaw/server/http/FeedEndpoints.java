@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import jigsaw.client.ControlLine;
 import jigsaw.client.PackedRecords;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictJson;
@@ -25,6 +26,12 @@ final class FeedEndpoints {
 
   /** No pause follows a page this full, or a backlog would never be worked off. */
   private static final int BACKLOG_RECORDS = 4000;
+
+  private enum Format {
+    JSON,
+    BRIEF,
+    PACKED
+  }
 
   private final MissionQueries queries;
   private final Supplier<VerdictJson> json;
@@ -58,7 +65,9 @@ final class FeedEndpoints {
       throw ApiException.badRequest("pause: it can be 500ms at most");
     }
     String given = parameters.text("cursor");
-    boolean packed = isPacked(parameters.text("format"));
+    Format format =
+        parameters.parse(
+            "format", word -> Json.constant(Format.values(), word, "format"), Format.JSON);
     Cursor after;
     Feed feed;
     try {
@@ -73,13 +82,7 @@ final class FeedEndpoints {
     while (true) {
       // A part at a time, so that a reader which stalls holds little that is unpacked.
       for (Feed.Part part : page.parts()) {
-        if (packed) {
-          reply.line(PackedRecords.of(part, json.get().mission().version()).toLine());
-        } else {
-          for (Feed.Item item : part.items().toList()) {
-            reply.line(json.get().write(item.verdict(), item.cursor().text()));
-          }
-        }
+        write(part, format, reply);
       }
       if (page.parts().isEmpty() || !page.unavailableShards().equals(toldUnavailable)) {
         reply.line(heartbeat(page));
@@ -97,13 +100,20 @@ final class FeedEndpoints {
     }
   }
 
-  private static boolean isPacked(String format) {
-    return switch (format) {
-      case "packed" -> true;
-      case "json", "" -> false;
-      default ->
-          throw ApiException.badRequest("format: '" + format + "' is neither json nor packed");
-    };
+  private void write(Feed.Part part, Format format, Reply reply) throws IOException {
+    VerdictJson names = json.get();
+    switch (format) {
+      case PACKED -> reply.line(PackedRecords.of(part, names.mission().version()).toLine());
+      case BRIEF ->
+          reply.lines(
+              BriefRecords.lines(part.records(), count -> part.cursorAfter(count).text(), names));
+      case JSON -> {
+        int count = 0;
+        for (Verdict record : part.records()) {
+          reply.line(names.bytesOf(record, part.cursorAfter(++count).text()));
+        }
+      }
+    }
   }
 
   private Cursor named(String end) {

@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +77,18 @@ final class Reply {
   }
 
   void line(String line) throws IOException {
-    stream().write(bytesOf(line));
+    line(line.getBytes(StandardCharsets.UTF_8));
+  }
+
+  void line(byte[] utf8) throws IOException {
+    stream().write(utf8);
+    stream().write('\n');
+  }
+
+  void lines(List<byte[]> utf8) throws IOException {
+    for (byte[] line : utf8) {
+      line(line);
+    }
   }
 
   void end(ObjectNode summary) throws IOException {

@@ -33,7 +33,14 @@ final class VerdictEndpoint {
 
   void verdicts(Context request, Reply reply) throws IOException {
     Parameters parameters =
-        new Parameters(request, "rule", "place", "from", "to", "rollup", "name", "missing");
+        new Parameters(
+            request, "rule", "place", "from", "to", "rollup", "name", "missing", "format");
+    boolean brief =
+        switch (parameters.text("format")) {
+          case "", "json" -> false;
+          case "brief" -> true;
+          default -> throw ApiException.badRequest("format must be json or brief");
+        };
     Selection selection =
         switch (parameters.text("missing")) {
           case "", "true" -> selections.get().from(parameters);
@@ -44,22 +51,28 @@ final class VerdictEndpoint {
       if (!parameters.text("name").isEmpty()) {
         throw ApiException.badRequest("a name goes only with a roll-up by squad, region or agent");
       }
-      scan(selection, reply);
+      scan(selection, brief, reply);
+    } else if (brief) {
+      throw ApiException.badRequest("a roll-up has no brief format");
     } else {
       Rollup.Level level = parameters.parse("rollup", VerdictEndpoint::level, Rollup.Level.RULE);
       rollUp(level, selections.get().group(level, parameters), selection, reply);
     }
   }
 
-  private void scan(Selection selection, Reply reply) throws IOException {
+  private void scan(Selection selection, boolean brief, Reply reply) throws IOException {
     VerdictScan scan = queries.verdicts(selection);
     long records = 0;
     long unavailable = 0;
     VerdictScan.Page page;
     do {
       page = reply.await(scan.next());
-      for (Verdict verdict : page.verdicts()) {
-        reply.line(json.get().write(verdict, null));
+      if (brief) {
+        reply.lines(BriefRecords.lines(page.verdicts(), _ -> null, json.get()));
+      } else {
+        for (Verdict verdict : page.verdicts()) {
+          reply.line(json.get().bytesOf(verdict, null));
+        }
       }
       for (Verdict.Subject subject : page.unavailable()) {
         Verdict blank = Verdict.unknown(subject, Evidence.INCOMPLETE, List.of(), true);

@@ -88,7 +88,7 @@ public final class Watchers implements AutoCloseable {
 
   private void open(int node, long atMs) {
     repeat(atMs, RELOAD_MS, () -> load(node));
-    repeat(atMs, 1000, () -> read(node, "feed", "pause", "200ms"));
+    repeat(atMs, 1000, () -> read(node, "feed", "format", "brief", "pause", "200ms"));
     repeat(atMs, 3000, () -> read(node, "time"));
     repeat(atMs, 2000 + client.mission().agents().size(), () -> read(node, "situation"));
     repeat(atMs, 4000, () -> read(node, "attention"));
@@ -98,9 +98,10 @@ public final class Watchers implements AutoCloseable {
   private void load(int node) throws IOException {
     Mission mission = client.mission();
     long dueMs = mission.startOf(mission.windowOf(System.currentTimeMillis() - DUE_MS));
+    String from = Long.toString(dueMs - 1);
     read(node, "map");
-    read(node, "verdicts", "from", Long.toString(dueMs - 1), "to", Long.toString(dueMs));
-    read(node, "verdicts", "from", Long.toString(dueMs - 1), "missing", "false");
+    read(node, "verdicts", "from", from, "missing", "false", "format", "brief");
+    read(node, "verdicts", "from", from, "to", Long.toString(dueMs), "format", "brief");
   }
 
   private void read(int node, String path, String... parameters) throws IOException {

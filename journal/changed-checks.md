@@ -138,6 +138,11 @@ A model that wrote none of it read every change to an existing check since `32b3
 | `FailoverTest`, `SendingTest` | a queue of handshakes lasts 9 s again; one case needs no Pace | Restored. The case without a Nudge allows `ACK_HOLD_MS` more than the old 1,400 ms, which `LiveWaitTest` keeps for real replicas. `StallTest` replaces `StallWatchTest` |
 | `BeforeTheCommitTest` | cuts Raft off at the first record, and then counts entries | As strict: the Violation still takes one entry. The reports now follow in another |
 | `SchedulerTest`, `TakeoverTest`, `EncodingTest` | a shorter slice; a second case; new signatures | As strict |
+| `ChangedMissionCheck` | excuses a Clear that only a wiped spool breaks, once that agent's stamps have passed its service's end | Right: such an event breaks its limits, and contradicts only if it arrives. The robot is scrapped before its service ends, so this needs a clock that ran ahead |
+| `ChangeRun` | waits a second more for a retired agent that works on | Right: no verdict awaits that agent, and five seconds are promised |
+| oracle's `mustDoubt` | skips losses that begin after the window | Exact: `surelyBlocks` refused them all |
+| `bench`'s lead | 10 s longer from 1,000 agents, so that the nodes' rehearsal ends first | **Easier:** the first minute now runs on code that has been warmed. A node that gets evidence at once has no rehearsal, so **a figure for a cold start must say that the nodes had been idle** |
+| the generator's JVM | other options | The same load. It is less late, which shortens every wait, so **part of a gain over 0.3.0 is the generator's** |
 | the benchmark's restarts | nodes start together, and on their own cores | Fairer, since a node had used the agents' cores. **Times after a restart of all do not compare with 0.3.0's** |
 | `StolenNodeTest` | took any refusal for an answer | **Too loose:** also that of a wrong key. Now only Welcome or `BUSY`. No test on real processes follows a Moved from a port that was taken over |
 | `Poller`, `Shown` | excuse unknown places only in an answer marked unconfirmed | Stricter |
@@ -145,7 +150,7 @@ A model that wrote none of it read every change to an existing check since `32b3
 | `March.durableThroughMs` | follows pages, and stops at a gap | Stricter |
 | `HttpApiTest`, `LateEvidenceTest`, `EnginePropertyTest`, `TruthPropertyTest` | no hint from a verdict; evidence really expires; six more seeds; a better message | Stricter, or the same |
 | `ClusterFolderTest`, `JsonLogsTest`, `Flight.live` | a node holds no admin token; became `LoggingTest`; names its camera | As strict |
-| the benchmark's consoles, `ConsoleTest` | ask for `attention`, pause the feed for 200 ms, and ask for the situation less often | The same as the console now does. **A watched run does not compare with 0.3.0's** as a cost of the same requests |
+| the benchmark's consoles, `ConsoleTest` | ask for `attention` and brief records, pause the feed for 200 ms, and ask for the situation less often | The same as the console now does. **A watched run does not compare with 0.3.0's** as a cost of the same requests |
 
 The start now checks only the ledger's end. Damage in the rest cannot change an answer: every read goes through
 `LedgerFile.require`, whose checksum covers the block's offset, and a failure refuses the query or delays the recall and starts

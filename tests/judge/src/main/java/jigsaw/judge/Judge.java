@@ -3,9 +3,11 @@ package jigsaw.judge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import jigsaw.core.spec.Mission;
@@ -62,6 +64,8 @@ public final class Judge {
     Map<Readings.Key, Readings> readings = Readings.sort(run, keys, this::admit);
     List<Verdict.Subject> contradicted =
         run.finalVerdicts().stream().flatMap(verdict -> verdict.contradicts().stream()).toList();
+    // A stream splits its list into runs, and one rule's places cost far more than another's.
+    Collections.shuffle(keys, new Random(0));
     List<Timing> timings =
         keys.parallelStream()
             .map(key -> judgePlace(key, Objects.requireNonNull(readings.get(key)), contradicted))

@@ -153,11 +153,20 @@ public final class Decider {
    */
   public List<Verdict> begin(long nowMs) {
     long begun = WindowProgress.at(mission, Math.max(nowMs, now.nowMs())).begun();
-    List<Verdict> records = new ArrayList<>();
+    List<Verdict> records = begun > shownTo ? foreseen() : new ArrayList<>();
     if (begun > shownTo && now.foreseen() > shownTo) {
-      runner.begin(shownTo, records);
+      runner.begun();
     }
     shownTo = begun;
+    return records;
+  }
+
+  /** What {@link #begin} would give if the next window began now. It changes no record. */
+  public List<Verdict> foreseen() {
+    List<Verdict> records = new ArrayList<>();
+    if (now.foreseen() > shownTo) {
+      runner.begin(shownTo, records);
+    }
     return records;
   }
 

@@ -107,9 +107,12 @@ final class PlaceDeciderRunner {
     recalling.remove(i);
   }
 
-  /** Adds the Violations that were proved ahead of a window that has just begun. */
+  /** Adds the Violations that were proved ahead of a window that begins. It changes no later record. */
   void begin(long window, List<Verdict> records) {
     foreseen.stream().forEach(i -> placeDeciders.get(i).begin(window, records));
+  }
+
+  void begun() {
     foreseen.clear();
   }
 

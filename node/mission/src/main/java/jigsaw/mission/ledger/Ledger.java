@@ -39,6 +39,8 @@ public final class Ledger implements Archive {
   private final NavigableMap<Long, PlaceHistory> histories = new TreeMap<>();
   private final NavigableMap<Long, FeedBlock> recent = new TreeMap<>();
   private final List<LedgerBlock> unwritten = new ArrayList<>();
+  private List<Verdict> expected = List.of();
+  private List<RecordCodec> expectedPacked = List.of();
   private long recentBytes;
   private Extent extent = Extent.EMPTY;
   private long records;
@@ -72,12 +74,7 @@ public final class Ledger implements Archive {
 
   /** The same, and runs {@code show} as soon as {@link #recentFrom} has the records. */
   public void append(List<Verdict> decided, long decidedMs, Runnable show) {
-    Iterator<Verdict> next = decided.iterator();
-    while (next.hasNext()) {
-      RecordCodec packed = new RecordCodec();
-      while (next.hasNext() && packed.sizeBytes() < BLOCK_BYTES && packed.count() < PAGE_RECORDS) {
-        packed.add(next.next());
-      }
+    for (RecordCodec packed : decided.equals(expected) ? expectedPacked : pack(decided)) {
       FeedBlock block = FeedBlock.of(records, decidedMs, packed);
       positions.note(records, extent.bytes());
       records = block.endPosition();
@@ -100,6 +97,24 @@ public final class Ledger implements Archive {
       file.write(unwritten);
       unwritten.clear();
     }
+  }
+
+  /** Packs records now, which spares that if exactly these are appended together later. */
+  public void expect(List<Verdict> likely) {
+    expected = likely;
+    expectedPacked = pack(likely);
+  }
+
+  private static List<RecordCodec> pack(List<Verdict> decided) {
+    List<RecordCodec> blocks = new ArrayList<>();
+    for (Iterator<Verdict> next = decided.iterator(); next.hasNext(); ) {
+      RecordCodec packed = new RecordCodec();
+      while (next.hasNext() && packed.sizeBytes() < BLOCK_BYTES && packed.count() < PAGE_RECORDS) {
+        packed.add(next.next());
+      }
+      blocks.add(packed);
+    }
+    return blocks;
   }
 
   @Override

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMember implements StateMachine {
   private static final long BEAT_MICROS = 500_000;
   private static final long BEATS_PER_SCRUB = 7200;
-  private static final int PLACES_PER_STEP = 4;
 
   private final int shard;
   private final ConfigProposer configProposer;
@@ -40,10 +39,10 @@ public final class ShardMember implements StateMachine {
   private final LedgerRepair repair;
   private final Recalls.Reader archive;
   private final WallClock clock;
+  private final WindowStart windowStart;
   private final QueryServer queries;
   private @Nullable Leadership leadership;
   private long beats;
-  private boolean preparing;
   private volatile boolean closed;
 
   /** Starts the member. {@code placement} gives the latest one, on any thread. */
@@ -84,6 +83,7 @@ public final class ShardMember implements StateMachine {
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
     archive = new Recalls.Reader(ledger, repair, host.newWorker("archive-" + shard));
     clock = host.clock();
+    windowStart = new WindowStart(group, state);
     queries =
         new QueryServer(
             shard,
@@ -228,21 +228,12 @@ public final class ShardMember implements StateMachine {
             shard, status.term(), known ? status.leader() : FromShard.Leader.NOBODY));
   }
 
-  /** Gets ready for the next window in slices, between which the loop commits and applies. */
-  private boolean prepare() {
-    preparing = !closed && state.decider().prepare(PLACES_PER_STEP);
-    return preparing;
-  }
-
   private void beat() {
     if (closed) {
       return;
     }
     configProposer.advance();
-    if (!preparing) {
-      preparing = true;
-      group.slices().repeat(this::prepare);
-    }
+    windowStart.prepare(BEAT_MICROS / 1000);
     onRoleChange();
     if (!placement.get().shardMembers().get(shard).contains(stripes.peers().self())) {
       // This member is to leave, perhaps before a snapshot syncs its ledger, and those that stay

@@ -1,0 +1,44 @@
+package jigsaw.mission.shard;
+
+import jigsaw.consensus.Group;
+import jigsaw.core.spec.Mission;
+
+/**
+ * Gets a member ready to show the Violations that carry on into the next window. They name
+ * thousands of blockers, so those are found in slices beforehand, and the records are packed just
+ * before the start. None of this changes a record.
+ */
+final class WindowStart {
+  private static final int PLACES_PER_STEP = 4;
+
+  /** Long enough to pack them, and so short that they seldom change afterwards. */
+  private static final long PACKING_LEAD_MS = 10;
+
+  private final Group group;
+  private final ShardState state;
+  private boolean findingBlockers;
+
+  WindowStart(Group group, ShardState state) {
+    this.group = group;
+    this.state = state;
+  }
+
+  /** Call it on the group's loop, at that interval. */
+  void prepare(long intervalMs) {
+    Mission mission = state.config().rules().mission();
+    long nowMs = group.loop().wallMs();
+    long leftMs = mission.endOf(mission.windowOf(nowMs)) - nowMs - PACKING_LEAD_MS;
+    if (leftMs < 3 * intervalMs && !findingBlockers) {
+      findingBlockers = true;
+      group.slices().repeat(this::findBlockers);
+    }
+    if (leftMs >= 0 && leftMs < intervalMs + PACKING_LEAD_MS) {
+      group.loop().schedule(leftMs * 1000, () -> state.ledger().expect(state.decider().foreseen()));
+    }
+  }
+
+  private boolean findBlockers() {
+    findingBlockers = state.decider().prepare(PLACES_PER_STEP);
+    return findingBlockers;
+  }
+}

@@ -71,7 +71,15 @@ The last two rows also have others' changes to the squad tier, which probably ex
 So side by side these machines show no gain that is larger than their noise. Their worst waits fall in the replay, when all cores are busy: traces
 show the shard's thread losing its core for 5 to 15 ms within tasks of 50 µs.
 
-WINDOWSTART
+**Packing a window's first Violations beforehand.** These are half of all live waits. Four pairs of runs with 2,000 agents, on three members each:
+
+| from the commit to the feed, median and range, ms | before | after |
+|---|---|---|
+| at a calm window's start | 1.2; 1.0 to 2.8 | 0.7; 0.5 to 2.9 |
+| at the start that falls in the replay | 14; 1.9 to 25 | 2.0; 0.6 to 12 |
+| the median of all live waits for a collection, in each run | 7.6, 4.7, 5.4, 6.9 | 5.4, 5.1, 4.6, 5.1 |
+
+Four earlier pairs with 3,000 agents, which also had the short reports described below, gave 9.4, 16.4, 7.1 and 13.7 before, and 13.8, 5.8, 8.2 and 8.6 after.
 
 **Compaction** moved to the syncing thread, and members take turns. With syncs of 10 ms, a commit at a snapshot missed its usual 14 ms before, and
 none does now (`CommitSpeedTest`).
@@ -88,7 +96,7 @@ entries, against about 8,000 in an ordinary window. Those Unknowns now wait for 
   urgent commit was worse in all four. It was taken out.
 - **Withholding Unknowns for any fleet** delayed them by a whole window, which can be an hour. Reading found that.
 - The first profile blamed the Unknowns' blockers for a third of the work. Nearly all of that was the run's lead-in.
-- **The shard's CPU is still about 0.3 cores cold,** or 0.47 on the standard load, where it was 0.49 to 0.55. Applying is only a sixth of the leader's profile
+- **The shard's CPU is still about 0.3 cores cold,** or 0.47 on the standard load, where it was 0.49 to 0.55. With 3,000 agents, applying is only a sixth of the leader's profile
   now. The rest is flat: sockets and TLS a fifth, reading and weighing reports a fifth, then Raft, acknowledgements and hints, at 1,400 wake-ups a
   second on three members. Cold code runs about three times slower than warm.
 
@@ -98,5 +106,6 @@ entries, against about 8,000 in an ordinary window. Those Unknowns now wait for 
   as it moves. And a proof names a range for each agent, however it is gathered. With 156 squads in the zone, on one overloaded machine, the responses
   took 25 ms and their entry 21 ms to apply. At ten times the fleet that entry would hold its shard for about 80 ms in each broken window.
 - **Ranges with every hot total.** A response costs about 40 ranges, and a hot zone may have thousands of urgent emissions a second. So only large
-  emissions bring one, and a breach that creeps up still costs the round trip.
+  emissions bring one, and a breach that creeps up still costs the round trip. One such breach took 46 ms. Its zone was hot,
+  and it was shown 3 ms after the leader's sum crossed the budget, so the rest was spent before the shard.
 - **Longer heartbeats.** Failover already misses its target.

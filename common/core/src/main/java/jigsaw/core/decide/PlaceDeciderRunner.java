@@ -107,7 +107,9 @@ final class PlaceDeciderRunner {
     recalling.remove(i);
   }
 
-  /** Adds the Violations that were proved ahead of a window that begins. It changes no later record. */
+  /**
+   * Adds the Violations that were proved ahead of a window that begins. It changes no later record.
+   */
   void begin(long window, List<Verdict> records) {
     foreseen.stream().forEach(i -> placeDeciders.get(i).begin(window, records));
   }

@@ -29,7 +29,7 @@ final class AckSender {
   private final Deque<Session> held = new ArrayDeque<>();
 
   /**
-   * The sessions that have a hint. Hints are reviewed with each acknowledgement, and these also on
+   * The sessions that have a hint. Hints are reviewed with each frame of events, and these also on
    * a timer, since an agent's standby link gets none.
    */
   private final Set<Session> hinted = new LinkedHashSet<>();
@@ -56,7 +56,6 @@ final class AckSender {
       session.ackHeldUntilMs = nowMs + Timings.ACK_HOLD_MS;
       held.add(session);
     }
-    hint(session);
   }
 
   /** Sends what is held for the session, and holds nothing for a while. */

@@ -206,6 +206,8 @@ final class Intake implements StreamEntry.Outcome {
     if (firstFuture == 0) {
       session.agent.squad.positions.note(
           batch.agent(), batch.last(), reader.latE7(), reader.lonE7());
+      // Before the frame is durable: a hinted agent sends it again, as urgent.
+      acknowledgements.hint(session);
       submit(session, batch, urgent);
     } else {
       rejectFuture(session, LogKind.EVENTS, firstFuture, batch.last(), aheadMs);

@@ -38,6 +38,10 @@ final class Runs {
   /** An agent's limits Violations in the span. Those of different limits may overlap. */
   static List<Verdict> ofLimits(Verdict.Subject span, List<Verdict> records) {
     List<Verdict> inTime = within(span, records);
+    if (inTime.isEmpty()) {
+      // Nearly every agent, in every scan.
+      return inTime;
+    }
     inTime.sort(Comparator.comparingLong(Verdict::fromMs));
     List<Verdict> runs = new ArrayList<>();
     for (Limit limit : Limit.values()) {

@@ -37,7 +37,11 @@ final class Intake implements StreamEntry.Outcome {
   /** How far ahead of this node's clock input may be dated and still count as due. */
   static final long CLOCK_SKEW_MS = 100;
 
-  private static final long WAITING_BYTES = 32 << 20;
+  /**
+   * Room for the credit of about 5,000 links, with a frame beyond each. To refuse links that keep
+   * to their credit would only add their handshakes to an overload.
+   */
+  private static final long WAITING_BYTES = 128 << 20;
 
   /**
    * Bounds the bytes that are being replicated. They are served in order, so with more an urgent

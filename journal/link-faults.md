@@ -62,3 +62,22 @@ cost no bytes, but leaves 0.55%. A third link for every agent would be 6,000 mor
 | **`field`**, the same | 1,500 | 262 | **25; 46; 26** | 18.3 |
 
 The last two ran on another machine with fewer agents, so they show that the links no longer stand in the way, not what each remedy gained.
+
+## One node's faults, with enough cores for the agents
+
+The standard load for 50 s on an idle machine: 4 cores for each node, and 16 for the agents. Each fault began within 100 ms of a window's end,
+but for the clock's and the empty disk. Worst waits in ms in the 10 s after each began or ended. The judge passed all six runs.
+
+| fault | 0.3.0 | now |
+|---|---|---|
+| slow disk at 40 s | **378** | 295 |
+| kill at 40 s | 246 | 280 |
+| pause at 40 s | 233 | 231 |
+| a fast clock at 26 s | 16 | 22 |
+| cut at 10 s, then an empty disk | 23 | 59 |
+| kill at 10 s, and its return | 21 | 66 |
+| pause at 10 s | 21 | 22 |
+
+Few breaches fall at 10 s, so the last three rows say little of a takeover. They do show that **0.3.0 has no wait of seconds either** once its
+agents have cores. The slowest waits are crowdings, which need a takeover, then a hint, then the occupants' next events. Since these runs, a standby
+no longer waits 125 ms for a peer whose connection has closed.

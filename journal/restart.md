@@ -1,0 +1,62 @@
+# All nodes restart on two cores each
+
+    ./jigsaw bench --duration 90s --fault kill:all@30s+5s --node-cpus 0-1/2-3/4-5 --swarm-cpus 12-23
+
+0.3.0 failed this, with Violations half a minute late. [Its feedback loop](agent-links.md) was gone. What was left was plain
+work: all six cores are full until the backlog is in, so only doing less helps.
+
+## The result
+
+Three runs of that command on an idle machine with 32 cores. The judge passed each. Times are seconds after the start.
+
+| run | nearly all agents have a link | the backlog is acknowledged | the slowest Violation is shown | events received again | handshakes |
+|---|---|---|---|---|---|
+| 1 | 12 | 14 | 11.6 | 113,000 | 13,349 |
+| 2 | 10 | 14 | 12.0 | 121,000 | 13,355 |
+| 3 | 12 | 15 | 13.7 | 124,000 | 13,362 |
+
+The target is 15 s. The first two columns are read from counts for each second. In two of the runs the worst late Clear took 32 s. That
+fits a jam that began before its agent had a link again, and was not traced.
+
+## The steps
+
+Single runs on a busy machine, mostly of 40 to 55 s, with ten cores for the agents. The other tiers changed between them too, so only
+rows that are called a pair differ by one change.
+
+| code | all agents have a link, s | late Violations |
+|---|---|---|
+| 0.3.0 | 18 | 194 |
+| the same, nearly; a shorter run | 18 | 201 |
+| cheaper calls (below); as a trial, no routine work in the shard for 15 s | 14 | 8 |
+| a pair with that: the compiler at normal priority | 11 | 0 |
+| the shard withholds only Unknowns; fewer takeovers; the compiler as before; the whole 90 s | 13 | 2 |
+| the compiler at normal priority, with a profiler | 15 | 5 |
+| nodes start on their own cores; with tracing | 18 | 21 |
+| a class archive; the lag follows the backlog's wait; with tracing | 14 | 0 |
+
+| cost | how it was found | remedy |
+|---|---|---|
+| 70% of the shard's time went on Unknowns that named agents queueing for their handshake | a profile | The shard withholds them for some seconds after an outage |
+| With the cores full, a compiler at low priority left everything interpreted: a handshake took 1.8 ms, against 0.7 on an idle core | CPU by thread and second | [Normal priority](jvm-options.md) |
+| Netty deflates the certificate for each handshake | `libzip` in a profile | Off. The first 2,000 handshakes then took 539 µs each, not 723, and warm ones 282, not 374 |
+| A starting node spent 0.17 cores on closing calls | CPU by thread | It does not listen until it has started |
+| An agent often reached another node before its own | reading, and a test | The others are called only right after its own has refused |
+| Standbys took over from peers that were only as busy, or had started a second later | the logs | A lag on either side lengthens the allowance |
+| A stripe reported a lag of 500 ms while its backlog stood for 13 s, and took 10,000 live frames a second | a trace | The lag follows the backlog's wait. Live frames fell to about 5,000 a second |
+| Hinted agents sent up to 3,800 urgent frames a second to nodes that were seconds behind | a trace | At the most lag they gather. Not timed alone |
+| On starved machines, handshakes were given up and queued again | a run on separate machines | A second try waits 40 s. Not timed alone |
+
+## Not built
+
+| idea | why not |
+|---|---|
+| TLS resumption that survives a restart | TLS 1.3 repeats the key exchange on resumption, so a node saves only one signature. Its ticket keys would have to be stored. An estimate, not measured |
+| A cheaper proof than the signed Hello | Checking Hellos takes 0.2 of the six cores for 10 s |
+| Agents with urgent backlog first | The last link opens 2 to 4 s before the backlog is in, so a place in the queue gains little |
+| Turning off Netty's delegated tasks and its session cache | 627 µs against 670, within the noise |
+
+## A fault of the benchmark
+
+`bench` started the three nodes one after another, each on the agents' cores until it had written its process number. That gave each about
+4 core-seconds that it should not have had. They now start together on their own cores, so **figures from before do not compare**. The
+change made the run harder.

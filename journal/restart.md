@@ -18,6 +18,9 @@ Three runs of that command on an idle machine with 32 cores. The judge passed ea
 The target is 15 s. The first two columns are read from counts for each second. In two of the runs the worst late Clear took 32 s. That
 fits a jam that began before its agent had a link again, and was not traced.
 
+**The margin is small.** The same code failed on a busy machine with `--quick` and ten cores for the agents: one Violation was late, and the
+backlog took 20 s. The double power loss on separate machines still fails with 30% of each core taken, with 33 and 159 late Violations against 424 before.
+
 ## The steps
 
 Single runs on a busy machine, mostly of 40 to 55 s, with ten cores for the agents. The other tiers changed between them too, so only
@@ -37,7 +40,7 @@ rows that are called a pair differ by one change.
 | cost | how it was found | remedy |
 |---|---|---|
 | 70% of the shard's time went on Unknowns that named agents queueing for their handshake | a profile | The shard withholds them for some seconds after an outage |
-| With the cores full, a compiler at low priority left everything interpreted: a handshake took 1.8 ms, against 0.7 on an idle core | CPU by thread and second | [Normal priority](jvm-options.md) |
+| With the cores full, a compiler at low priority left everything interpreted: a handshake took 1.8 ms, against 0.7 on an idle core | CPU by thread and second | [Normal priority](cold-start.md) |
 | Netty deflates the certificate for each handshake | `libzip` in a profile | Off. The first 2,000 handshakes then took 539 µs each, not 723, and warm ones 282, not 374 |
 | A starting node spent 0.17 cores on closing calls | CPU by thread | It does not listen until it has started |
 | An agent often reached another node before its own | reading, and a test | The others are called only right after its own has refused |

@@ -9,8 +9,6 @@ import tools.jackson.databind.node.ObjectNode;
 public enum ControlLine {
   /** The stream is alive. In the feed it carries the cursor reached. */
   HEARTBEAT,
-  /** Records of the feed in the ledger's own form, for a reader that has asked for that. */
-  PACKED,
   /** The answer is whole. A stream that stops without this line is not. */
   END,
   /** The answer failed. The same object is the body of every error status. */

@@ -1,5 +1,8 @@
 package jigsaw.client;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
@@ -22,6 +25,15 @@ import tools.jackson.databind.JsonNode;
 public record PackedRecords(int shard, long first, int count, int version, String base64) {
   private static final int FORMAT = 1;
 
+  /** Every Violation waits for this line, so its layout is fixed and needs no JSON parser. */
+  private static final Pattern HEAD =
+      Pattern.compile(
+          """
+          \\{"packed":\\{"shard":(\\d+),"first":(\\d+),"count":(\\d+),"version":(\\d+),"records":\"\
+          """);
+
+  private static final String TAIL = "\"}}";
+
   /** The whole block as the ledger has it, so it may begin before the reader's cursor. */
   public static PackedRecords of(Feed.Part part, int version) {
     FeedBlock block = part.block();
@@ -31,25 +43,22 @@ public record PackedRecords(int shard, long first, int count, int version, Strin
     return new PackedRecords(part.shard(), block.firstPosition(), block.count(), version, base64);
   }
 
-  static PackedRecords parse(String line) {
-    JsonNode content = ControlLine.PACKED.content(line);
+  static PackedRecords parse(String line) throws IOException {
+    Matcher head = HEAD.matcher(line);
+    if (!head.lookingAt() || !line.endsWith(TAIL)) {
+      throw new IOException("its answer was cut short");
+    }
     return new PackedRecords(
-        content.required("shard").asInt(),
-        content.required("first").asLong(),
-        content.required("count").asInt(),
-        content.required("version").asInt(),
-        content.required("records").asString());
+        Integer.parseInt(head.group(1)),
+        Long.parseLong(head.group(2)),
+        Integer.parseInt(head.group(3)),
+        Integer.parseInt(head.group(4)),
+        line.substring(head.end(), line.length() - TAIL.length()));
   }
 
   public String toLine() {
-    return ControlLine.PACKED.format(
-        Json.MAPPER
-            .createObjectNode()
-            .put("shard", shard)
-            .put("first", first)
-            .put("count", count)
-            .put("version", version)
-            .put("records", base64));
+    return "{\"packed\":{\"shard\":" + shard + ",\"first\":" + first + ",\"count\":" + count
+        + ",\"version\":" + version + ",\"records\":\"" + base64 + TAIL;
   }
 
   List<Verdict> verdicts() {

@@ -1,5 +1,9 @@
 package jigsaw.server.http;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Callable;
+import java.util.Objects;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -76,7 +80,35 @@ final class FeedEndpoints {
     } catch (IllegalArgumentException | MalformedException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
-    Feed.Page page = new Feed.Page(List.of(), after, List.of());
+    Feed.Page first = new Feed.Page(List.of(), after, List.of());
+    onPlatformThread(() -> stream(feed, first, format, pauseMs, request, reply));
+  }
+
+  /**
+   * Virtual threads are never preempted, so on one of them a Violation could wait behind other
+   * requests' long answers.
+   */
+  private static void onPlatformThread(Callable<?> stream) throws IOException {
+    FutureTask<?> task = new FutureTask<>(stream);
+    Thread.ofPlatform().daemon().name("feed").start(task);
+    try {
+      task.get();
+    } catch (InterruptedException e) {
+      task.cancel(true);
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException readerHasGone) {
+        throw readerHasGone;
+      }
+      throw ApiException.of(Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  /** Ends only by an exception. */
+  private Void stream(
+      Feed feed, Feed.Page first, Format format, long pauseMs, Context request, Reply reply)
+      throws IOException {
+    Feed.Page page = first;
     List<Integer> toldUnavailable = List.of();
     Tokens admittedBy = null;
     while (true) {

@@ -183,3 +183,8 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   Its wiped spool held events dated after its service had ended, and the oracle took them for the truth. Such an event breaks the agent's
   limits, and can contradict a Clear only if it arrives. In the second, the Violation came 22 ms after the final query: nothing waits for a
   retired agent that works on, so the run did not either. It now waits a second, of the five that are promised.
+- **A marker behind later events** (seed 1000004716 with changes). An agent under a sealed `off` needs no markers. It came back, and a change
+  then moved the mission's end to before its return. It took the new last window for unmarked, and signed a marker that covered later events.
+  No marker is now made for a window before the last event's (`MovedEndTest`). Such a robot counts as finished without one.
+- **The simulated robot misdated an action** (seed 5944). A refused, back-dated action took its time from the last action that was answered,
+  not from the return that was still waiting for its sync. The agent's `blind` was right.

@@ -127,8 +127,10 @@ public final class SpooledLog {
       return next;
     }
     boolean off = last.type() == EventType.OFF && last.hasFix() && markedSeq() == last.seq();
-    long skipTo = mission.windowOf(off ? Math.max(last.value(), last.timeMs()) : last.timeMs());
-    return Math.max(next, Math.min(skipTo, mission.lastWindow()));
+    long offUntil = off ? Math.min(mission.windowOf(last.value()), mission.lastWindow()) : next;
+    // A marker covers all events so far, so none may be for an earlier window, even if a change has
+    // since made that the last.
+    return Math.max(Math.max(next, offUntil), mission.windowOf(last.timeMs()));
   }
 
   /** Memory taken by events and markers, which the disk mirrors. */

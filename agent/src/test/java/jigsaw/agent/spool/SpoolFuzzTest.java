@@ -14,7 +14,7 @@ import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
 class SpoolFuzzTest {
-  private static final Mission MISSION =
+  static final Mission MISSION =
       new Mission(
           "m",
           1,

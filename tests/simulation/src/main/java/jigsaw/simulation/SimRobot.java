@@ -111,9 +111,22 @@ final class SimRobot implements GroupListener {
         || (machine.up()
             && agent != null
             && toDo.isEmpty()
-            && (hasNoWindow || log.markers().ceilingKey(mission.lastWindow()) != null)
+            && (hasNoWindow
+                || log.markers().ceilingKey(mission.lastWindow()) != null
+                || cameBackAfter(mission))
             && (agent.unacknowledgedEvents() + agent.unacknowledgedMarkers() == 0
                 || (wasSentAway && isAcknowledgedBefore(mission.endsMs()))));
+  }
+
+  /** A sealed off outlasted the end, and later events leave no place for another marker. */
+  private boolean cameBackAfter(Mission mission) {
+    SentLog log = stage.logs().get(index);
+    long sealedSeq = log.markers().isEmpty() ? 0 : log.markers().lastEntry().getValue().lastSeq();
+    Event sealed = log.events().get(sealedSeq);
+    return sealed != null
+        && sealed.type() == EventType.OFF
+        && sealed.value() >= mission.endOf(mission.lastWindow())
+        && log.events().containsKey(sealedSeq + 1);
   }
 
   private boolean isAcknowledgedBefore(long endsMs) {
@@ -158,8 +171,10 @@ final class SimRobot implements GroupListener {
 
   /** A dishonest script dates some actions back, but they happen in order. */
   private Event unrecorded(Event action) {
+    List<Event> before =
+        returns.isEmpty() || returns.getLast().isEmpty() ? done : returns.getLast();
     return action.stamped(
-        0, Math.max(action.timeMs(), done.isEmpty() ? 0 : done.getLast().timeMs()));
+        0, Math.max(action.timeMs(), before.isEmpty() ? 0 : before.getLast().timeMs()));
   }
 
   private static Event padded(Event e) {

@@ -29,7 +29,7 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
     fleet = history / "fleet"
     subprocess.run([JIGSAW, "generate", fleet, "--preset", "standard", *workload], check=True)
     live_from = epoch_ms(json.loads((fleet / "workload.json").read_text())["live_from"])
-    if script == "upgrade":
+    if script == "upgrade" and not _has_tolerance(cluster.jigsaw):
         _drop_tolerance(fleet)
     if script == "retention":
         _shorten_lookback(fleet)
@@ -57,6 +57,11 @@ def record(history: Path, workload: list[str], script: str, cluster: Cluster) ->
     finally:
         (history / "run.json").write_text(json.dumps(run))
         cluster.down()
+
+
+def _has_tolerance(release: Path) -> bool:
+    version = subprocess.check_output([release, "--version"], text=True).split()[-1]
+    return not version.startswith(("0.1.", "0.2."))
 
 
 def _drop_tolerance(fleet: Path) -> None:

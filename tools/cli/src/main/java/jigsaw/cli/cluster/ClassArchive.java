@@ -3,6 +3,7 @@ package jigsaw.cli.cluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,6 +59,10 @@ final class ClassArchive {
               .waitFor();
       if (status != 0) {
         throw new IOException("java -Xshare:dump ended with status " + status);
+      }
+      // The start after a power cut is the one that most needs it.
+      try (FileChannel written = FileChannel.open(draft)) {
+        written.force(true);
       }
       Files.move(draft, node.classArchive(), StandardCopyOption.ATOMIC_MOVE);
     } finally {

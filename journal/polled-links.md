@@ -93,6 +93,7 @@ stripes' time. Fewer urgent frames would gain more than anything else here.
 | One stripe a node | CPU was 878, 908 and 1,057 against 1,063, 1,156 and 1,249, with waits alike, for 3,000 agents. But it cannot carry a high rate, and a squad's stripe is fixed by its journal. Loops that follow the load need journals that can be split |
 | The primary answers an urgent batch on its tick | Built and taken out: the protocol promises the acknowledgement at once, and it would save about 2% |
 | Sockets and TLS beneath Netty's pipeline | The profile has 4% in the TLS handler and at most 11% in all of Netty. It would need a second path where epoll is missing |
+| Time slices of 0.2 ms from the kernel for the stripes and the shard (`sched_setattr`) | Set from outside, in four pairs: p99 from read to fold 8, 10, 12 and 16 ms against 9, 17, 12 and 32. Within the noise, and only for new kernels |
 | Acknowledgements held for 2 s | About 4%, and twice as much to send again at a failover |
 
 ## Wrong guesses
@@ -100,3 +101,6 @@ stripes' time. Fewer urgent frames would gain more than anything else here.
 - That waking was the main cost. Half the wake-ups gave a seventh of the CPU.
 - That polling had slowed the replay, as the first runs suggested. With polling off the same waits of 270 ms appeared.
 - That settling was in slices. It ran whole while any urgent batch was unfinished, and with the standbys' batches that was most of the time.
+- That a budget's wait of 50 ms (seed 11, 40 s, at 28.6 s) was a late hint. Hints now leave as a frame is read and not when it is durable, and the
+  wait stayed. A trace showed the zone's other agents hinted and prompt, and one jammed for the last 9 s. The likely cause is what it had gathered
+  and not yet sent when its jam began.

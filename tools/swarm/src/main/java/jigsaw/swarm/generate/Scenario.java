@@ -56,6 +56,13 @@ public final class Scenario {
     planted = tasks.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();
   }
 
+  /** The agents from this one on go dark and then replay. It is the fleet's size if none does. */
+  public static int firstDarkAgent(Workload workload) {
+    SplittableRandom random = new SplittableRandom(workload.seed());
+    Outage dark = new Jamming(workload, new Fleet(workload, random.split()), random.split()).dark();
+    return dark == null ? workload.agents() : dark.agents().getFirst();
+  }
+
   public Workload workload() {
     return workload;
   }

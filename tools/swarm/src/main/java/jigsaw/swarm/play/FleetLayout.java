@@ -8,8 +8,9 @@ import java.util.stream.IntStream;
  * shares in turn, so a busy squad or a dark region loads them all alike.
  *
  * @param agents those of the portion
+ * @param apart how many of the last agents go round a second set of as many shares
  */
-record FleetLayout(Portion portion, int agents, int processes, int shares) {
+record FleetLayout(Portion portion, int agents, int processes, int shares, int apart) {
   /** Smaller shares queue less after a fault. Larger ones wake and sync less, for few cores. */
   private static final int AGENTS_PER_SHARE = 750;
 
@@ -22,6 +23,10 @@ record FleetLayout(Portion portion, int agents, int processes, int shares) {
   private static final double FILES_PER_AGENT = 2.5;
 
   private static final int FILES_RESERVED = 200;
+
+  FleetLayout(Portion portion, int agents, int processes, int shares) {
+    this(portion, agents, processes, shares, 0);
+  }
 
   /**
    * Uses more processes than asked for if they could not open enough files, and never idle ones.
@@ -44,26 +49,48 @@ record FleetLayout(Portion portion, int agents, int processes, int shares) {
     return new FleetLayout(portion, agents, processes, processes * sharesEach);
   }
 
+  /**
+   * Gives the agents from this one on threads of their own, if there are the cores. Their replay
+   * then makes no other agent's lines late, as it would not on real robots.
+   */
+  FleetLayout withDarkApart(int firstDarkAgent, int cores) {
+    int dark = agents - portion.sizeIn(firstDarkAgent);
+    boolean fits = cores >= 2 * shares && Math.min(dark, agents - dark) >= shares;
+    return fits ? new FleetLayout(portion, agents, processes, shares, dark) : this;
+  }
+
   /** Or -1 for an agent that another machine plays. */
   int shareOf(int agent) {
-    return portion.holds(agent) ? portion.rankOf(agent) % shares : -1;
+    if (!portion.holds(agent)) {
+      return -1;
+    }
+    int rank = portion.rankOf(agent);
+    return rank < firstApart() ? rank % shares : shares + (rank - firstApart()) % shares;
   }
 
   /** Its place in {@link #agentsOf} its share. */
   int slotOf(int agent) {
-    return portion.rankOf(agent) / shares;
+    int rank = portion.rankOf(agent);
+    return (rank < firstApart() ? rank : rank - firstApart()) / shares;
   }
 
   List<Integer> agentsOf(int share) {
-    return IntStream.iterate(share, rank -> rank < agents, rank -> rank + shares)
+    int first = share < shares ? share : firstApart() + share - shares;
+    int end = share < shares ? firstApart() : agents;
+    return IntStream.iterate(first, rank -> rank < end, rank -> rank + shares)
         .map(portion::agent)
         .boxed()
         .toList();
   }
 
   List<Integer> sharesOf(int process) {
-    return IntStream.iterate(process, share -> share < shares, share -> share + processes)
+    int all = apart == 0 ? shares : 2 * shares;
+    return IntStream.iterate(process, share -> share < all, share -> share + processes)
         .boxed()
         .toList();
+  }
+
+  private int firstApart() {
+    return agents - apart;
   }
 }

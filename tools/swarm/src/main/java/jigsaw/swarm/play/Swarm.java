@@ -1,4 +1,5 @@
 package jigsaw.swarm.play;
+import jigsaw.swarm.generate.Scenario;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
@@ -71,13 +72,18 @@ public final class Swarm {
         Math.max(System.currentTimeMillis(), workload == null ? 0 : workload.liveFromMs());
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
-    FleetLayout layout =
+    int cores = Runtime.getRuntime().availableProcessors();
+    FleetLayout even =
         FleetLayout.of(
             portion,
             agents,
             options.processes(),
             maxOpenFiles(),
-            Runtime.getRuntime().availableProcessors());
+            cores);
+    FleetLayout layout =
+        workload == null || workload.burstMs() > 1
+            ? even
+            : even.withDarkApart(Scenario.firstDarkAgent(workload), cores);
     if (options.processes() > 0 && layout.processes() > options.processes()) {
       options
           .progress()

@@ -30,6 +30,7 @@ record SwarmRun(
             layout.agents(),
             layout.processes(),
             layout.shares(),
+            layout.apart(),
             liveFromMs,
             endsMs,
             generated,
@@ -44,6 +45,7 @@ record SwarmRun(
         Path.of(words.next()),
         new FleetLayout(
             Portion.parse(words.next()),
+            Integer.parseInt(words.next()),
             Integer.parseInt(words.next()),
             Integer.parseInt(words.next()),
             Integer.parseInt(words.next())),

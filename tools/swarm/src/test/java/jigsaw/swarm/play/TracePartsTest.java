@@ -72,4 +72,26 @@ class TracePartsTest {
     assertThat(played)
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 100).boxed().toList());
   }
+
+  @Test
+  void darkAgentsShareNoThreadWithOthersWhereThereAreTheCores() {
+    FleetLayout even = FleetLayout.of(Portion.parse("2/3"), 6000, 2, 20_000, 16);
+    FleetLayout layout = even.withDarkApart(5960, 16);
+
+    List<Integer> dealt = new ArrayList<>();
+    for (int process = 0; process < layout.processes(); process++) {
+      for (int share : layout.sharesOf(process)) {
+        List<Integer> agents = layout.agentsOf(share);
+        assertThat(agents.stream().map(agent -> agent >= 5960).distinct()).hasSize(1);
+        for (int agent : agents) {
+          assertThat(layout.shareOf(agent)).isEqualTo(share);
+          assertThat(agents.get(layout.slotOf(agent))).isEqualTo(agent);
+        }
+        dealt.addAll(agents);
+      }
+    }
+
+    assertThat(dealt).hasSize(2000).doesNotHaveDuplicates();
+    assertThat(even.withDarkApart(5960, 4)).isEqualTo(even);
+  }
 }

@@ -14,15 +14,15 @@ add_node_options() {
 # The first `status` that succeeds makes it, since that loads what every query needs: TLS, HTTP
 # and JSON. Java ignores an archive that other jars made.
 run_with_archive() {
-  local archive=$1 command=$2 java=$3 status=0
+  local archive=$1 command=$2 binary=$3 status=0
   shift 3
   if [ -f "$archive" ] && [ "$command" != node ]; then
-    exec "$java" -XX:SharedArchiveFile="$archive" "$@"
+    exec "$binary" -XX:SharedArchiveFile="$archive" "$@"
   elif [ "$command" != status ] || ! mkdir -p "${archive%/*}" 2>/dev/null || [ ! -w "${archive%/*}" ]; then
-    exec "$java" "$@"
+    exec "$binary" "$@"
   fi
   # Under its own name until it is whole, since another command may start meanwhile.
-  "$java" -XX:ArchiveClassesAtExit="$archive.$$" "$@" || status=$?
+  "$binary" -XX:ArchiveClassesAtExit="$archive.$$" "$@" || status=$?
   if [ $status = 0 ] && [ -f "$archive.$$" ]; then mv -f "$archive.$$" "$archive"; fi
   rm -f "$archive.$$"
   exit $status

@@ -75,5 +75,11 @@ judged run.
 With 3,000 agents on two cores, the lines of the replay were 335 ms late as before, 101 with these options, and 158 with no optimising compiler;
 those of the first boundary 287, under 15, and 16. Parallel took a fifth less CPU, and paused for up to 686 ms.
 
-It is still a limit on four cores: in the first second, when every agent ends its `off` at once, and in a replay, whose agents share threads with
-the others. Real robots have a processor each. Give it twelve cores or more when waits are the question.
+A second run with these options was worse: 316 ms in the first second and 284 in the replay. So it is still a limit on four cores. Give it twelve
+or more when waits are the question.
+
+A replay's agents used to share threads with the others, whose lines then waited. Real robots have a processor each, so where there are two cores
+for each share the dark agents now get threads of their own. In alternating runs of 3,000 agents on 8 cores, the worst live wait, a crowding in
+the replay, was 106, 23 and 42 ms against 44, 131 and 153. The late wait was 965, 487 and 585 ms against 415, 586 and 677. The ranges overlap.
+
+The same thresholds for the nodes' compiler moved little of its work out of the live part (0.29 cores against 0.34), and were not adopted.

@@ -71,3 +71,6 @@ restarted on two cores each, the last link opened at 14 s, against 11 s without 
 
 Signature checks take 0.05 cores of the cluster, on threads that give way to all others. The Corretto provider would halve that, for a native
 library on each platform, and was not adopted.
+
+Allocation is spread thinly. With 2,000 agents and consoles the cluster allocates 64 MB a second: stripes 35%, HTTP and its pages 30%, the shard 15%,
+and no site over 7%.

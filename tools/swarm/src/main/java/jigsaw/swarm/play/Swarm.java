@@ -1,5 +1,4 @@
 package jigsaw.swarm.play;
-import jigsaw.swarm.generate.Scenario;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import jigsaw.client.ClusterFolder;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
 import jigsaw.files.trace.TraceSource;
+import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +73,7 @@ public final class Swarm {
     Mission mission = cluster.mission();
     int agents = cluster.agentSecrets().size();
     int cores = Runtime.getRuntime().availableProcessors();
-    FleetLayout even =
-        FleetLayout.of(
-            portion,
-            agents,
-            options.processes(),
-            maxOpenFiles(),
-            cores);
+    FleetLayout even = FleetLayout.of(portion, agents, options.processes(), maxOpenFiles(), cores);
     FleetLayout layout =
         workload == null || workload.burstMs() > 1
             ? even

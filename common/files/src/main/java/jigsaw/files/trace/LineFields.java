@@ -43,7 +43,6 @@ final class LineFields {
       Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private final LineSplitter line;
-  private final LineParser parsers;
   private final JsonToken[] tokens = new JsonToken[FIELDS.length];
   private final String[] texts = new String[FIELDS.length];
   private final long[] integers = new long[FIELDS.length];
@@ -53,22 +52,22 @@ final class LineFields {
 
   LineFields(LineSplitter line) {
     this.line = line;
-    this.parsers = new LineParser(line);
   }
 
   /** Parses the splitter's current line. */
   void parse() {
     present = 0;
     used = 0;
-    JsonParser in = parsers.begin();
-    if (in.nextToken() != JsonToken.START_OBJECT) {
-      throw new IllegalArgumentException("expected one JSON object on each line");
-    }
-    for (String name = in.nextName(); name != null; name = in.nextName()) {
-      take(BY_NAME.get(name), in.nextToken(), in);
-    }
-    if (!parsers.finish(in)) {
-      throw new IllegalArgumentException("expected one JSON object on each line, and found more");
+    try (JsonParser in = Json.MAPPER.createParser(line.bytes(), line.start(), line.length())) {
+      if (in.nextToken() != JsonToken.START_OBJECT) {
+        throw new IllegalArgumentException("expected one JSON object on each line");
+      }
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        take(BY_NAME.get(name), in.nextToken(), in);
+      }
+      if (in.nextToken() != null) {
+        throw new IllegalArgumentException("expected one JSON object on each line, and found more");
+      }
     }
   }
 

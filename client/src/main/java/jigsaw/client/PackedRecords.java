@@ -1,18 +1,16 @@
 package jigsaw.client;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.files.text.Json;
 import jigsaw.mission.ledger.FeedBlock;
 import jigsaw.mission.ledger.RecordCodec;
 import jigsaw.mission.query.Feed;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Consecutive records of one shard as one line of the feed. A window's start brings hundreds of
@@ -57,8 +55,17 @@ public record PackedRecords(int shard, long first, int count, int version, Strin
   }
 
   public String toLine() {
-    return "{\"packed\":{\"shard\":" + shard + ",\"first\":" + first + ",\"count\":" + count
-        + ",\"version\":" + version + ",\"records\":\"" + base64 + TAIL;
+    return "{\"packed\":{\"shard\":"
+        + shard
+        + ",\"first\":"
+        + first
+        + ",\"count\":"
+        + count
+        + ",\"version\":"
+        + version
+        + ",\"records\":\""
+        + base64
+        + TAIL;
   }
 
   List<Verdict> verdicts() {

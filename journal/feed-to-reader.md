@@ -38,6 +38,10 @@ and runs a few dozen times a second. Writing from the shard's thread would save 
 
 With 900 agents the last step alone gave 168, 149 and 157 before, and 134, 146 and 138 after.
 
+In one pair of runs with 3,000 agents on 8 cores, consoles still took the cluster from 2.31 to 2.75 cores. The HTTP threads added 0.10, the
+compiler 0.10, the shard 0.03 and the query and alert threads 0.02. The stripes added 0.11, which we cannot explain. Without consoles the
+HTTP threads took 0.026 cores, and 0.045 in an earlier, overloaded run of the old code.
+
 We guessed that the consoles' feed was the cost, since a run's feed had been 123 MB of JSON, and built `format=brief` before the profile was
 in. By then the shard no longer repeated large Unknowns, and a run's feed was 7.8 MB. Brief, it is 1.4 MB, and 5,297 lines for 23,595
 records. That spares the browser and its link, and the nodes nothing that we could measure.

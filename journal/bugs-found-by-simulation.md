@@ -188,3 +188,5 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   No marker is now made for a window before the last event's (`MovedEndTest`). Such a robot counts as finished without one.
 - **The simulated robot misdated an action** (seed 5944). A refused, back-dated action took its time from the last action that was answered,
   not from the return that was still waiting for its sync. The agent's `blind` was right.
+- Seeds 500005214, 500005745 and 500204115 were the same early query: each had a retired agent that worked on, and passes on its own commit once the
+  run waits that second.

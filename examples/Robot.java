@@ -11,11 +11,12 @@ import jigsaw.wire.keys.SigningKey;
 class Robot {
   public static void main(String[] args) throws Exception {
     var cluster = ClusterFolder.open(Path.of(args[0]));
-    var mission = cluster.mission();
+    var mission = cluster.enrolledMission();
     var self = mission.agents().get(new Roster(mission).agentNamed(args[1]));
     var key = SigningKey.fromBase64(cluster.agentSecrets(List.of(self)).getFirst());
     var enrolment =
-        new RobotAgent.Enrolment(mission, cluster.placement(), cluster.trust(), self.name(), key);
+        new RobotAgent.Enrolment(
+            mission, cluster.latestPlacement(), cluster.trust(), self.name(), key);
 
     try (var agent =
         new RobotAgent(

@@ -137,12 +137,15 @@ A model that wrote none of it read every change to an existing check since `32b3
 | black-box `keys` | awaits the last marker's Ack | Right: a Pong never promised that a marker was stored. The deadlines are the same |
 | `FailoverTest`, `SendingTest` | a queue of handshakes lasts 9 s again; one case needs no Pace | Restored. The case without a Nudge allows `ACK_HOLD_MS` more than the old 1,400 ms, which `LiveWaitTest` keeps for real replicas. `StallTest` replaces `StallWatchTest` |
 | `BeforeTheCommitTest` | cuts Raft off at the first record, and then counts entries | As strict: the Violation still takes one entry. The reports now follow in another |
-| `SchedulerTest`, `TakeoverTest`, `EncodingTest` | a shorter slice; a second case; new signatures | As strict |
+| `SchedulerTest`, `TakeoverTest`, `EncodingTest` | a prompt slice holds one job, not two; a second case; new signatures | As strict. The slice is shorter, and one that was kept waiting must still hold 20 |
 | `ChangedMissionCheck` | excuses a Clear that only a wiped spool breaks, once that agent's stamps have passed its service's end | Right: such an event breaks its limits, and contradicts only if it arrives. The robot is scrapped before its service ends, so this needs a clock that ran ahead |
 | `ChangeRun` | waits a second more for a retired agent that works on | Right: no verdict awaits that agent, and five seconds are promised |
 | oracle's `mustDoubt` | skips losses that begin after the window | Exact: `surelyBlocks` refused them all |
 | `bench`'s lead | 10 s longer from 1,000 agents, so that the nodes' rehearsal ends first | **Easier:** the first minute now runs on code that has been warmed. A node that gets evidence at once has no rehearsal, so **a figure for a cold start must say that the nodes had been idle** |
 | the generator's JVM | other options | The same load. It is less late, which shortens every wait, so **part of a gain over 0.3.0 is the generator's** |
+| `SimRobot.finished`, `unrecorded` | awaits no last marker after a sealed `off` that outlasts a moved end; dates a refused action after those that await a return | Right: the `off` seals those windows, and the verdicts must still settle. The second mends a slip in the change to `spans` |
+| the player | plays the dark agents on threads of their own | The same lines at the same times. Live agents are less late during a replay, so **those waits do not compare with 0.3.0's** |
+| black-box `upgrade` | keeps the tolerance when it starts from 0.3.0 | Right: that release has one |
 | the benchmark's restarts | nodes start together, and on their own cores | Fairer, since a node had used the agents' cores. **Times after a restart of all do not compare with 0.3.0's** |
 | `StolenNodeTest` | took any refusal for an answer | **Too loose:** also that of a wrong key. Now only Welcome or `BUSY`. No test on real processes follows a Moved from a port that was taken over |
 | `Poller`, `Shown` | excuse unknown places only in an answer marked unconfirmed | Stricter |

@@ -24,10 +24,10 @@ public final class Spool {
   /** How long a sync that is not urgent waits, so that others can share it. */
   private static final long LAZY_SYNC_MICROS = 10_000;
 
-  /** In a large group, sockets and urgent events get their turn after this many lazy tasks. */
+  /** Routine waiters run this many at a time, so that sockets and urgent events get a turn. */
   private static final int LAZY_PER_TURN = 4;
 
-  /** Or after this part of them, or a loop whose turns are slow would fall ever further behind. */
+  /** But each turn runs at least an eighth of them, or a slow loop would never catch up. */
   private static final int LAZY_QUEUE_PARTS = 8;
 
   /** Appends that nobody waits for are synced once they fill this. */

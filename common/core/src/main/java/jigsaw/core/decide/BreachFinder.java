@@ -150,7 +150,7 @@ final class BreachFinder {
     abandoned.addAll(RangeSet.of(firstWindow, keptFrom - 1).minus(unbroken).minus(reserved));
   }
 
-  /** The live set. */
+  /** Not a copy. */
   RangeSet abandoned() {
     return abandoned;
   }
@@ -201,12 +201,12 @@ final class BreachFinder {
     broken.remove(window, Long.MAX_VALUE - 1);
   }
 
-  /** The live set. */
+  /** Not a copy. */
   RangeSet unbroken() {
     return unbroken;
   }
 
-  /** The live set. */
+  /** Not a copy. */
   RangeSet reserved() {
     return reserved;
   }

@@ -66,12 +66,12 @@ final class PlaceDecider {
     resumeAs(version);
   }
 
-  /** The same for a state that has been decided so already. */
+  /** Like {@link #decideAs}, for a restored state that this version had been deciding. */
   void resumeAs(int version) {
     settlement.decideAs(version, squadCount);
   }
 
-  /** Returns false if the fact has to do with the archive. */
+  /** Merges the fact. Returns false if it is old, or old state is due to move to the archive. */
   boolean accept(Fact fact) {
     if (settlement.former() == null) {
       return pager.merge(fact);

@@ -45,7 +45,7 @@ public final class SquadFold {
   private final Roster roster;
   private final AgentFold[] agents;
 
-  /** By slot, a time through which the agent is marked. It spares a visit to most on most ticks. */
+  /** By slot, a time through which the agent is marked, so that a tick can skip most agents. */
   private final long[] markedMs;
 
   /** By slot, the agents that may have something to catch up on. */
@@ -155,7 +155,7 @@ public final class SquadFold {
     return !behind.isEmpty();
   }
 
-  /** The live set, which the caller must not change. */
+  /** Not a copy, so the caller must not change it. */
   public RangeSet foldedEvents(int agent) {
     return of(agent).log().numbers();
   }
@@ -211,7 +211,7 @@ public final class SquadFold {
             Stream.of(agents).map(AgentFold::coverage).map(trusted::limit).toList()));
   }
 
-  /** The live set, which the caller must not change. */
+  /** Not a copy, so the caller must not change it. */
   public RangeSet foldedWindows(int agent) {
     return of(agent).windows();
   }

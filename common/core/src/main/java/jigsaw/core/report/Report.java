@@ -35,11 +35,6 @@ public record Report(
     return parts() == 0;
   }
 
-  /** Whether it has anything but coverage. */
-  public boolean hasState() {
-    return (parts() & (FACTS | DOUBTS | BREACHES)) != 0;
-  }
-
   private int parts() {
     return (facts.isEmpty() ? 0 : FACTS)
         | (doubts.isEmpty() ? 0 : DOUBTS)

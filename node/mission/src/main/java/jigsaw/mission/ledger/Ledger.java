@@ -99,7 +99,7 @@ public final class Ledger implements Archive {
     }
   }
 
-  /** Packs records now, which spares that if exactly these are appended together later. */
+  /** Encodes records ahead of time. The work is used if exactly these are appended next. */
   public void expect(List<Verdict> likely) {
     expected = likely;
     expectedPacked = pack(likely);

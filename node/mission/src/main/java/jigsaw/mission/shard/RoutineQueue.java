@@ -30,7 +30,8 @@ final class RoutineQueue {
   private static final long QUIET_MS = 100;
 
   /**
-   * While markers keep coming, most places would be found blocked, and be tried again and again.
+   * Clears wait for a pause this long in the coverage. Until then most places are still blocked,
+   * and would be tried again and again.
    */
   private static final long MARKER_GAP_MS = 50;
 
@@ -86,8 +87,8 @@ final class RoutineQueue {
   }
 
   /**
-   * Call it before the time is proposed. Unknowns that are withheld wait for the next window's, so
-   * that is done only where a window is not much longer than the fleet takes to call in.
+   * After an outage, withholds Unknowns while the fleet calls in. Call it before the time is
+   * proposed. They then wait for the next window's, so this is done only where windows are short.
    */
   void noteLateness(long nowMs) {
     long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);

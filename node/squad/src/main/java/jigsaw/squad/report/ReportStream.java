@@ -24,7 +24,7 @@ public final class ReportStream {
   private static final int WINDOW_REPORTS = 128;
   private static final long WINDOW_BYTES = 2 << 20;
 
-  /** A slow leader gets this from every stripe at once, so whole windows would bury it. */
+  /** The most that is resent at a time. Every stripe resends to a slow leader at once. */
   private static final long RESEND_BYTES = 16 << 10;
 
   private static final long FIRST_PATIENCE_MS = 200;
@@ -54,7 +54,7 @@ public final class ReportStream {
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
   private final ByteWriter body = new ByteWriter(256);
 
-  /** Those that the next report will name. */
+  /** What the shard must have committed before it takes the next report. */
   private final List<Prerequisite> prerequisites = new ArrayList<>();
 
   private long unacknowledgedBytes;

@@ -51,12 +51,12 @@ public final class Reports implements FoldSink {
   private HotPlaces hot = HotPlaces.NONE;
   private HotPlaces hotOrFull = HotPlaces.NONE;
 
-  /** The squads of one takeover share theirs, and one copy is enough. */
+  /** The open reports that were last taken on. The squads of one takeover share them. */
   private @Nullable OpenReports inherited;
 
   private boolean urgent;
 
-  /** Of the input that is being folded. */
+  /** How long ago the input that is being folded was recorded. */
   private long ageMs = Long.MAX_VALUE;
 
   public Reports(StripeContext stripe, Placement placement) {
@@ -175,7 +175,7 @@ public final class Reports implements FoldSink {
     return waitingCount() > BACKED_UP_ITEMS;
   }
 
-  /** Even a takeover waits then. It may add the outboxes of a peer that was backed up too. */
+  /** Whether so much waits that even a takeover must pause: it may add a peer's unsent facts. */
   boolean isNearlyFull() {
     return waitingCount() > 3 * BACKED_UP_ITEMS;
   }

@@ -11,7 +11,7 @@ import jigsaw.wire.keys.SigningKey;
 class Robot {
   public static void main(String[] args) throws Exception {
     var cluster = ClusterFolder.open(Path.of(args[0]));
-    var mission = cluster.enrolledMission();
+    var mission = cluster.latestMission();
     var self = mission.agents().get(new Roster(mission).agentNamed(args[1]));
     var key = SigningKey.fromBase64(cluster.agentSecrets(List.of(self)).getFirst());
     var enrolment =

@@ -14,7 +14,7 @@ from .cluster import NODES, Cluster, now_ms, wait_until
 from .fleet import epoch_ms
 from .logs import Json, Point, point
 from .place import is_settled
-from .wire import BUSY, COLLECT, EMIT, WINDOW_MS, Agent, Event, Refused
+from .wire import BUSY, COLLECT, EMIT, OTHER, PROTOCOL, WINDOW_MS, Agent, Event, Refused
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
 PAST_MS = 1_800_000  # Many times the rules' lookbacks.
@@ -74,8 +74,9 @@ class ThreeAgents(unittest.TestCase):
         self.cluster.up()
         self.cluster.await_health()
 
-    def connect(self, agent: Agent, version: int = 3) -> None:
-        self.enterContext(agent.connected(self.cluster.folder / "ca.pem", BASE_PORT, version))
+    def connect(self, agent: Agent, version: int = 3, node: str = NODES[0]) -> None:
+        ca, port = self.cluster.folder / "ca.pem", self.cluster.port(node)
+        self.enterContext(agent.connected(ca, port, version))
 
     def ask(self, *words: str) -> list[Json]:
         lines = subprocess.check_output(self.cluster.command(*words)).splitlines()
@@ -125,6 +126,43 @@ class ToleranceCases(ThreeAgents):
     def test_a_silence_within_reach_is_no_fix(self) -> None:
         expected = [("clear", set()), ("unknown", {"no_fix"}), ("clear", set())]
         self.assertEqual(self.cell_while_b_goes(dict.fromkeys(range(11, 19))), expected)
+
+
+class LookalikeCases(ThreeAgents):
+    tolerance = "tolerance: none"
+
+    def test_what_looks_like_an_action_is_never_clear(self) -> None:
+        """They are 100 s apart. The harmless ones come last, and must be Clear."""
+        lookalikes = [
+            ("zone", Event(0, INSIDE, OTHER, amount=20, texts=("Emit", "", ""))),
+            ("zone", Event(0, INSIDE, OTHER, texts=("EMIT", "", '{"amount":20}'))),
+            ("zone", Event(0, INSIDE, amount=20)),
+            ("site", Event(0, INSIDE, OTHER, texts=("Collect", "p", '{"kind":"x"}'))),
+            ("site", Event(0, INSIDE, OTHER, texts=("photo", "", '{"kind":"x"}'))),
+            ("site", Event(0, INSIDE, OTHER, texts=("", "", '{"kind":"x"}'))),
+            ("site", Event(0, INSIDE, texts=("x", "p", ""))),
+        ]
+        harmless = [
+            Event(0, INSIDE, OTHER, texts=("battery", "", '{"volts":12}')),
+            Event(0, INSIDE, texts=("", "", '{"kind":"x"}')),  # A position's fields are only kept.
+        ]
+        events = [event for _, event in lookalikes] + harmless
+        times = [self.visit + i * 100_000 for i in range(len(events))]
+        for agent in self.agents:
+            self.connect(agent)
+            agent.record(Event(self.starts, OUTSIDE))
+        for t, event in zip(times, events, strict=True):
+            self.a.record(event._replace(t=t), Event(t + 2000, OUTSIDE))
+        for agent in self.agents:
+            agent.mark(self.starts, self.sealed)
+        past = self.starts, self.sealed
+        wait_until(lambda: all(map(is_settled, self.verdicts(*past))), "the verdicts")
+        for t, (rule, event) in zip(times, lookalikes, strict=False):
+            with self.subTest(event):
+                (record,) = self.verdicts(t, t + 1, "--rule", rule)
+                self.assertEqual((record["answer"], record["evidence"]), ("unknown", "lost"))
+                self.assertEqual({m["cause"] for m in record["missing"]}, {"unknown_action"})
+        self.assertEqual(self.answers(times[len(lookalikes)], self.sealed), {"clear"})
 
 
 class Cases(ThreeAgents):
@@ -258,3 +296,56 @@ class Cases(ThreeAgents):
         late = self.sealed, self.sealed + 1
         wait_until(lambda: self.answers(*late) == {"violation"}, "Violations", DEADLINE_S)
         self.assertEqual(self.answers(self.starts, self.sealed), {"clear"})
+
+    def test_a_node_that_is_cut_off_gives_no_stale_answer(self) -> None:
+        self.cluster.create()
+        stale = self.cluster.await_leader()
+        other = next(node for node in NODES if node != stale)
+        node, t = self.cluster.api(stale), self.sealed + 1000
+        streams = "audit", f"verdicts?from={t}&to={t + 1}", "evidence?agent=a"
+        documents = "map", "incidents", "alerts"
+
+        def answered() -> set[str]:
+            return {*filter(node.get, documents), *(s for s in streams if node.stream(s)[1])}
+
+        wait_until(lambda: answered() == {*streams, *documents}, "every answer")
+        with self.cluster.isolated(stale):
+            self.cluster.order("agent", "retire", "c")
+            for agent, kind in (self.a, "x"), (self.b, "y"):
+                self.connect(agent, node=other)
+                agent.record(*pieces(t, kind))
+            wait_until(lambda: self.answers(t, t + 1) == {"violation"}, "Violations")
+            self.assertEqual(answered(), set())
+            self.assertIs(json.loads(node.get("map?unconfirmed=true"))["confirmed"], False)
+        wait_until(lambda: answered() == {*streams, *documents}, "every answer")
+        for route, news in zip(streams, ("agent-retire", "violation", str(t)), strict=True):
+            self.assertIn(news, node.get(route))
+
+    def test_a_revocation_ends_the_admin_token(self) -> None:
+        def exit_code_with(token: bytes) -> int:
+            file.write_bytes(token)
+            order = self.cluster.command("agent", "retire", "c", "--reason", "a check")
+            return subprocess.run(order, capture_output=True).returncode
+
+        file = self.cluster.folder / "secrets" / "admin.token"
+        old, stolen = file.read_bytes(), NODES[-1]
+        self.cluster.add()
+        self.cluster.order("cluster", "revoke", stolen)
+        new = file.read_bytes()
+        self.assertNotEqual(exit_code_with(old), 0)
+        self.assertNotIn("agent-retire", json.dumps(self.ask("audit")))
+        self.assertEqual(exit_code_with(new), 0)
+
+    def test_a_version_that_is_not_served_is_refused(self) -> None:
+        for version in 1, 5:
+            with self.assertRaises(Refused) as refusal:
+                self.connect(self.a, version)
+            self.assertEqual(refusal.exception.args, (PROTOCOL,))
+
+    def test_pieces_on_a_polled_link_are_judged(self) -> None:
+        t = now_ms() - 2000
+        for agent, kind in (self.a, "x"), (self.b, "y"):
+            self.connect(agent, version=4)
+            agent.allow_polling()
+            agent.send(*pieces(t, kind), urgent=False)
+        wait_until(lambda: self.answers(t, t + 1) == {"violation"}, "Violations", DEADLINE_S)

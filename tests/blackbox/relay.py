@@ -21,6 +21,7 @@ class Relay:
         self._whole.set()
         self._cuts = 0
         processes.Process(target=self._accept, daemon=True).start()
+        self._listener.close()  # That process has its own.
 
     def cut(self) -> None:
         self._cuts += 1

@@ -14,9 +14,9 @@ from .cluster import now_ms
 from .logs import Point
 
 WINDOW_MS = 10_000
-POSITION, COLLECT, EMIT = 0, 1, 2
+POSITION, COLLECT, EMIT, OTHER = 0, 1, 2, 5
 WELCOME, REFUSED, ACK, REJECT, PONG = 0x11, 0x12, 0x13, 0x14, 0x16
-BUSY = 5
+PROTOCOL, BUSY = 0, 5
 ED25519_SEED_HEADER = bytes.fromhex("302e020100300506032b657004220420")
 
 
@@ -84,6 +84,9 @@ class Agent:
             marker = _varint(window) + _varint(self._marked) + self._digest + b"\1"
             signature = self._sign(_text("jigsaw marker 1") + self._identity + marker)
             self._send(b"\x09\1" + marker + signature)
+
+    def allow_polling(self) -> None:
+        self._send(b"\x0b\1")
 
     def ping(self) -> None:
         self._send(b"\2")

@@ -190,3 +190,6 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
   not from the return that was still waiting for its sync. The agent's `blind` was right.
 - Seeds 500005214, 500005745 and 500204115 were the same early query: each had a retired agent that worked on, and passes on its own commit once the
   run waits that second.
+- **A Violation that was never shown** (seed 601002133). A zone was added whose lookback reached past a log's base, where events were kept for a lost
+  agent. The fold that read the lookback skipped them. When the spool came, another fold counted them, and the total broke the budget. The first fold
+  then answered every request for the proof from its own tallies, which fell short. It now reads the store for a span that it skipped (`ChangedRuleTest`).

@@ -74,6 +74,8 @@ final class Lookback {
     LogBase base = source.base(agent);
     if (base != null && owed.first(0) <= base.lastSeq()) {
       skipTo(base);
+      // Some of those events may be kept, and another fold may have counted them.
+      reducers.forEach(reducer -> reducer.skippedThrough(base.throughMs()));
       return 1;
     }
     long from = owed.first(0);

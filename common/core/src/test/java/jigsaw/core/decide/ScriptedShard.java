@@ -305,7 +305,7 @@ public final class ScriptedShard implements EventSource {
     return logs.computeIfAbsent(agent, _ -> new ArrayList<>());
   }
 
-  private SquadFold foldOf(int agent) {
+  SquadFold foldOf(int agent) {
     return folds.get(rulebook.roster().squadOf(agent));
   }
 

@@ -1,7 +1,8 @@
 # Scale
 
 The standard load holds on three machines with one lost. At ten times the fleet the judge passes the run and
-memory is within its target, but **the waits miss theirs by a factor of ten**.
+memory is within its target, but **the waits miss theirs by a factor of five or more**. [0.4.0](#040) has the latest runs, and the
+sections after it are older.
 
 ## Hardware and method
 
@@ -21,6 +22,104 @@ All clocks were slewed to the reader's every 8 s, and were within 0.5 ms where s
 Judging in parts by region was not needed. The evidence audit is what splits, by agent; the verdicts of 144 million events
 are judged whole on one machine, in about two minutes. CPU includes warming up. For the standard load, bytes are counted
 from the nodes' start, so they include the lead-in.
+
+## 0.4.0
+
+The machines are as above, with clocks slewed every 2 s and within 0.5 ms where sampled. At the standard load's share a node's
+tunnel took a whole core, about as much as the node, and the host took up to half a core more. Every run is listed, and commits are as of each run. No finished
+judgement found a wrong or missing verdict, and no finished audit a lost event.
+
+### Ten times the fleet on 30 machines
+
+**The judge passes, and both targets for the waits are missed:** 50 ms at p99, and 1 s after a loss. Fifteen load machines played the
+agents. Runs 1 to 3 lasted 300 s on 3f609149, with the default configuration and seeds 1 to 3. At 235 s the machine of shard 5's leader
+was destroyed; under seed 1 that shard seems to have the huge zone. Each load machine's audit passed. Waits are in ms, for the worst rule.
+
+| | trial: ab9d4ded, 150 s, traced and profiled | run 1 | run 2 | run 3 |
+|---|---|---|---|---|
+| judge | passed | passed | passed | being judged |
+| median | 26 | 28 | 29 |  |
+| p99, outside the 10 s after the loss | 449 | **265** | **334** |  |
+| worst in those 10 s | 2,146 | **1,957** | 602 |  |
+| worst later, with the node still gone | 1,947 | **1,041** | **2,102** |  |
+| p99 of new breaches before the loss: a window's first 2 s; its rest | | 291; 101 | 421; 127 |  |
+| cores, without the tunnels | 32.9 | 31.7 | 31.3 |  |
+| memory of a node, MiB | 1,786 | 1,766 | 1,792 |  |
+| bytes into the mission tier | 8.2% | 7.6% | 7.8% |  |
+| lateness of the agents' lines, p99 on the worst load machine | 36 | 27 | 55 | 8 |
+
+A first trial, of 120 s on 5496da2e with 20 load machines, passed its audits and was never judged to the end.
+
+The trial's median of about 22 ms for a new breach was 1 on the agent, 3 to the replica, 6 until it was durable and folded, 2 to the leader, 4 to commit and 3 in the feed.
+A round trip took 2 to 3 ms, so the median is mostly the network's. The slow waits have three causes, and none is cured:
+
+1. **A window's start.** A node is left with a fifth to a half of a core idle. In the first trial an urgent batch then took 30 ms at the median to become durable
+   and folded, and 110 at the 90th percentile, against 7 and 20 later in the window. It probably waits behind markers on the replication stream. That
+   stage's p99 went from 38 ms in one trio to over 240 in others with like loads, so the machines' speed decides much.
+2. **A late takeover.** In runs 1 and 3 a survivor's stripe gave up on the dead node only after 2.2 and 3.2 s, where others took 0.2 s. That fits
+   the 2 s that `PeerHealth` allows when either side has a lag, which hold even after the connection is gone. It was left, because a starved restart needs that allowance.
+3. **The slower survivor.** With a node gone, every copy and commit waits for it. In the trial that one saturated for 30 s, and urgent batches
+   tripled as hints stayed up. In run 3 a survivor ran five full collections in the 32 s after the loss.
+
+With 60,000 agents the warm-up's rehearsal also fills the heap: one node's log had stalls of up to 265 ms then, before the live part.
+
+Fewer machines were not tried, since 30 miss the targets. No shard's thread is near its limit: the busiest leader's took a third of a core. What every node
+does for the whole fleet is 0.1 cores here (incidents, the feed, pulses), and would be about one at a hundred times. With the roster's part of the heap, that
+now looks as near a limit as the huge zone's shard, whose totals are still not summed on the way up. Both are estimates.
+
+### All three nodes lose power twice
+
+The standard load, seed 1, 160 s. Power is lost at 80 and 94 s, the nodes start at 83 and 104 s, and promise 4 is suspended for 56 s.
+So nothing may be late from 37 s after the last start. "Taken" is the share of each core that a real-time busy loop had.
+
+| commit | taken | judge | the backlog's last Violation, s after the start | note |
+|---|---|---|---|---|
+| 6bf28838 | 0% | passed | | the faults came 5 s early, by mistake |
+| fcedb035 | 0% | passed | | |
+| 28a07c76 | 0% | passed | 28 | |
+| 6bf28838 | 30% | **failed**: 535 late | | 3 s early |
+| fcedb035 | 30% | **failed**: 424 late | | profiled. No node could yet answer the audits |
+| 5a95b51f | 30% | **failed**: 424 late | | |
+| ca9db640 | 30% | **failed**: 33 late; 159 on other machines | 44; 50 | two loops ended, see below |
+| ca9db640 | 30% | **failed**: 254; 165 | 62; 50 | signatures at nearly normal priority |
+| 28a07c76 | 30% | **failed**: 14 late | 39 | the class archive is synced |
+
+Two further starts were lost to mistakes in the scripts.
+
+With 30% taken a node gets 1.8 cores, and its stripes 0.5 of them: they waited for a core three times as long as they ran. The compilers
+took 0.4 to 0.6, the collector 0.3, the shard 0.25 and handshakes 0.3. Duplicates no longer mattered.
+
+| found | what came of it |
+|---|---|
+| Equally starved nodes took over each other's squads, 91 times on one node, because a slow shard seemed not to answer the other | Ended in 4ed15aeb |
+| The slowest node's handshakes timed out and were done again, for 50 s | The same |
+| The class archive was not synced. The power cut damaged it, and each node wrote it again while it caught up | It is synced |
+| The last late Violations were crowdings, so the checks of markers seemed to starve at their low priority | A wrong guess: raising it gained nothing |
+
+### Changes while evidence expires
+
+**Nothing of the standard load can expire in a run of minutes.** Its collection rule looks back six hours, and its jams last up to
+ten minutes. So runs 2 to 4 shorten that lookback to a minute, and run 4 also cuts jams to 20 s, but for the dark squad's. Their audit
+takes an event that is reported as expired for stored. Retention is 20 s, and the mission change adds a tenth more places.
+
+| run | commit | evidence expired | worst live wait, ms: `mission apply` | `cluster add` | `cluster drain` of the leader |
+|---|---|---|---|---|---|
+| 1 | 6bf28838 | never | 683 | 35 | 356 |
+| 2 | 5b92a0a2 | from the add on | **1,363** | 212 | 279 |
+| 3, seed 2 | 5b92a0a2 | only at the end | 502 | 91 | **2,612** |
+| 4 | 5a95b51f | from 25 s before the change on; 7.8 million events | 400 | 112 | 275 |
+
+The judge and the audits passed all of them. The target is 1 s.
+
+- Run 2's machines were slow: its median was 51 ms in calm, against 18 to 20. Each stripe carried all its folds over to the new mission
+  at once, which took up to 0.3 s. One node took that for silence and took squads over, while all three folded the past for the new places.
+- Run 3's slowest wait came late in the drain, and its logs were not kept. **Its cause is not known.**
+- Expiry cost each node about 0.15 cores with so short a retention.
+
+### The judge at ten times
+
+It had come to cost the product of verdicts and agents, since under a tolerance each agent has a loss after its last fix. The first
+run was given up after 12 minutes. Also, all zones fell to one thread. Both are fixed, and a run of five minutes is judged in about eight, on 8 cores with a heap of 29 GiB.
 
 ## The standard load on three machines
 

@@ -63,3 +63,9 @@ rows that are called a pair differ by one change.
 `bench` started the three nodes one after another, each on the agents' cores until it had written its process number. That gave each about
 4 core-seconds that it should not have had. They now start together on their own cores, so **figures from before do not compare**. The
 change made the run harder.
+
+## The wait for a stalled shard was too wide
+
+A standby gave a primary 20 s to get a report committed whenever either of them lagged. But a primary that its shard cannot hear comes to lag, and so
+does one with a backlog, so a partial cut could hold a Violation for that long (`TakeoverTest`, which failed). Only the standby's own lag counts now.
+A standby that is itself far behind still waits 20 s.

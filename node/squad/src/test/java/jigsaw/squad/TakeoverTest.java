@@ -184,6 +184,28 @@ class TakeoverTest {
   }
 
   @Test
+  void aPrimaryThatIsBehindAndThatItsShardCannotHearCostsUnderFiveSeconds() {
+    world.runFor(3000);
+    List<TestLink> links =
+        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 0)).toList();
+    for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
+      world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
+      world.runFor(200);
+    }
+    for (int seq = 1; seq < 5 + 16; seq++) {
+      if (seq == 5) {
+        fail("shard");
+      }
+      for (int agent = 0; agent < links.size(); agent++) {
+        links.get(agent).send(cluster.emission(agent, seq, seq == 5 && agent == 0 ? 100 : 0));
+      }
+      world.runFor(300);
+    }
+
+    assertThat(cluster.counter(1, Counters.Name.TAKEOVERS)).isPositive();
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

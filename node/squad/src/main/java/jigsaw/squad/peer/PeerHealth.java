@@ -22,7 +22,8 @@ public final class PeerHealth {
   private static final long BEHIND_ALLOWANCE_MS = 2000;
 
   /**
-   * Commits then take seconds. It is bounded, since a peer that a shard cannot hear falls behind.
+   * Where this stripe is far behind, commits take seconds. The peer's lag says nothing here, since
+   * one that a shard cannot hear falls behind.
    */
   private static final long BEHIND_STALL_MS = 20_000;
 
@@ -83,7 +84,7 @@ public final class PeerHealth {
         lagMs > Timings.LEAST_LAG_MS
             ? BEHIND_ALLOWANCE_MS
             : Math.min(allowanceMs, MOST_ALLOWANCE_MS);
-    long stallAllowanceMs = lagMs > Timings.LEAST_LAG_MS ? BEHIND_STALL_MS : cappedMs;
+    long stallAllowanceMs = ownLagMs > Timings.LEAST_LAG_MS ? BEHIND_STALL_MS : cappedMs;
     String trouble = null;
     if (peer.unreachable && status != null && lagMs <= Timings.LEAST_LAG_MS) {
       // A process that dies closes its connections, so its silence need not be waited for.

@@ -37,15 +37,15 @@ was destroyed; under seed 1 that shard seems to have the huge zone. Each load ma
 
 | | trial: ab9d4ded, 150 s, traced and profiled | run 1 | run 2 | run 3 |
 |---|---|---|---|---|
-| judge | passed | passed | passed | being judged |
-| median | 26 | 28 | 29 |  |
-| p99, outside the 10 s after the loss | 449 | **265** | **334** |  |
-| worst in those 10 s | 2,146 | **1,957** | 602 |  |
-| worst later, with the node still gone | 1,947 | **1,041** | **2,102** |  |
-| p99 of new breaches before the loss: a window's first 2 s; its rest | | 291; 101 | 421; 127 |  |
-| cores, without the tunnels | 32.9 | 31.7 | 31.3 |  |
-| memory of a node, MiB | 1,786 | 1,766 | 1,792 |  |
-| bytes into the mission tier | 8.2% | 7.6% | 7.8% |  |
+| judge | passed | passed | passed | passed |
+| median | 26 | 28 | 29 | 33 |
+| p99, outside the 10 s after the loss | 449 | **265** | **334** | **391** |
+| worst in those 10 s | 2,146 | **1,957** | 602 | **1,139** |
+| worst later, with the node still gone | 1,947 | **1,041** | **2,102** | **1,356** |
+| p99 of new breaches before the loss: a window's first 2 s; its rest | | 291; 101 | 421; 127 | 501; 92 |
+| cores, without the tunnels | 32.9 | 31.7 | 31.3 | 32.2 |
+| memory of a node, MiB | 1,786 | 1,766 | 1,792 | 1,789 |
+| bytes into the mission tier | 8.2% | 7.6% | 7.8% | 7.9% |
 | lateness of the agents' lines, p99 on the worst load machine | 36 | 27 | 55 | 8 |
 
 A first trial, of 120 s on 5496da2e with 20 load machines, passed its audits and was never judged to the end.
@@ -56,7 +56,7 @@ A round trip took 2 to 3 ms, so the median is mostly the network's. The slow wai
 1. **A window's start.** A node is left with a fifth to a half of a core idle. In the first trial an urgent batch then took 30 ms at the median to become durable
    and folded, and 110 at the 90th percentile, against 7 and 20 later in the window. It probably waits behind markers on the replication stream. That
    stage's p99 went from 38 ms in one trio to over 240 in others with like loads, so the machines' speed decides much.
-2. **A late takeover.** In runs 1 and 3 a survivor's stripe gave up on the dead node only after 2.2 and 3.2 s, where others took 0.2 s. That fits
+2. **A late takeover.** In run 1 both survivors gave up on one of the dead node's stripes only after 2.3 s, and on the other after 0.2 s. That fits
    the 2 s that `PeerHealth` allows when either side has a lag, which hold even after the connection is gone. It was left, because a starved restart needs that allowance.
 3. **The slower survivor.** With a node gone, every copy and commit waits for it. In the trial that one saturated for 30 s, and urgent batches
    tripled as hints stayed up. In run 3 a survivor ran five full collections in the 32 s after the loss.

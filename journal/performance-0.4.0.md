@@ -1,0 +1,62 @@
+# The runs behind 0.4.0's figures
+
+[The manual](../docs/reference/performance.md) has the commands and the hardware. This file has a line for every run, and none was left out.
+[0.3.0's page](performance-0.3.0.md) is kept.
+
+## How to read a line
+
+Waits are in ms. Brackets give the three rules in order: collection, budget, crowding.
+
+| field | meaning |
+|---|---|
+| `all`, `new` | median/p99 of all live waits, and of new breaches with their count |
+| `kill…`, `theendof…` and the like | the worst live wait in the 10 s after that moment |
+| `lateV` | median/worst late Violation, after any jam |
+| `rpLive`, `rpAll` | the live p99 during the replay; the time until all that it blocked is decided |
+| `dec`, `mt` | % of the ideal's verdicts decided within 2 s; % of the agents' bytes that reach the mission tier |
+| `mem`, `radio`, `disk`, `el` | MiB a node; bytes an event; bytes an event and copy; elections |
+| `gen`, `genLate`, `sync` | the generator's cores; p99 of its lateness, and of its spools' syncs |
+| `slow` | the slowest live waits, at their second, with the generator's lateness (`L`) and sync (`S`) meanwhile |
+
+## Three rounds on the idle machine
+
+The product is `1520d664`, and the peer was built from `25fb90e5`. The judge passed all fifteen runs.
+
+| round | seconds that the cores waited for the host's: baseline, peer and 0.2.0 | the product's two runs |
+|---|---|---|
+| 2701 | 21 | 1 |
+| 2702 | 9 | 24 |
+| 2703 | 1,654 | 1,697 |
+
+```
+base/2701 all[11.7/39.1 22/217 109/428] new[20:11.7/39.1 25:22/217 21:109/428] lateV=110/1931 p99=428.2 cores=7.19 rpLive=199.6 rpAll=2401.3 dec=95.6 mem=1088.5 mt=100.5 radio=25.5 disk=19.6 gen=8.02 genLate=2.98 slow[428@10.1 316@17.6 309@18.7]
+peer/2701 all[25.7/94.1 26.2/79.3 57.9/89.9] new[19:72.2/94.1 22:51.8/79.3 24:56.2/89.9] killn1(controller)@26s=2383 returnofn1@34s=109 lateV=71/279 p99=94.11 cores=3.98 rpLive=88.46 rpAll=278.70 mem=1548.23 disk=10.85 gen=0.51 genLate=0.77 slow[2383@26.0 1865@26.3 1829@26.3]
+v020/2701 all[5.55/15.4 6.1/20.8 6.18/14.8] new[33:6.87/15.4 39:10.2/20.8 37:6.18/14.8] killn1@37s=99.4 theendofkilln1@44s=18.4 lateV=16.2/354 p99=20.8 cores=4.15 rpLive=13.5 rpAll=923.8 dec=99.0 mem=1308.1 mt=9.77 radio=19.7 disk=13.9 gen=3.48 genLate=1.38 slow[99.4@37.2 92.9@40.1 33.2@40.3]
+std/2701 all[3.37/8.16 3.38/12.6 4.29/12.3] new[33:4.43/8.16 39:4.74/12.6 37:4.26/12.3] killn1@37s=154 theendofkilln1@44s=18.4 lateV=27.7/250 p99=12.6 cores=2.62 rpLive=5.65 rpAll=705.4 dec=98.9 mem=1494.9 mt=5.58 radio=20.5 disk=12.8 el=0 gen=2.34 genLate=0.77 sync=1.41 slow[154@37.2L50.6S4.90 126@37.1L50.6S5.29 59.3@37.3L2.74]
+lossy/2701 all[3.78/9.86 4.19/7.55 4.73/17.2] new[29:4.24/9.86 33:4.67/7.55 36:4.43/6.6] lateV=40.4/459 p99=17.2 cores=3.09 rpLive=5.72 rpAll=1715.2 dec=99.8 mem=1397.5 mt=5.55 radio=23.5 disk=17.1 el=0 gen=2.75 genLate=0.68 sync=1.18 slow[17.2@20.1 13.4@20.1 9.9@15.0]
+
+base/2702 all[9.79/161 18.1/259 10.4/358] new[20:9.79/161 23:18.1/259 24:10.4/358] lateV=123/1998 p99=357.9 cores=7.10 rpLive=277.4 rpAll=8736.5 dec=97.9 mem=905.5 mt=97.4 radio=25.4 disk=19.2 gen=7.46 genLate=1.75 slow[358@10.1 277@13.4 259@10.2]
+peer/2702 all[21.2/76 24.2/81.5 37.9/97.8] new[23:32.4/76 23:30.4/81.5 22:36.5/97.8] killn1(controller)@26s=1826 returnofn1@34s=117 lateV=59.5/1297 p99=97.83 cores=3.91 rpLive=76.04 rpAll=198.75 mem=1470.40 disk=10.87 gen=0.52 genLate=0.68 slow[1826@26.0 1754@26.0 1448@26.4]
+v020/2702 all[5.29/22.3 6.63/23.7 6.29/29.3] new[38:6.37/22.3 39:9.64/23.7 39:6.2/29.3] killn1@37s=194 theendofkilln1@44s=24.2 lateV=87.7/272 p99=29.3 cores=4.13 rpLive=23.7 rpAll=899.2 dec=99.6 mem=1305.5 mt=9.40 radio=19.6 disk=14.1 gen=3.51 genLate=1.38 slow[194@37.1 124@40.1 76.7@40.4]
+std/2702 all[2.86/16.4 2.87/10.2 4.07/26.2] new[39:4.25/16.4 39:4.61/10.2 39:4.19/26.2] killn1@37s=239 theendofkilln1@44s=30.9 lateV=83.1/232 p99=26.2 cores=2.75 rpLive=6.15 rpAll=626.8 dec=99.7 mem=1258.9 mt=5.61 radio=20.4 disk=12.8 el=2 gen=2.39 genLate=0.76 sync=1.45 slow[239@37.1L56.6S4.30 30.9@46.1L3.47 26.2@30.0L4.12]
+lossy/2702 all[4.1/8.32 4.58/8.79 4.62/9.5] new[35:4.49/8.32 34:4.99/8.79 35:4.57/8.46] lateV=256/556 p99=9.50 cores=3.28 rpLive=8.46 rpAll=1773.0 dec=99.4 mem=1275.3 mt=5.52 radio=23.4 disk=17.0 el=0 gen=2.94 genLate=0.79 sync=1.34 slow[9.5@20.1 8.8@26.3 8.7@21.4]
+
+base/2703 all[9.48/246 12.7/212 29.2/324] new[22:9.48/246 24:12.7/212 24:29.2/324] lateV=100/1050 p99=323.8 cores=6.86 rpLive=245.8 rpAll=1675.4 dec=93.7 mem=871.4 mt=106.8 radio=25.5 disk=19.5 gen=7.11 genLate=1.53 slow[324@17.4 289@11.7 280@16.9]
+peer/2703 all[460/838 473/3154 586/2991] new[22:570/733 24:592/3154 21:586/2052] killn1(controller)@26s=2678 returnofn1@34s=628 lateV=394/2434 p99=3154.35 cores=3.26 rpLive=3154.35 rpAll=2305.85 mem=1176.54 disk=10.46 gen=0.78 genLate=15.28 slow[3154@19.8 2991@20.0 2958@20.0]
+v020/2703 all[50.6/1104 50.6/1630 871/1953] new[39:421/1104 39:648/1630 33:991/1953] killn1@37s=2446 theendofkilln1@44s=2446 lateV=506/2587 p99=1952.6 cores=6.87 rpLive=1375.3 rpAll=9539.9 dec=8.74 mem=1289.1 mt=7.49 radio=32.8 disk=13.5 gen=4.96 genLate=942.1 slow[2446@41.9 1953@13.4 1930@40.1]
+std/2703 all[63.5/298 63.6/832 132/674] new[41:90.6/298 41:98/832 35:134/674] killn1@38s=2525 theendofkilln1@44s=2101 lateV=264/2232 p99=832.3 cores=5.37 rpLive=199.8 rpAll=2154.5 dec=78.4 mem=1528.5 mt=5.46 radio=21.6 disk=13.4 el=2 gen=3.78 genLate=104.4 sync=27.6 slow[2525@40.2L412.4S54.8 2101@41.9L198.7S36.8 1920@40.1L412.4S54.8]
+lossy/2703 all[62.5/475 62.5/496 67.5/565] new[32:43.3/475 33:57.7/496 35:56.1/565] lateV=555/1061 p99=565.0 cores=5.85 rpLive=127.8 rpAll=2402.4 dec=99.2 mem=1467.4 mt=4.86 radio=23.2 disk=16.8 el=0 gen=4.52 genLate=28.4 sync=17.4 slow[565@20.9L65.5S36.8 496@20.8L65.5S36.8 475@20.9L65.5S36.8]
+```
+
+The product's kill in round 2701 caused no election, so only the other two hit a leader. 0.2.0 took 4.1 cores here, with consoles and a
+restart in 50 s, where the CPU target was set from 2.7 to 2.8.
+
+## Five minutes on the busy machine
+
+```
+standard:2711 all[6.82/56.4 6.98/56.6 6.77/55.1] new[331:6.8/20.3 338:7.43/28.3 331:6.64/55.1] lateV=33.3/778 p99=56.6 cores=3.22 rpLive=20.4 rpAll=646.7 dec=99.3 mem=1403.3 mt=5.47 radio=15.7 disk=6.63 el=0 gen=2.64 genLate=15.3 sync=3.78 slow[242@51.0L391.5S11.0 214@270.4L204.6S9.87 207@51.1L391.5S11.0]
+field:2712 all[4.29/17.9 4.79/83.4 5.81/4108] new[343:5.38/1290 294:6.4/2341 412:5.5/4108] lateV=263/1548 p99=4108.0 cores=3.79 rpLive=10.3 rpAll=2029.7 dec=95.2 mem=1489.6 mt=6.50 radio=18.9 disk=6.98 el=0 gen=2.79 genLate=766.0 sync=2.78 slow[4901@62.8L4744.8S12.6 4746@63.2L4744.8S12.6 4463@63.8L4744.8S12.6]
+```
+
+The judge passed both. An ideal monitor had 84,169 and 33,103 verdicts within 2 s. On `field` the generator fell 4.7 s behind from 62 s into
+the run, and the slowest Violation took 4,901 ms of the 5,000 that the judge allows. Whether the generator, the cluster or the machine began that is not known.

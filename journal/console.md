@@ -45,6 +45,34 @@ failed, and the other seven passed.
 The browser tests use a window of ten minutes or more, chosen so that the present lies early in it. Nothing falls due
 while they run, so they need no markers on a timer.
 
+## Faults tried at the standard load
+
+The browser tests use a small cluster, so these were done once more in Chromium at 790d60c6, with three nodes, 6,000 agents
+and 120,000 events a second. Everything shared 14 cores, so the times are no benchmark. Requests were made to fail in the
+browser; the node faults were real.
+
+| tried | seen |
+|---|---|
+| a wrong token | "The cluster does not accept that token". The right one then opened the address asked for |
+| a failed request | "This node cannot be reached". Try again asked at once, and the verdict came |
+| an acknowledgement sent again | one note, whether the request or its answer had been lost |
+| a double click | one note |
+| a mission change under a half-typed note | the words and the focus stayed |
+| SIGSTOP of the page's node, which led the shard | after 5 s, "This node gave no answer in 5 s", with every rule Unavailable. Its link opened the same view at n2, signed in and live, 2 s later. The first page was live again 2 s after SIGCONT |
+| SIGKILL of the next leader | one `node` alert at a webhook after 22 s. The node was not restarted, so its `resolved` was not seen |
+
+In screenshots, the first page, an incident, a place and an agent were all readable at 1280x720 and at 768x1024, where the
+map is 768 by 323 px. The agents joined late in the three-minute run, so the wrong token was repeated in a second, shorter one.
+
+Found, and not fixed:
+
+- With a wrong token, `status` prints only "send one of this cluster's tokens as 'Authorization: Bearer'". It names no file.
+- When only a budget's `within` changed, `mission apply` printed "~ rule radio-budget, with 240 places: limits 70000 to
+  3000000". That omits the change, and reads as a raised limit.
+- A hung node's own page does not give its name, and kept "0 Node faults" for 6 to 8 s, while the other counts read "?" by
+  4 s. The other nodes name it, with Java's words: "unreachable, Read timed out".
+- Where a budget's evidence comes from some 50 agents, their numbers on the map overlap.
+
 ## Not measured
 
 Live waits with this console open were not compared with those without. The standard load did not fit the three shared

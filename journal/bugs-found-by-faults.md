@@ -87,3 +87,9 @@ that load's Violations meet an agent without a standby.
 - The partitions and the capped disk [now take 0.3 to 0.5 s](scale.md#faults-and-changes-at-the-standard-load) on separate
   machines. Much else changed in between, so the missing standby is their likely cause, not a proven one.
 - A backlog that an agent has already given to a cut-off node waits there until the node refuses the link, after 4 s.
+
+## A drain left two voters
+
+The independent check's `drain-survivor` had a Violation 12.7 s late. A leader that was being drained handed over. Its successor found it one entry behind,
+had no word yet that it was ready, took it for dead and removed it before the newcomer voted. The next fault then left no majority until that node
+returned. A leaver now stays for as long as it is heard (`MembershipChangeTest.aLeaverThatIsOnlyALittleBehind…`, which failed before).

@@ -193,3 +193,20 @@ The earlier sweeps had only 1,500 seeds with retention. Forty times as many foun
 - **A Violation that was never shown** (seed 601002133). A zone was added whose lookback reached past a log's base, where events were kept for a lost
   agent. The fold that read the lookback skipped them. When the spool came, another fold counted them, and the total broke the budget. The first fold
   then answered every request for the proof from its own tallies, which fell short. It now reads the store for a span that it skipped (`ChangedRuleTest`).
+
+## The last sweeps of 0.4.0
+
+All with `--retention 1`, which has every kind of change, and half of them with a tolerance.
+
+| commit | seeds | failed |
+|---|---|---|
+| `8479e795` | 103,200 | 601002133, fixed above |
+| `f840ba96` | S9COUNT | S9FAILED |
+
+All 39 sabotages were caught at `a58497fe`. **Neither of these seeds is fixed**, and no check was changed for them:
+
+- **700200912.** A zone was added at 37.0 s, with a lookback of 20 s. At 38.3 s one event of that lookback expired, a `blind` between two emissions. The
+  zone's Violation is true, but one of its ranges covers that event. The likely cause is a round of expiry that began before the change; that was not traced.
+- **1701103691.** A retired agent worked on, and an event of its own after the mission's end proved a stay in the last window. The Violation came about 3 s
+  after that event, which is within promise 4 but after the one second that the run allows. A fact that only prolongs a stay may wait, and no marker came to
+  take it along.

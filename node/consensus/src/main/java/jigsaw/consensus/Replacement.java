@@ -45,7 +45,7 @@ final class Replacement {
       boolean standsIn =
           now.voters().contains(node)
               && !voters.containsAll(goal.members())
-              && (readiness.isReady(node, goal) || isLevel(state, node, transport));
+              && (readiness.isReady(node, goal) || transport.isReachable(new Endpoint(node)));
       if (!goal.members().contains(node)
           && !standsIn
           && voters.size() >= 2
@@ -94,12 +94,6 @@ final class Replacement {
             .filter(node -> state.isVotingMember(node) && transport.isReachable(node))
             .toList();
     return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(random.nextInt(fit.size())));
-  }
-
-  private static boolean isLevel(RaftState state, int node, Transport transport) {
-    Endpoint endpoint = new Endpoint(node);
-    return transport.isReachable(endpoint)
-        && state.leaderState().getFollowerState(endpoint).matchIndex() >= state.commitIndex();
   }
 
   private static boolean caughtUp(RaftState state, int node) {

@@ -121,6 +121,43 @@ class MembershipChangeTest {
   }
 
   /** A step is any change in who leads or votes, as any member sees it. */
+  @Test
+  void aLeaverThatIsOnlyALittleBehindStaysUntilItsSuccessorVotes() {
+    for (long seed = 1; seed <= 10; seed++) {
+      SimCluster cluster = new SimCluster(seed, 2_000);
+      Cast cast = beginChange(cluster, true);
+      cluster.keepBusy(5);
+      World world = cluster.world;
+      // It hands over, and its word that it is ready takes a while to reach the new leader.
+      world
+          .network()
+          .dropIf((from, _, topic, message) -> from == cast.leaver && isReady(topic, message));
+      world.runUntil(() -> !cluster.group(cast.leaver).leading(), 1_000);
+      world.runUntil(
+          () ->
+              cluster.group(cast.stayer).leading()
+                  || cluster.group((cast.stayer + 1) % 3).leading(),
+          1_000);
+      world.machine(cast.leaver).disk().holdSyncs(100);
+
+      boolean tooFew =
+          world.runUntil(() -> IntStream.range(0, 3).anyMatch(n -> voters(cluster, n) == 2), 600);
+
+      assertThat(tooFew).as("seed %d", seed).isFalse();
+      assertThat(finish(cluster)).isEmpty();
+    }
+  }
+
+  private static boolean isReady(String topic, byte[] message) {
+    ByteReader in = new ByteReader(message);
+    return topic.equals("raft-g") && kindOf(in) == Channel.Kind.READY;
+  }
+
+  private static Channel.Kind kindOf(ByteReader in) {
+    in.raw(1 + 2 * Long.BYTES);
+    return in.choice(Channel.Kind.values());
+  }
+
   private static void atEveryStep(
       List<String> failed, String name, BiConsumer<SimCluster, Cast> fault) {
     for (long seed = 1; seed <= 2L * SEEDS; seed++) {
@@ -205,8 +242,7 @@ class MembershipChangeTest {
       return false;
     }
     ByteReader in = new ByteReader(message);
-    in.raw(1 + 2 * Long.BYTES);
-    return in.choice(Channel.Kind.values()) == Channel.Kind.RAFT
+    return kindOf(in) == Channel.Kind.RAFT
         && new MessageCodec("g").read(0, in) instanceof VoteResponse vote
         && vote.isGranted();
   }

@@ -1,6 +1,6 @@
 # The runs behind 0.4.0's figures
 
-[The manual](../docs/reference/performance.md) has the commands and the hardware. This file has a line for every run, and none was left out.
+[The manual](../docs/reference/performance.md) has the commands and the hardware. This file has a line for every run of that method, apart from trials with 300 agents.
 [0.3.0's page](performance-0.3.0.md) is kept.
 
 ## How to read a line
@@ -60,3 +60,30 @@ field:2712 all[4.29/17.9 4.79/83.4 5.81/4108] new[343:5.38/1290 294:6.4/2341 412
 
 The judge passed both. An ideal monitor had 84,169 and 33,103 verdicts within 2 s. On `field` the generator fell 4.7 s behind from 62 s into
 the run, and the slowest Violation took 4,901 ms of the 5,000 that the judge allows. Whether the generator, the cluster or the machine began that is not known.
+
+## Single runs on the busy machine, at `790d60c6`
+
+The judge passed all three.
+
+```
+far all[30.6/133 30.6/204 66.8/172] new[26:66.3/133 27:68/204 31:66.1/172] killn1@30s=402 theendofkilln1@38s=94.9 lateV=115/319 p99=204.3 cores=3.35 rpLive=204.3 rpAll=591.4 dec=99.1 mem=1246.0 mt=7.49 radio=21.6 disk=13.0 el=0 gen=2.97 genLate=176.1 sync=2.72 slow[402@30.4L373.0S9.52 253@30.8L373.0S7.09 230@30.7L373.0S5.41]
+faults all[9.81/16.3 9.82/16.3 6.01/19.9] new[21:6.46/16.3 23:6.91/16.3 18:5.93/12.2] pausen1@12s=470 theendofpausen1@17s=470 cutn2@28s=66 theendofcutn2@33s=23.2 slow-diskn3@52s=26.7 theendofslow-diskn3@63s=40.3 fast-clockn1@76s=18 theendoffast-clockn1@87s=60.9 lateV=36/140 p99=19.9 cores=3.08 rpLive=16.3 rpAll=407.8 dec=99.4 mem=1266.2 mt=8.97 radio=18.1 disk=10.7 el=3 gen=2.59 genLate=100.9 sync=3.30 slow[470@17.2L544.8S10.0 322@17.7L544.8S4.63 295@16.4L335.0S5.50]
+region all[6.17/430 6.18/1011 7.1/490] new[42:6.45/430 42:7.93/59.3 44:6.67/490] lateV=51.2/1319 p99=1010.6 cores=3.18 rpLive=1010.6 rpAll=2664.4 dec=96.1 mem=1298.8 mt=4.20 radio=14.2 disk=11.8 el=0 gen=2.43 genLate=329.7 sync=3.57 slow[1011@20.0L469.3S11.6 490@20.3L469.3S10.8 446@19.8L469.3S9.96]
+```
+
+## All nodes restart, on the idle machine, at `790d60c6`
+
+The cores waited under 2 s for the host's in each run. The slowest Violation of both was provable at 30.239 s, and the nodes started at 35.
+
+```
+SUMMARY passed=true live_p99_ms=458.0 live_p50_ms=8.28 cluster_cores=2.85 fault_worst_ms=19372.1 replay_live_p99_ms=9368.3 late_violation_ms=13297.3 replay_late_ms=32150.2 decided_percent=78.5 duplicate_events=124815 duplicate_batches=6254 handshakes=13350 elections=2 generator_cores=2.11 generator_late_p99_ms=85.0 spool_sync_p99_ms=1.82
+SUMMARY passed=true live_p99_ms=384.3 live_p50_ms=7.36 cluster_cores=2.77 fault_worst_ms=17689.7 replay_live_p99_ms=7784.6 late_violation_ms=13426.2 replay_late_ms=32153.7 decided_percent=78.3 duplicate_events=117623 duplicate_batches=5913 handshakes=13360 elections=2 generator_cores=2.04 generator_late_p99_ms=5.12 spool_sync_p99_ms=1.70
+```
+
+The late Clear of 32.15 s is the same in both to within 4 ms, so it probably comes from the trace and not from the cluster's speed. It was not traced.
+
+## Not run
+
+The highest rate, the overload, 18,000 agents and the runs on separate machines were not repeated on these commits; see
+[cost-per-event.md](cost-per-event.md) and [scale.md](scale.md). No run of five minutes had an idle machine and twelve cores for the generator, so
+there is no true p99 without the generator's lateness in it.

@@ -201,7 +201,7 @@ All with `--retention 1`, which has every kind of change, and half of them with 
 | commit | seeds | failed |
 |---|---|---|
 | `8479e795` | 103,200 | 601002133, fixed above |
-| `f840ba96` | S9COUNT | S9FAILED |
+| `f840ba96` | 115,000 | 700200912 and 1701103691 |
 
 All 39 sabotages were caught at `a58497fe`. **Neither of these seeds is fixed**, and no check was changed for them:
 
@@ -210,3 +210,6 @@ All 39 sabotages were caught at `a58497fe`. **Neither of these seeds is fixed**,
 - **1701103691.** A retired agent worked on, and an event of its own after the mission's end proved a stay in the last window. The Violation came about 3 s
   after that event, which is within promise 4 but after the one second that the run allows. A fact that only prolongs a stay may wait, and no marker came to
   take it along.
+
+On `1775937c`, 36,400 seeds of the other four kinds had one failure, which is **not traced or fixed**. In plain seed 1800100048, after repeated
+losses of power on all nodes, a budget's Violation came 5.4 s after it could be proved.

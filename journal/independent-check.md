@@ -3,6 +3,103 @@
 A model wrote `blackbox/` from the specification and `docs/`, without reading the monitor's source.
 [black-box.md](../docs/internals/black-box.md) describes its faults and checks.
 
+## Release 0.4.0
+
+A third model ran these. It wrote none of the product, and read only the specification, the docs, the journal and the nodes' logs.
+**No false verdict and no loss of an acknowledged event was seen. One run of `drain-survivor` broke promise 4**, which led to a fix, and waits of 2.6 s remain unexplained.
+
+### What holds each promise
+
+| promise | black-box check |
+|---|---|
+| 1. durable, and counted once | `stored`, `copies` |
+| 2. Clear only on whole evidence | `right`, `early`, `blockers`; the case of backdated pieces |
+| 3. final for every reader | `final` |
+| 4. prompt and proved | `prompt`, `proved` |
+| 5. nothing dropped under overload; one broken agent | only the flood's case |
+| tolerance | `tolerant`, and two cases |
+| revocations, drains, rebalancings, a wrong clock | their scripts, and `revoked` |
+| retention; backups | `retention`, and a case each |
+| cursors; progress with one machine out | `feed`; `progress` |
+| data and agents of 0.2.0 and 0.3.0 | `upgrade`, from each |
+| new: a lookalike is never Clear; a node that is cut off gives no stale answer; a revocation ends the admin token; Polling; Refused for a version that is not served | a case each. All five fail on 0.3.0 |
+| power loss, full or damaged disks, overload, several shards, changed rules and places, alerts, proofs, MAVLink, urgent Markers, `at_risk` | **none** |
+
+### At the standard load
+
+`python3 -m tests.blackbox` ran once, on `f840ba96`, with 20 cores of a 32-core machine whose other cores and disk had other work. All checks held.
+
+| promise | what clients sent and got back |
+|---|---|
+| 1 | 36,401,447 events were sent, acknowledged, and read back once and unaltered. None was acknowledged while two nodes were paused |
+| 2 | Every verdict agreed with the trace. In 1,951,451 cases an Unknown named the jammed agent in reach |
+| 3 | No feed reopened a verdict, and no query lacked one, in 92 million cases |
+| 4 | 6,847 windows of Violation were timed. `swarm` was 9 ms late at p99, and 934 ms at worst |
+
+| from | timed | median | worst wait |
+|---|---|---|---|
+| the start | 15 | 5 ms | 8 ms |
+| the kill | 139 | 6 ms | 26 ms |
+| the pause | 119 | 17 ms | 186 ms |
+| the cut | 260 | 11 ms | 236 ms |
+| the cut and empty disk | 200 | 10 ms | 33 ms |
+| the old disk | 170 | 16 ms | 206 ms |
+| 20 s after the restart of all | 5,944 | 12 ms | 257 ms |
+
+- The worst wait met no fault. The trace ends all jams at once, here of 122 agents, and the budget's last piece was acknowledged 147 ms later.
+  In the first 250 ms 152,000 events were acknowledged, and the 20 cores were up to nine tenths busy. The nodes logged nothing in that second,
+  so the stage that took the time is not known.
+- The 236 ms began 1.3 s into the cut, a second after the election and the takeovers had ended. The logs show no cause.
+- The 206 ms began 119 ms after the leader's kill. The new leader came 64 ms later, and squads were being taken over until 6 ms before the Violation.
+
+### With 400 agents
+
+These are all the runs of the suite, with its workload and seeds. Each figure is the worst wait, in milliseconds, of a run in which all checks held.
+Most ran two at a time on 8-core virtual machines, with another logging library than the release's. Those marked \* shared 12 busy cores.
+
+| `--script` | `18151b33` | `1520d664` | `f840ba96` | `790d60c6` | `1775937c` |
+|---|---|---|---|---|---|
+| `faults` | 105 | 102 | 33 | 2,644 | 2,656 |
+| `upgrade` from 0.3.0 | 117 | 125 | 152 | 200 | 113 |
+| `upgrade` from 0.2.0 | | 111\* | 113\* | | |
+| `retention` | | 202 | 77 | 151 | |
+| `clocks` | | 575\* | 180\* | 154\* | |
+| `keys` | | 247 | 323 | 434 | |
+| `drain-leaver` | | 971 | 208 | 184 | 220 |
+| `drain-survivor` | | 344 | **Failed** `prompt`: 12,751 | 231 | 932 |
+| `drain-learner` | | 59 | 1,121 | | 368 |
+| `rebalance-old` | | 101 | 74 | 183\* | |
+| `rebalance-learner` | | 219 | 71 | | 385 |
+| `revoke-survivor` | | 147 | 113 | 112 | 179 |
+| `revoke-learner` | | 121 | 71 | 79 | 89 |
+| the cases and `selftest` | the five new ones: **one failed** \* | 28: **the same one failed** \* | all 28 passed | | |
+
+**`drain-survivor`.** In the fourth drain, one fault left the shard without a leader for 11.6 s. Acknowledgements went on, and the feed was silent.
+
+| seconds | the logs show |
+|---|---|
+| 0 | n1 becomes the shard's leader, after the drained n5 |
+| 0.06, 0.14 | Two changes of members. After the first, n5 still answers, and is "unknown to us" |
+| 1.41 | n1 is cut off. It is then killed, and its disk emptied |
+| 1.6 | n6 and the new n7 time out, and neither wins the shard. The control group, which has had a third change, elects n7 |
+| 13.17 | n1 is back, and leads. The third change follows |
+
+So n5 was probably removed before n7 had a vote, which left two voters. [Consensus](../docs/internals/consensus.md) says that a member that still works is removed
+last. `1775937c` is the fix. The script also held on two builds that had the fault, so its pass since then shows little.
+
+**Waits of 2.6 s are not explained.** Both runs of `faults` since `790d60c6` had them, and none of the four before; 0.3.0 had 3,006 ms in the same step.
+The leader was cut off 0.3 and 0.7 s after another node's cut had healed. Two Violations came only after it was killed, 3 s later. In the run that was traced,
+a new leader came within 0.2 s, but the pieces were not acknowledged until 0.4 s after the kill. If only the kill freed them, a longer cut would break promise 4.
+To try that, two more runs on `1775937c` each cut off the leader for 12 s, nine times in a row. All checks held, and the worst wait was 268 ms.
+But in 6 of the 18 cuts a few agents waited over 2.5 s for an acknowledgement, and at worst 4.7 s, where the median agent's longest wait was 2.0 s.
+
+**The lookalike.** A position with the field `"kind":"x"` left its site Clear, while `wire-protocol.md` said that a position which looks like an action
+raises doubt. The page was corrected, since the contract only keeps a position's other fields. The case now expects that Clear, and expects doubt for the
+same field on an event whose type has no name. `check` likewise takes a `position` line with a `kind`, a `site` or an `amount` as a position.
+
+**The checker** took `tolerance` out of the mission for every `upgrade`, and then judged without one. 0.3.0 would have used its default. It now does that only for
+older releases.
+
 ## Release 0.3.0
 
 A second model ran these. It changed none of the product, and had read its tests. **No false verdict and no loss of an

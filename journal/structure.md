@@ -55,3 +55,14 @@ Kafka peer keep `slf4j-simple`.
 A search for repeated lines found 346 pairs, 337 of them alike only in shape, such as option declarations. Of the rest, one function of
 the benchmark reports was merged. The others are fields of records, MicroRaft's builders, test set-up and a five-line helper of two
 fault injectors. The real repeats had to be found by reading: framing, group commit, two records of ranges and two enums of logs.
+
+## Speed, before and after
+
+`16dd7b5` against `6e5a8e4`, which also differ by some fixes: alternating runs of 15 s at the standard load, seeds 2831 to 2833, on 16 cores of a
+busy machine. The judge passed all six. No difference shows beyond the noise.
+
+| | before | after |
+|---|---|---|
+| live p99, ms | 51, 51, 160 | 52, 59, 35 |
+| median, ms | 13.2, 10.0, 22.5 | 8.9, 10.6, 9.1 |
+| cores | 3.66, 3.39, 4.40 | 3.51, 3.22, 3.37 |

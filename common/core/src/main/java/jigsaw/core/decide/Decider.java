@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decider {
   /** Of the saved state, and of the way in which input is decided. */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** While a backlog is replayed, state is dropped this often, and not only as a window ends. */
   private static final int BACKLOG_WINDOWS = 16;
@@ -87,6 +87,11 @@ public final class Decider {
       placeDeciders.allToChange().forEach(placeDecider -> placeDecider.decideAs(version));
       trimStays();
     }
+  }
+
+  /** The version by which the latest input was decided. */
+  public int decidesAs() {
+    return decidesAs;
   }
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */

@@ -22,7 +22,7 @@ class RelativeTimesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-5,a unit", "-3h,1970", "yesterday,not a time"})
+  @CsvSource({"-5,a unit", "-3h,1970", "yesterday,not a time", "-1M,months"})
   void whatIsNoTimeIsRefusedWithTheCause(String text, String cause) {
     assertThatThrownBy(() -> Times.parse(text, () -> 7_200_000)).hasMessageContaining(cause);
   }

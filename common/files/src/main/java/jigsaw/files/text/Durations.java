@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 /** Lengths of time as users write them: 250ms, 10s, 5m, 1h30m, 2d. */
 public final class Durations {
   private static final Pattern PART = Pattern.compile("(\\d+(?:\\.\\d+)?)\\s*(ms|min|s|m|h|d)\\s*");
+  private static final Pattern CAPITAL_M = Pattern.compile("\\d\\s*M(?!\\p{L})");
   private static final long DAY_MS = 86_400_000;
   private static final long MAX_MS = 3660 * DAY_MS;
 
@@ -20,6 +21,10 @@ public final class Durations {
    * @throws IllegalArgumentException with the cause
    */
   public static long parse(String text) {
+    if (CAPITAL_M.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "'" + text + "' may mean minutes or months; write minutes as m, and a month as 30d");
+    }
     String lower = text.strip().toLowerCase(Locale.ROOT);
     Matcher part = PART.matcher(lower);
     BigDecimal totalMs = BigDecimal.ZERO;

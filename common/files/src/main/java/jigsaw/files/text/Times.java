@@ -3,7 +3,6 @@ package jigsaw.files.text;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.Locale;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,7 +10,7 @@ import jigsaw.core.log.Event;
 
 /** Times as users write and read them. */
 public final class Times {
-  private static final Pattern RELATIVE = Pattern.compile("(?:now)?([+-])(.+)");
+  private static final Pattern RELATIVE = Pattern.compile("(?i)(?:now)?([+-])(.+)");
 
   private Times() {}
 
@@ -40,8 +39,8 @@ public final class Times {
 
   /** As {@link #parse(String)}, and also {@code now}, {@code -1h} or {@code +5m} by the clock. */
   public static long parse(String text, LongSupplier clockMs) {
-    String time = text.strip().toLowerCase(Locale.ROOT);
-    if (time.equals("now")) {
+    String time = text.strip();
+    if (time.equalsIgnoreCase("now")) {
       return clockMs.getAsLong();
     }
     Matcher relative = RELATIVE.matcher(time);

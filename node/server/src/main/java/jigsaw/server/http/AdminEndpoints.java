@@ -96,7 +96,7 @@ final class AdminEndpoints {
         }
         Administration.Change change = action.read(body);
         reply.document(
-            body.path("dry_run").asBoolean(false)
+            OrderFields.flag(body, "dry_run")
                 ? rehearse(change)
                 : commit(orderIn(body, name), change, reply));
       } catch (RefusedChangeException e) {
@@ -120,6 +120,18 @@ final class AdminEndpoints {
   static Order plainOrderIn(Context request, String action) {
     try {
       return orderIn(bodyOf(request, List.of("id", "who", "reason")), action);
+    } catch (IllegalArgumentException | JacksonException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Refuses anything that a request asks beyond who gives it and why, which it may leave out. */
+  static void requireNoTerms(Context request) {
+    Parameters _ = new Parameters(request);
+    try {
+      if (!request.body().isBlank()) {
+        JsonNode _ = bodyOf(request, List.of("id", "who", "reason"));
+      }
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -153,6 +165,7 @@ final class AdminEndpoints {
   }
 
   private static JsonNode bodyOf(Context request, List<String> known) {
+    Parameters _ = new Parameters(request);
     JsonNode body = Json.MAPPER.readTree(request.bodyAsBytes());
     if (!body.isObject()) {
       throw new IllegalArgumentException("the body must be one JSON object");

@@ -39,6 +39,7 @@ final class GateEndpoints {
   }
 
   void override(Context request, Reply reply) throws IOException {
+    AdminEndpoints.requireNoTerms(request);
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode outcomes = document.putArray("outcomes");
     for (Group group : atTheGate()) {

@@ -7,7 +7,6 @@ import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.text.InputException;
-import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
@@ -45,7 +44,7 @@ final class MissionActions {
   }
 
   private static Administration.Change end(JsonNode body, boolean lost) {
-    long fromMs = lost ? Times.parse(AdminEndpoints.text(body, "from")) : from(body);
+    long fromMs = lost ? OrderFields.timeMs(body, "from") : from(body);
     return MissionChanges.end(AdminEndpoints.text(body, "agent"), fromMs, lost);
   }
 
@@ -64,7 +63,7 @@ final class MissionActions {
   }
 
   private static long from(JsonNode body) {
-    return body.has("from") ? Times.parse(AdminEndpoints.text(body, "from")) : MissionChanges.SOON;
+    return body.has("from") ? OrderFields.timeMs(body, "from") : MissionChanges.SOON;
   }
 
   static String key(JsonNode object, String field) {

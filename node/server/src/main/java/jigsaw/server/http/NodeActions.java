@@ -42,13 +42,11 @@ final class NodeActions {
   private static Administration.Change add(JsonNode body) {
     String name = AdminEndpoints.text(body, "name");
     String host = AdminEndpoints.text(body, "host");
-    int port = body.path("port").asInt(0);
+    int port = (int) OrderFields.whole(body, "port", 1, LAST_BASE_PORT);
     if (!name.matches("[a-z][a-z0-9-]{0,31}")) {
       throw new IllegalArgumentException("'name' must be lower-case letters, digits and hyphens");
     } else if (!host.matches("[\\w.:-]+")) {
       throw new IllegalArgumentException("'host' must be a host name or an address");
-    } else if (port < 1 || port > LAST_BASE_PORT) {
-      throw new IllegalArgumentException("'port' must lie between 1 and " + LAST_BASE_PORT);
     }
     String site = body.has("site") ? AdminEndpoints.text(body, "site") : host;
     return NodeChanges.add(new Placement.Node(name, site, host, port, port + 1, port + 2));

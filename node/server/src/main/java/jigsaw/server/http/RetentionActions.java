@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import jigsaw.files.text.Durations;
+import jigsaw.files.text.Values;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RetentionSetting;
@@ -29,7 +30,9 @@ final class RetentionActions {
   private static Administration.Change set(JsonNode body) {
     String keep = AdminEndpoints.text(body, "keep");
     OptionalLong keepMs =
-        keep.equals(FOR_EVER) ? OptionalLong.empty() : OptionalLong.of(Durations.parse(keep));
+        keep.equals(FOR_EVER)
+            ? OptionalLong.empty()
+            : OptionalLong.of(Durations.parse(Values.withOneReading(keep)));
     if (keepMs.orElse(SHORTEST_MS) < SHORTEST_MS) {
       throw new IllegalArgumentException("'keep' must be 1s or more, or 'forever'");
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import jigsaw.client.OperatorTokens;
-import jigsaw.files.text.Times;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.KeyChanges;
 import jigsaw.mission.control.Outcome;
@@ -30,11 +29,10 @@ final class SecretActions {
   private static Administration.Change rotate(JsonNode body) {
     Map<String, String> keys = new TreeMap<>();
     body.path("keys").propertyNames().forEach(name -> keys.put(name, key(body.path("keys"), name)));
-    long graceS = body.has("grace_s") ? body.path("grace_s").asLong(-1) : DEFAULT_GRACE_S;
+    long graceS =
+        body.has("grace_s") ? OrderFields.whole(body, "grace_s", 0, MAX_GRACE_S) : DEFAULT_GRACE_S;
     if (keys.isEmpty()) {
       throw new IllegalArgumentException("'keys' must give a public key for each agent's name");
-    } else if (graceS < 0 || graceS > MAX_GRACE_S) {
-      throw new IllegalArgumentException("'grace_s' must be seconds, up to a year");
     }
     return KeyChanges.rotate(keys, graceS * 1000);
   }
@@ -46,9 +44,7 @@ final class SecretActions {
 
   private static Administration.Change revoke(JsonNode body) {
     return KeyChanges.revoke(
-        AdminEndpoints.text(body, "agent"),
-        key(body, "key"),
-        Times.parse(AdminEndpoints.text(body, "stolen")));
+        AdminEndpoints.text(body, "agent"), key(body, "key"), OrderFields.timeMs(body, "stolen"));
   }
 
   static Administration.Change renew(JsonNode body) {

@@ -223,7 +223,7 @@ class HttpApiTest {
     return send(cluster, method, target, token, "");
   }
 
-  private static HttpResponse<String> send(
+  static HttpResponse<String> send(
       ScriptedCluster cluster, String method, String target, String token, String body) {
     Placement.Node node = cluster.folder.placement().nodes().getFirst();
     HttpRequest.Builder request =

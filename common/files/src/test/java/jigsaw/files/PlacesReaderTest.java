@@ -24,6 +24,8 @@ import jigsaw.files.text.FileProblems;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygon;
@@ -105,6 +107,59 @@ class PlacesReaderTest {
   }
 
   @Test
+  void aLaterRingThatIsNoHoleIsGround() throws IOException {
+    Geometry apart = rings(square(0, 4), square(10, 14), square(11, 12));
+    assertThat(List.of(1.0, 13.0)).allMatch(at -> holds(apart, at, at));
+    assertThat(List.of(7.0, 11.5)).noneMatch(at -> holds(apart, at, at));
+
+    Geometry island = rings(square(0, 9), square(1, 8), square(3, 6), square(4, 5));
+    assertThat(List.of(0.5, 3.5)).allMatch(at -> holds(island, at, at));
+    assertThat(List.of(2.0, 4.5)).noneMatch(at -> holds(island, at, at));
+
+    Geometry overlapping = rings(square(0, 4), square(2, 6));
+    assertThat(List.of(1.0, 3.0, 5.0)).allMatch(at -> holds(overlapping, at, at));
+  }
+
+  @Test
+  void aHoleThatBarelyCrossesItsOutlineOrIsWrittenTwiceStaysAHole() throws IOException {
+    assertThat(holds(rings(square(0, 4), square(2, 4.001)), 3, 3)).isFalse();
+    assertThat(holds(rings(square(0, 4), square(1, 2), square(1, 2)), 1.5, 1.5)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{CRS,'features':[{'id':'a','geometry':{SHAPE}}]}",
+        "{'features':[{'id':'a',CRS,'geometry':{SHAPE}}]}",
+        "{'id':'a','geometry':{SHAPE,CRS}}"
+      })
+  void anotherDatumIsRefusedWhereverItIsStated(String form) throws IOException {
+    String shape = "'type':'Polygon','coordinates':[" + square(0, 1) + "]";
+    String text = form.replace("SHAPE", shape).replace("CRS", "'crs':%s").replace('\'', '"');
+    String named = "{\"type\":\"name\",\"properties\":{\"name\":\"%s\"}}";
+    for (String crs :
+        List.of(
+            named.formatted("urn:ogc:def:crs:EPSG::4301"),
+            named.formatted("EPSG:44326"),
+            "{\"type\":\"EPSG\",\"properties\":{\"code\":4230}}",
+            "{\"type\":\"link\",\"properties\":{\"href\":\"data.prj\"}}")) {
+      assertThatThrownBy(() -> read(Files.writeString(file, text.formatted(crs))))
+          .hasMessageContainingAll("'crs'", "WGS 84");
+    }
+    for (String crs :
+        List.of(
+            "null",
+            named.formatted("urn:ogc:def:crs:OGC:1.3:CRS84"),
+            named.formatted("EPSG:4326"),
+            "{\"type\":\"EPSG\",\"properties\":{\"code\":4326}}")) {
+      assertThat(read(Files.writeString(file, text.formatted(crs)))).hasSize(1);
+    }
+    assertThat(notes).isEmpty();
+    read(Files.writeString(file, text.formatted(named.formatted("urn:ogc:def:crs:EPSG::4258"))));
+    assertThat(notes).anyMatch(note -> note.cause().contains("4258"));
+  }
+
+  @Test
   void eachFeatureThatCannotBeUsedIsRefusedByName() {
     String box = "[[[0,0],[1,0],[1,1],[0,0]]]";
     assertThatThrownBy(
@@ -155,6 +210,7 @@ class PlacesReaderTest {
             shape ->
                 holds(shape, -180.01 + 3048 / 55_800.0, 60)
                     && !holds(shape, -180.01 + 3055 / 55_800.0, 60));
+    assertThat(notes).anyMatch(note -> note.cause().matches(".*'b'.*feet.*3048 m.*"));
   }
 
   @Test
@@ -183,6 +239,14 @@ class PlacesReaderTest {
         .allSatisfy((name, shape) -> assertThat(shape.isValid()).as(name).isTrue());
     assertThat(holds(Objects.requireNonNull(swiss.get("GE70-0")), 6.1127, 46.1794)).isFalse();
     assertThat(notes).anyMatch(note -> note.cause().matches(".*'VBS_8-0'.*repaired.*"));
+  }
+
+  private Geometry rings(String... rings) throws IOException {
+    return shape("Polygon", "[" + String.join(",", rings) + "]");
+  }
+
+  private static String square(double from, double to) {
+    return "[[%1$s,%1$s],[%2$s,%1$s],[%2$s,%2$s],[%1$s,%2$s],[%1$s,%1$s]]".formatted(from, to);
   }
 
   private Geometry shape(String type, String coordinates) throws IOException {

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.TextFile;
@@ -24,7 +26,7 @@ final class FeatureFile {
   private FeatureFile() {}
 
   /** The features of a FeatureCollection, or the file's one Feature. Throws InputException. */
-  static List<Feature> read(Path file) {
+  static List<Feature> read(Path file, Consumer<String> notes) {
     List<Feature> features = new ArrayList<>();
     ObjectNode top = Json.MAPPER.createObjectNode();
     try (JsonParser in = Json.MAPPER.createParser(TextFile.read(file))) {
@@ -61,6 +63,12 @@ final class FeatureFile {
     if (features.isEmpty()) {
       throw new InputException(
           file.toString(), 1, "it has no features; expected a GeoJSON FeatureCollection");
+    }
+    try {
+      StatedDatum.requireWgs84(
+          Stream.concat(Stream.of(top), features.stream().map(Feature::json)).toList(), notes);
+    } catch (IllegalArgumentException e) {
+      throw new InputException(file.toString(), 1, String.valueOf(e.getMessage()));
     }
     return features;
   }

@@ -39,7 +39,7 @@ public final class PlacesReader {
   public List<PlaceSpec> read(Path file, RuleSyntax rule, long ruleLimit) {
     List<FeatureFile.Feature> features;
     try {
-      features = FeatureFile.read(file);
+      features = FeatureFile.read(file, remark -> findings.note(file, 1, remark));
     } catch (InputException e) {
       findings.errors(e);
       return List.of();

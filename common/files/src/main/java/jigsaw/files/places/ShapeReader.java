@@ -41,11 +41,7 @@ final class ShapeReader {
     switch (geometry.has("extent") && typeOf(geometry).equals("point")
         ? "circle"
         : typeOf(geometry)) {
-      case "circle" ->
-          parts.add(
-              polygon(
-                  Geozones.circle(
-                      position(coordinates), geometry.at("/extent/radius").asDouble(0))));
+      case "circle" -> parts.add(circle(position(coordinates), geometry.path("extent")));
       case "polygon" -> parts.add(polygon(coordinates));
       case "multipolygon" ->
           list(coordinates, "polygons").forEach(rings -> parts.add(polygon(rings)));
@@ -58,6 +54,16 @@ final class ShapeReader {
                   + geometry.path("type").asString()
                   + " cannot be used here; a place is one Point, a Polygon or a MultiPolygon");
     }
+  }
+
+  private Geometry circle(Coordinate centre, JsonNode extent) {
+    double radiusM = extent.path("radius").asDouble(0);
+    if (extent.path(Geozones.FROM_FEET).booleanValue(false)) {
+      notes.accept(
+          "by 'uomDimensions' its radius is in feet, which makes %s m; write M there if it is in metres"
+              .formatted(Math.round(radiusM)));
+    }
+    return polygon(Geozones.circle(centre, radiusM));
   }
 
   private Geometry polygon(JsonNode json) {

@@ -1,8 +1,10 @@
 package jigsaw.files.places;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.files.text.Degrees;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
@@ -32,6 +34,9 @@ public final class Shapes {
   /** About 3 cm: enough that rounding a repaired outline's new corners takes no ground away. */
   private static final double MARGIN_E7 = 3;
 
+  /** A hole may stray this little over its outline. Beyond that it may be an outline itself. */
+  private static final double HOLE_SHARE_INSIDE = 0.99;
+
   /** A repair's cost grows with the square of these. */
   private static final int MAX_REPAIRED_CORNERS = 10_000;
 
@@ -49,10 +54,7 @@ public final class Shapes {
         : UnaryUnionNG.union(joined, WHOLE_UNITS);
   }
 
-  /**
-   * The polygon, or if it is invalid a valid shape that covers every reading of it: all that its
-   * outline encloses, less the holes that are sound.
-   */
+  /** The polygon, or if it is invalid a valid shape that covers every reading of it. */
   static Geometry valid(Polygon polygon, Consumer<String> notes) {
     TopologyValidationError flaw = new IsValidOp(polygon).getValidationError();
     if (flaw == null) {
@@ -70,19 +72,43 @@ public final class Shapes {
           "%s; only a polygon with up to %d corners and %d crossings is repaired, so correct it in a map editor"
               .formatted(fault, MAX_REPAIRED_CORNERS, MAX_REPAIRED_CROSSINGS));
     }
-    Geometry ground = enclosedBy(polygon.getExteriorRing());
-    for (int i = 0; i < polygon.getNumInteriorRing(); i++) {
-      Polygon hole = FACTORY.createPolygon(polygon.getInteriorRingN(i));
-      if (hole.isValid()) {
-        ground = OverlayNGRobust.overlay(ground, hole, OverlayNG.DIFFERENCE);
-      }
-    }
+    Geometry ground = groundOf(polygon);
     if (ground.isEmpty()) {
       throw new IllegalArgumentException("it encloses no ground");
     }
     notes.accept(fault + "; repaired so that it covers no less ground");
     Geometry withOutline = FACTORY.buildGeometry(List.of(ground, polygon.getExteriorRing()));
     return PrecisionReducer.reducePrecision(withOutline.buffer(MARGIN_E7, 2), WHOLE_UNITS);
+  }
+
+  /**
+   * Writers put further outlines and islands among the holes. So ground is what the outline
+   * encloses outside its holes, what an odd number of rings enclose, and all within a ring that is
+   * no hole.
+   */
+  private static Geometry groundOf(Polygon polygon) {
+    Geometry outline = enclosedBy(polygon.getExteriorRing());
+    Geometry outsideHoles = outline;
+    Geometry withinOdd = outline;
+    List<Geometry> readings = new ArrayList<>();
+    Set<Geometry> seen = new HashSet<>();
+    for (int i = 0; i < polygon.getNumInteriorRing(); i++) {
+      LinearRing ring = polygon.getInteriorRingN(i);
+      Polygon within = FACTORY.createPolygon(ring);
+      if (!within.isValid() || liesAcross(within, outline)) {
+        readings.add(enclosedBy(ring));
+      } else if (seen.add(within.norm())) {
+        outsideHoles = OverlayNGRobust.overlay(outsideHoles, within, OverlayNG.DIFFERENCE);
+        withinOdd = OverlayNGRobust.overlay(withinOdd, within, OverlayNG.SYMDIFFERENCE);
+      }
+    }
+    readings.addAll(List.of(outsideHoles, withinOdd));
+    return OverlayNGRobust.union(readings);
+  }
+
+  private static boolean liesAcross(Polygon ring, Geometry outline) {
+    double inside = OverlayNGRobust.overlay(ring, outline, OverlayNG.INTERSECTION).getArea();
+    return inside > 0 && inside < HOLE_SHARE_INSIDE * ring.getArea();
   }
 
   private static boolean crossesItselfTooOften(Polygon polygon) {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
@@ -73,7 +75,14 @@ public final class TextFile {
         throw new IOException(
             "it is a workbook, or a zip archive of several files; save or unpack it as text");
       }
-      return zip.getInputStream(entries.getFirst()).readNBytes(MAX_BYTES + 1);
+      // ZipFile does not check the checksum.
+      CheckedInputStream in =
+          new CheckedInputStream(zip.getInputStream(entries.getFirst()), new CRC32());
+      byte[] bytes = in.readNBytes(MAX_BYTES + 1);
+      if (bytes.length <= MAX_BYTES && in.getChecksum().getValue() != entries.getFirst().getCrc()) {
+        throw new IOException("the zip archive fails its checksum; fetch it again");
+      }
+      return bytes;
     }
   }
 }

@@ -74,7 +74,7 @@ public record StartingMission(
   private String toleranceYaml() {
     return tolerance.isNone()
         ? "none  # Each agent stays at a fix until its next, so a place crossed between two is missed."
-        : "{clock: %s, fix: %dm, silence: %s}  # Guessed from the tracks."
+        : "{clock: %s, fix: %sm, silence: %s}  # Guessed from the tracks."
             .formatted(
                 Durations.format(tolerance.clockMs()),
                 Math.round(tolerance.fixM()),

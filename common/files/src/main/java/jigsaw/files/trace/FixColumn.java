@@ -161,7 +161,7 @@ record FixColumn(int index, String heading, Scale scale) {
         .orElse(null);
   }
 
-  private static String plain(String text) {
+  static String plain(String text) {
     return text.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
   }
 }

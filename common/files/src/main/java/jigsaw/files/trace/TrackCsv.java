@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import jigsaw.core.log.Event;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a table of positions, one to a row, in any order.
  *
- * @param headings the user's choice of a column for agent, time, lat, lon or fix
+ * @param headings the user's choice of a column for agent, time, lat, lon, ns, ew or fix
  */
 public record TrackCsv(
     Map<String, String> headings, @Nullable ZoneId zone, TrackTimes.@Nullable DateOrder dateOrder) {
@@ -54,6 +55,10 @@ public record TrackCsv(
           List.of("timestamp", "datetime", "basedatetime", "time", "t", "date"),
           "fix",
           List.of(),
+          "ns",
+          List.of(),
+          "ew",
+          List.of(),
           "lat",
           List.of("lat", "latitude"),
           "lon",
@@ -81,7 +86,10 @@ public record TrackCsv(
     int time = column(file, table, "time");
     int lat = column(file, table, "lat");
     int lon = column(file, table, "lon");
-    List<FixColumn> fixColumns = fixColumns(file, table);
+    List<FixColumn> fixColumns =
+        optional(file, table, "fix", chosen -> FixColumn.allIn(table, chosen));
+    Coordinate north = coordinate(file, table, lat, HemisphereColumn.Axis.NS);
+    Coordinate east = coordinate(file, table, lon, HemisphereColumn.Axis.EW);
     Map<String, Integer> denials = new TreeMap<>();
     CsvTable.Row header = table.header();
     String stem = Compression.unpackedName(file).replaceFirst("\\.[^.]*$", "");
@@ -93,8 +101,8 @@ public record TrackCsv(
         new FileProblem(
             file.toString(),
             header.line(),
-            "%s; times from '%s'; positions from '%s' and '%s'"
-                .formatted(agents, header.cell(time), header.cell(lat), header.cell(lon))));
+            "%s; times from '%s'; positions from %s and %s"
+                .formatted(agents, header.cell(time), north.source(header), east.source(header))));
 
     TrackTimes times = new TrackTimes(zone, dateOrder, table.stream().map(row -> row.cell(time)));
     Map<String, List<Event>> tracks = new TreeMap<>();
@@ -107,9 +115,7 @@ public record TrackCsv(
             fixColumns.stream().filter(column -> column.deniesFix(row)).findFirst();
         denial.ifPresent(column -> denials.merge(column.heading(), 1, Integer::sum));
         Event event =
-            denial.isPresent()
-                ? Event.position(timeMs, 0, 0)
-                : position(timeMs, row.cell(lat), row.cell(lon));
+            denial.isPresent() ? Event.position(timeMs, 0, 0) : position(timeMs, row, north, east);
         tracks.computeIfAbsent(name, _ -> new ArrayList<>()).add(event);
         progress.accept(event.timeMs());
       } catch (IllegalArgumentException e) {
@@ -176,33 +182,54 @@ public record TrackCsv(
     return found;
   }
 
-  private List<FixColumn> fixColumns(Path file, CsvTable table) {
-    String chosen = headings.get("fix");
+  /** Finds the columns for a role that a table need not have. */
+  private <T> T optional(
+      Path file, CsvTable table, String role, Function<@Nullable String, T> finder) {
+    String chosen = headings.get(role);
     if (chosen != null && !chosen.equals("none")) {
-      column(file, table, "fix");
+      column(file, table, role);
     }
     try {
-      return FixColumn.allIn(table, chosen);
+      return finder.apply(chosen);
     } catch (IllegalArgumentException e) {
       throw new InputException(
           file.toString(), table.header().line(), String.valueOf(e.getMessage()));
     }
   }
 
-  private static Event position(long timeMs, String latText, String lonText) {
-    if (latText.isEmpty() && lonText.isEmpty()) {
+  private Coordinate coordinate(Path file, CsvTable table, int column, HemisphereColumn.Axis axis) {
+    return optional(
+        file,
+        table,
+        axis.role(),
+        chosen -> new Coordinate(column, HemisphereColumn.in(table, axis, chosen)));
+  }
+
+  private static Event position(long timeMs, CsvTable.Row row, Coordinate north, Coordinate east) {
+    if (row.cell(north.column).isEmpty() && row.cell(east.column).isEmpty()) {
       return Event.position(timeMs, 0, 0);
     }
-    double lat = degrees(latText);
-    double lon = degrees(lonText);
+    double lat = north.degrees(row);
+    double lon = east.degrees(row);
     Degrees.check(lat, lon);
     return Event.position(timeMs, Degrees.toE7(lat), Degrees.toE7(lon));
   }
 
-  private static double degrees(String text) {
-    if (!DEGREES.matcher(text).matches()) {
-      throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
+  private record Coordinate(int column, @Nullable HemisphereColumn hemisphere) {
+    double degrees(CsvTable.Row row) {
+      String text = row.cell(column);
+      if (!DEGREES.matcher(text).matches()) {
+        throw new IllegalArgumentException("'" + text + "' is not a number of degrees");
+      }
+      double degrees = Double.parseDouble(text.replace(',', '.'));
+      return hemisphere == null ? degrees : hemisphere.signed(degrees, row);
     }
-    return Double.parseDouble(text.replace(',', '.'));
+
+    String source(CsvTable.Row header) {
+      return "'%s'%s"
+          .formatted(
+              header.cell(column),
+              hemisphere == null ? "" : " with '" + hemisphere.heading() + "'");
+    }
   }
 }

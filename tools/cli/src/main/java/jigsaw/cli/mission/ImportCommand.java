@@ -27,6 +27,7 @@ import jigsaw.files.trace.TrackTimes;
 import jigsaw.robot.importing.Silences;
 import jigsaw.robot.importing.StartingMission;
 import jigsaw.robot.importing.StartingTolerance;
+import jigsaw.robot.importing.TrackFiles;
 import jigsaw.robot.importing.Tracks;
 import jigsaw.robot.mavlink.Tlog;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +77,16 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--column",
       paramLabel = "ROLE=HEADING",
       description =
-          "Names the column for agent, time, lat, lon or fix; fix=none takes every row as a fix.")
+          "Names the column for agent, time, lat, lon, ns, ew or fix; fix=none takes every row as a fix.")
   private Map<String, String> headings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--same-name",
+      paramLabel = "join|split",
+      description =
+          "Whether one name in several files is one agent. By default it asks, if they cover the"
+              + " same time.")
+  private TrackFiles.@Nullable SameName sameName;
 
   @Option(
       names = "--max-gap",
@@ -101,7 +110,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Notes notes = new Notes();
-    Tracks tracks = new Tracks();
+    TrackFiles recorded = new TrackFiles();
     PrintWriter err = new PrintWriter(System.err, true, Charset.defaultCharset());
     ProgressLine read = new ProgressLine(err, "records read");
     TrackCsv csv = new TrackCsv(headings, timeZone, dateOrder);
@@ -111,8 +120,9 @@ public final class ImportCommand implements Callable<Integer> {
       if (found.values().stream().allMatch(List::isEmpty)) {
         throw new InputException(file.toString(), 0, "it holds no positions");
       }
-      tracks.addAll(found);
+      recorded.add(file, found);
     }
+    Tracks tracks = recorded.tracks(sameName, notes);
     OptionalLong maxGapMs = maxGapMs(tracks);
     Tolerance tolerance =
         "none".equals(maxGap) ? Tolerance.NONE : StartingTolerance.of(tracks, maxGapMs);

@@ -1,0 +1,106 @@
+package jigsaw.files.trace;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import jigsaw.files.text.CsvTable;
+import org.jspecify.annotations.Nullable;
+
+/** A column that gives the sign of a latitude or a longitude, as GPS loggers and EXIF do. */
+record HemisphereColumn(int index, String heading, Axis axis) {
+  /** The patterns match headings and values without case and punctuation. */
+  enum Axis {
+    NS("lat(itude)?", "ns|northsouth", "n|north|n[ew]", "s|south|s[ew]"),
+    EW("(lon|lng|long|longitude)", "ew|we|eastwest", "e|east|[ns]e", "w|west|[ns]w");
+
+    private final String headings;
+    private final String positive;
+    private final String negative;
+
+    Axis(String coordinate, String own, String positive, String negative) {
+      this.headings =
+          "hemisphere|(.*gps)?(%1$s)?(%2$s)(ind|indicator)?|(.*gps)?%1$s(ref|dir|direction|hem|hemi|hemisphere)"
+              .formatted(coordinate, own);
+      this.positive = positive;
+      this.negative = negative;
+    }
+
+    /** Its name under {@code --column}. */
+    String role() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    private boolean knows(String word) {
+      return word.matches(positive) || word.matches(negative);
+    }
+  }
+
+  /**
+   * The table's column for this axis, or null.
+   *
+   * @param chosen the heading that the user has named for it, {@code none}, or null
+   * @throws IllegalArgumentException with a question, if a column may or may not be it
+   */
+  static @Nullable HemisphereColumn in(CsvTable table, Axis axis, @Nullable String chosen) {
+    List<String> headings = table.header().cells();
+    for (int i = 0; i < headings.size(); i++) {
+      HemisphereColumn column = new HemisphereColumn(i, headings.get(i), axis);
+      String heading = plain(column.heading);
+      if (chosen != null
+          ? heading.equals(plain(chosen))
+          : heading.matches(axis.headings) && column.isUsed(table)) {
+        return column;
+      }
+    }
+    for (int i = 0; i < headings.size() && chosen == null; i++) {
+      new HemisphereColumn(i, headings.get(i), axis).askIfItMayBe(table);
+    }
+    return null;
+  }
+
+  /** Throws IllegalArgumentException if the row leaves the sign in doubt. */
+  double signed(double degrees, CsvTable.Row row) {
+    String word = plain(row.cell(index));
+    if (word.matches(axis.negative)) {
+      return -Math.abs(degrees);
+    } else if (word.matches(axis.positive) && degrees < 0) {
+      throw new IllegalArgumentException(
+          "%s and '%s' in the column '%s' disagree".formatted(degrees, row.cell(index), heading));
+    } else if (!word.matches(axis.positive) && degrees > 0) {
+      throw new IllegalArgumentException(
+          "which hemisphere is '%s' in the column '%s'? Write N, S, E or W, or add --column %s=none"
+              .formatted(row.cell(index), heading, axis.role()));
+    }
+    return degrees;
+  }
+
+  /** A column that is empty, or tells only of the other axis, says nothing of this one. */
+  private boolean isUsed(CsvTable table) {
+    Axis other = axis == Axis.NS ? Axis.EW : Axis.NS;
+    return table.stream()
+        .map(row -> plain(row.cell(index)))
+        .anyMatch(word -> axis.knows(word) || !(word.isEmpty() || other.knows(word)));
+  }
+
+  private void askIfItMayBe(CsvTable table) {
+    Set<String> words =
+        table.stream()
+            .map(row -> plain(row.cell(index)))
+            .filter(word -> !word.isEmpty())
+            .distinct()
+            .limit(3)
+            .collect(Collectors.toSet());
+    if (words.size() < 3
+        && words.stream().allMatch(word -> axis.knows(word) && word.length() != 2)
+        && words.stream().anyMatch(word -> word.matches(axis.negative))) {
+      throw new IllegalArgumentException(
+          "does the column '%1$s' give the hemisphere? Add --column %2$s=%1$s if so, or else --column %2$s=none"
+              .formatted(heading, axis.role()));
+    }
+  }
+
+  private static String plain(String text) {
+    return FixColumn.plain(text);
+  }
+}

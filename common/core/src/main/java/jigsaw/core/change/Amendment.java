@@ -2,6 +2,7 @@ package jigsaw.core.change;
 
 import java.time.Instant;
 import java.util.List;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -76,7 +77,9 @@ public record Amendment(Mission mission, List<String> changes) {
     if (!service.lost() || service.leavesMs() > edgeMs) {
       end(draft, earlier, Math.min(edgeMs, service.leavesMs()), true);
     }
-    draft.join(current.agents().get(earlier).withKey(key).withStart(start), edgeMs, earlier);
+    AgentSpec row = current.agents().get(earlier);
+    draft.join(
+        row.withKey(key).withStart(start).withArea(draft.asNowDrawn(row.area())), edgeMs, earlier);
     draft.note("+ agent " + name + ", with a new log and key");
     return draft.finish(edgeMs);
   }

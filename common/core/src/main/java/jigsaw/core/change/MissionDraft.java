@@ -13,6 +13,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.ServicePeriod;
+import jigsaw.core.spec.Unicode;
 
 /** The next version of a mission, while it is being put together. */
 final class MissionDraft {
@@ -57,6 +58,19 @@ final class MissionDraft {
     long fromMs = Math.max(joinsMs, current.startsMs());
     setService(agents.size(), ServicePeriod.joining(joinsMs, earlierLog));
     agents.add(spec.withStart(at == null ? null : new Fix(fromMs, at.latE7(), at.lonE7())));
+  }
+
+  /** The geofence of this one's name that agents in service have, or else this one. */
+  int asNowDrawn(int area) {
+    for (int agent = 0; agent < agents.size() && area != AgentSpec.NO_AREA; agent++) {
+      int held = agents.get(agent).area();
+      if (held != AgentSpec.NO_AREA
+          && !service(agent).leaves()
+          && Unicode.same(areas.get(held).name(), areas.get(area).name())) {
+        return held;
+      }
+    }
+    return area;
   }
 
   void endAt(long newEndsMs) {

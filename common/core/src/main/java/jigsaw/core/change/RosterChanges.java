@@ -32,8 +32,9 @@ record RosterChanges(MissionDraft draft, long fromMs) {
     }
     for (int agent = 0; agent < draft.current.agents().size(); agent++) {
       ServicePeriod service = draft.service(agent);
-      if (!listed.get(agent) && !service.isOverBy(fromMs)) {
-        draft.setService(agent, service.leaving(fromMs, service.lost()));
+      // An export leaves out an agent whose end is planned, and only an order moves that end.
+      if (!listed.get(agent) && !service.leaves()) {
+        draft.setService(agent, service.leaving(fromMs, false));
         draft.note("- agent " + draft.agents.get(agent).name() + ": retired");
       }
     }

@@ -141,10 +141,11 @@ class LookalikeCases(ThreeAgents):
             ("site", Event(0, INSIDE, OTHER, texts=("photo", "", '{"kind":"x"}'))),
             ("site", Event(0, INSIDE, OTHER, texts=("", "", '{"kind":"x"}'))),
             ("site", Event(0, INSIDE, texts=("x", "p", ""))),
+            ("site", Event(0, INSIDE, texts=("", "", '{"kind":"x"}'))),
         ]
         harmless = [
             Event(0, INSIDE, OTHER, texts=("battery", "", '{"volts":12}')),
-            Event(0, INSIDE, texts=("", "", '{"kind":"x"}')),  # A position's fields are only kept.
+            Event(0, INSIDE, texts=("", "", '{"alt":12}')),
         ]
         events = [event for _, event in lookalikes] + harmless
         times = [self.visit + i * 100_000 for i in range(len(events))]

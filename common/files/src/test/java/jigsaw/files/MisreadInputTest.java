@@ -62,7 +62,10 @@ class MisreadInputTest {
         "'type':'','amount':1",
         "'type':'emission','amount':1",
         "'type':'Blind','until':6000",
-        "'type':'OFF'"
+        "'type':'OFF'",
+        "'type':'position','kind':'imagery'",
+        "'type':'position','site':'mill'",
+        "'type':'position','amount':1"
       })
   void anActionUnderAnotherTypeIsRefused(String fields) {
     assertThatThrownBy(() -> events(bytes(LINE.formatted(fields.replace('\'', '"')))))
@@ -86,7 +89,8 @@ class MisreadInputTest {
         "'type':'exit'",
         "'type':'takeoff'",
         "'type':'fault','kind':'motor'",
-        "'type':'refuel','amount':2"
+        "'type':'refuel','amount':2",
+        "'type':'position','kind':'rtk','alt':12,'site':null"
       })
   void anotherTypeIsStillAPosition(String fields) {
     assertThat(events(bytes(LINE.formatted(fields.replace('\'', '"'))))).isOne();
@@ -114,6 +118,20 @@ class MisreadInputTest {
         .isEqualTo("x");
     Path longer = Files.write(folder.resolve("b.zip"), joined(bytes.toByteArray(), bytes("more")));
     assertThatThrownBy(() -> TextFile.read(longer)).hasMessageContaining("more follows");
+  }
+
+  @Test
+  void aZipArchiveThatFailsItsChecksumIsRefused() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+      zip.setLevel(0);
+      zip.putNextEntry(new ZipEntry("a.csv"));
+      zip.write(bytes("8.0671"));
+    }
+    String damaged = bytes.toString(StandardCharsets.ISO_8859_1).replace("8.0671", "8.0471");
+    Path file = Files.writeString(folder.resolve("a.zip"), damaged, StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> TextFile.read(file)).hasMessageContaining("checksum");
   }
 
   @Test

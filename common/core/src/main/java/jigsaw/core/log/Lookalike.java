@@ -35,7 +35,7 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
           action(EventType.BLIND, "until", "blind"),
           action(EventType.OFF, "until", "^off|off$"));
 
-  static final List<String> FIELDS = List.of("kind", "amount", "until");
+  static final List<String> FIELDS = List.of("kind", "site", "amount", "until");
   private static final JsonFactory JSON = new JsonFactory();
 
   private static Action action(EventType type, String field, String stems) {
@@ -53,7 +53,14 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
     if (!event.site().isEmpty() || !(other || event.label().isEmpty())) {
       meant.add(EventType.COLLECT);
     }
-    Map<String, String> fields = other ? fieldsOf(event.extra()) : Map.of();
+    Map<String, String> fields = fieldsOf(event.extra());
+    // Another type may explain such a field. A position does not.
+    if (!other && fields.containsKey("site")) {
+      meant.add(EventType.COLLECT);
+    }
+    if (!other && fields.containsKey("amount")) {
+      meant.add(EventType.EMIT);
+    }
     String plain = Typos.plain(event.label());
     for (Action action : other ? ACTIONS : List.<Action>of()) {
       boolean hasField =

@@ -37,11 +37,11 @@ final class LookalikeFilter {
     if (!simple || bytes[extra - 1] != 0) {
       return Lookalike.of(event.toEvent());
     }
-    if (type == EventType.POSITION) {
-      return bytes[start] == 0 ? null : Lookalike.of(event.toEvent());
-    }
     if (hasTelltale(bytes, extra + 1, end)) {
       return Lookalike.of(event.toEvent());
+    }
+    if (type == EventType.POSITION) {
+      return bytes[start] == 0 ? null : Lookalike.of(event.toEvent());
     }
     int slot =
         (31 * bytes[start] + 7 * bytes[start + 1] + bytes[extra - 2]) & (harmless.length - 1);

@@ -36,10 +36,13 @@ public final class ActionLookalikes {
             : lookalike.meant().stream().findFirst().orElse(null);
     if (meant != null) {
       throw new IllegalArgumentException(
-          "the type '%s' would count only as a position; did you mean '%s'?"
+          "the type '%s' would count only as a position; did you mean '%s'?%s"
               .formatted(
                   event.type() == EventType.OTHER ? event.label() : "position",
-                  Spelling.plain(meant.name())));
+                  Spelling.plain(meant.name()),
+                  event.type() == EventType.OTHER
+                      ? ""
+                      : " If not, give its 'kind', 'site' or 'amount' another name"));
     }
   }
 

@@ -42,6 +42,11 @@ class LookalikeTest {
           OTHER    | 0 | snap     |      | {"kind":"a"}            | 0 unknown_action
           OTHER    | 0 | snap     | near |                         | 0 unknown_action
           POSITION | 0 | a        |      |                         | 0 unknown_action
+          POSITION | 0 |          |      | {"kind":"a"}            | 0 unknown_action
+          POSITION | 0 |          |      | {"site":"near"}         | 0 unknown_action
+          POSITION | 0 |          |      | {"amount":5}            | 1 unknown_action
+          POSITION | 0 |          |      | {"kind":"rtk","alt":5}  |
+          OTHER    | 0 | parked   |      | {"site":"near"}         |
           OTHER    | 0 | Blind    |      | {"until":"soon"}        | 0 blind, 1 blind, 2 blind
           OTHER    | 0 | status   |      |                         |
           OTHER    | 0 | battery  |      | {"amount":5}            |

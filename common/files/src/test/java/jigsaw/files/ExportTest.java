@@ -63,7 +63,7 @@ class ExportTest {
       for (int order = 1; order <= 5; order++) {
         long nowMs = order * 10_000L;
         String agent = random.nextBoolean() ? "a" : "b";
-        long endMs = nowMs + random.nextInt(2) * 3_600_000;
+        long endMs = nowMs + random.nextInt(2) * 3_600_000L;
         try {
           mission =
               (switch (random.nextInt(3)) {

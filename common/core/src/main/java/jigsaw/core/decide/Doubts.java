@@ -50,6 +50,9 @@ final class Doubts {
   }
 
   void accept(Doubt doubt) {
+    if (doubt.place() != Doubt.ANY_PLACE && doubt.place() != place) {
+      return;
+    }
     boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
     long to = mission.windowOf(rule.lastDoubtedMs(doubt.throughMs())) + 1;
     // Expired evidence raises a doubt for every agent, so only a few are named.

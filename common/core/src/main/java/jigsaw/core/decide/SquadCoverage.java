@@ -115,7 +115,7 @@ final class SquadCoverage {
     }
     SquadView view = viewOf(stream);
     int agent = coverage.agent();
-    if (coverage.strayed()) {
+    if (coverage.strayedSeq() > 0) {
       long seq = strayedSeqs.merge(agent, coverage.strayedSeq(), Math::max);
       for (SquadView other : views) {
         other.put(other.of(agent).strayedAt(seq));
@@ -142,7 +142,7 @@ final class SquadCoverage {
   boolean isNear(List<Box> shardArea, Box reach, long aheadMs) {
     Box later = squadReach.later(reach, aheadMs);
     return hasLosses()
-        || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasStrays))
+        || (!strayedSeqs.isEmpty() && Arrays.stream(views).anyMatch(SquadView::hasUnsealedStrays))
         || shardArea.stream().anyMatch(later::intersects);
   }
 

@@ -37,7 +37,10 @@ final class SquadView {
   /** The slots of the agents that are declared lost, which block nothing. */
   private final BitSet lost = new BitSet();
 
-  /** The slots of the agents that no outline can speak for. */
+  /**
+   * The slots of the agents that have ever strayed. An outline may be older, so none speaks for
+   * them.
+   */
   private final BitSet strayed = new BitSet();
 
   /** By slot, how far each agent is sealed. A scan for blockers passes most over by this alone. */
@@ -95,7 +98,7 @@ final class SquadView {
             : coverage;
     sealedMs[slot] = agents[slot].sealedThroughMs();
     reported.set(slot);
-    strayed.set(slot, coverage.strayed());
+    strayed.set(slot, coverage.strayedSeq() > 0);
     if (boxes.length > 0) {
       boxes[slot] = null;
     }
@@ -114,6 +117,10 @@ final class SquadView {
 
   boolean hasStrays() {
     return !strayed.isEmpty();
+  }
+
+  boolean hasUnsealedStrays() {
+    return strayed.stream().anyMatch(slot -> agents[slot].strayed());
   }
 
   /** The first window in {@code [from, cap]} in which one of these agents blocks the place. */

@@ -21,6 +21,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's state for one agent. Each durable event goes to the rules at once, so that no gap
@@ -51,6 +52,9 @@ final class AgentFold {
   private final LatePieces late;
   private final List<Lookback> lookbacks = new ArrayList<>(0);
   private boolean unreported;
+
+  /** The end of its service by the version of the mission that it was restored from. */
+  private long savedLeavesMs = Mission.NO_END;
 
   @SuppressWarnings("UnusedVariable") // The compiler would drop reads that lead to nothing.
   private long prefetched;
@@ -145,7 +149,7 @@ final class AgentFold {
     if (mission.endOf(marker.window()) > sealer.markedEndMs()) {
       waitingMarkers.put(marker.window(), marker);
       unreported = true;
-      tracks.stayed(log.edge(marker.lastSeq()), mission.endOf(marker.window()));
+      reportStayBeyondGap(log.edge(marker.lastSeq()), marker);
       sealWaitingMarkers();
     }
   }
@@ -203,22 +207,39 @@ final class AgentFold {
     long markedMs =
         Math.max(sealer.markedEndMs(), windows.isEmpty() ? 0 : mission.endOf(windows.max()));
     long agreedUntilMs = mission.history().agreesWithUntilMs(changeNumber);
-    if (tail != null && (tail.timeMs() >= agreedUntilMs || markedMs > agreedUntilMs)) {
+    if (tail != null && (checks.times.latestMs() >= agreedUntilMs || markedMs > agreedUntilMs)) {
       throw new MalformedException("it went on past a change of the mission that it did not know");
     }
-    if (tail != null && rulebook.sinceMsOfPlacesAfter(changeNumber) != Mission.NO_END) {
+    long leavesMs = mission.service(agent).leavesMs();
+    boolean amended = mission.rosterHistory(agent).amendedMs() >= agreedUntilMs;
+    boolean blind = amended && checks.positionTracker.isBlindAt(agreedUntilMs);
+    long sinceMs = rulebook.sinceMsOfPlacesAfter(changeNumber);
+    if (blind) {
+      sinceMs = Math.min(sinceMs, agreedUntilMs);
+    }
+    if (leavesMs < savedLeavesMs && leavesMs <= checks.times.latestMs()) {
+      sinceMs = Math.min(sinceMs, leavesMs);
+    }
+    if (tail != null && sinceMs != Mission.NO_END) {
       lookbacks.add(
           new Lookback(
               rulebook,
               agent,
-              changeNumber,
-              mission.changeNumber(),
+              new Lookback.Task(changeNumber, mission.changeNumber(), sinceMs, blind),
               log.numbers().copy(),
               sealer.nextSeq() - 1,
               sink));
+    }
+    if (tail != null && (amended || sinceMs != Mission.NO_END)) {
       // An agent that is off sends nothing more that would tell a new cell of it.
       reportSealedStay();
     }
+  }
+
+  /** A blind has yet to be held against new limits. A seal would let Clears overtake that. */
+  private boolean owesDoubts() {
+    return !lookbacks.isEmpty()
+        && lookbacks.stream().anyMatch(lookback -> lookback.task().ofBlind());
   }
 
   boolean owesTotals() {
@@ -235,11 +256,10 @@ final class AgentFold {
       return 0;
     }
     Lookback oldest = lookbacks.getFirst();
-    int read =
-        oldest.advance(
-            Math.min(maxEvents, MOST_EVENTS_PER_READ), source, reducers, checks.positionTracker);
+    int read = oldest.advance(Math.min(maxEvents, MOST_EVENTS_PER_READ), source, reducers, checks);
     if (oldest.isDone()) {
       lookbacks.removeFirst();
+      sealWaitingMarkers();
       reportCoverage();
     }
     return read;
@@ -271,10 +291,12 @@ final class AgentFold {
         receivedAfter(sealed.seq()),
         held == null ? 0 : mission.endOf(held.window()),
         held == null ? 0 : held.lastSeq(),
-        strayCheck.lastSeq() > sealed.seq() ? strayCheck.lastSeq() : 0,
+        strayCheck.lastSeq(),
         checks.fault(),
         mission.changeNumber(),
-        lookbacks.isEmpty() ? mission.changeNumber() : lookbacks.getFirst().afterChangeNumber());
+        lookbacks.isEmpty()
+            ? mission.changeNumber()
+            : lookbacks.getFirst().task().afterChangeNumber());
   }
 
   private RangeSet receivedAfter(long sealedSeq) {
@@ -291,6 +313,7 @@ final class AgentFold {
     EventView before = log.edge(run.first().seq() - 1);
     EventView after = log.edge(lastSeq + 1);
     late.noteFolded(run);
+    checks.times.folded(run);
     unreported = true;
     if (run.first().seq() == sealer.nextSeq() && sealer.isReadyFor(run, source)) {
       checks.accept(run);
@@ -302,17 +325,24 @@ final class AgentFold {
     if (!waitingMarkers.isEmpty()) {
       for (Marker marker : waitingMarkers.descendingMap().values()) {
         if (marker.lastSeq() <= lastSeq) {
-          tracks.stayed(
-              marker.lastSeq() == lastSeq ? run.last() : null, mission.endOf(marker.window()));
+          reportStayBeyondGap(marker.lastSeq() == lastSeq ? run.last() : null, marker);
           break;
         }
       }
     }
   }
 
+  /** No gap holds up a Violation. With none, the digest can be compared, and that comes first. */
+  private void reportStayBeyondGap(@Nullable EventView last, Marker marker) {
+    if (last != null && !log.numbers().containsAll(1, last.seq())) {
+      tracks.stayed(last, mission.endOf(marker.window()));
+    }
+  }
+
   private boolean hasMarkerToSeal() {
     return !waitingMarkers.isEmpty()
         && !owesTotals()
+        && !owesDoubts()
         && checks.fault() != Missing.Cause.TWO_ACCOUNTS
         && waitingMarkers.firstEntry().getValue().lastSeq() < sealer.nextSeq();
   }
@@ -325,8 +355,14 @@ final class AgentFold {
       }
       settledAny = true;
     }
+    long strayedBefore = strayCheck.lastSeq();
+    if (!waitingMarkers.isEmpty()) {
+      strayCheck.await(waitingMarkers.values());
+    }
     if (settledAny) {
       strayCheck.sealed(log.edgesAfter(sealer.nextSeq() - 1));
+    }
+    if (settledAny || strayCheck.lastSeq() > strayedBefore) {
       reportCoverage();
     }
   }
@@ -345,6 +381,7 @@ final class AgentFold {
     checks.write(log.tail(), out);
     out.list(lookbacks, Lookback::write);
     late.write(out);
+    checks.times.write(out.varint(mission.service(agent).leavesMs()));
   }
 
   void restore(ByteReader in, int version) {
@@ -356,6 +393,14 @@ final class AgentFold {
     lookbacks.addAll(in.list(from -> Lookback.read(rulebook, agent, sink, from, version)));
     if (version > 2) {
       late.restore(in);
+    }
+    if (version > 4) {
+      savedLeavesMs = in.varint();
+      checks.times.restore(in);
+    } else {
+      EventView tail = log.tail();
+      checks.times.assumeAnyOrderThrough(
+          tail == null ? 0 : Math.max(tail.timeMs(), sealer.markedEndMs() - 1));
     }
   }
 }

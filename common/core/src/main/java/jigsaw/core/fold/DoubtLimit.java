@@ -47,7 +47,8 @@ final class DoubtLimit {
             doubt.fromMs(),
             throughMs,
             doubt.anchor(),
-            doubt.earlierAnchors());
+            doubt.earlierAnchors(),
+            Doubt.ANY_PLACE);
     coverByRule[doubt.rule()] = cover;
     return cover;
   }

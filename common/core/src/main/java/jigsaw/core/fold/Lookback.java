@@ -11,24 +11,34 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds one agent's past for the places that a change has added. It owes them exactly the events
- * that were folded before the change; all later arrivals reach them by the ordinary path.
+ * Reads one agent's past again after a change: for added places, for a blind that lasts into new
+ * limits, and for events after an earlier end of service. It owes exactly the events that were
+ * folded before the change; all later arrivals take the ordinary path.
  */
 final class Lookback {
   private static final long UNLOCATED = 0;
 
+  /**
+   * @param afterChangeNumber the latest version for all of whose places the agent's past is folded
+   * @param sinceMs the earliest time that matters
+   * @param ofBlind whether a blind lasts into the agent's new limits
+   */
+  record Task(int afterChangeNumber, int throughChangeNumber, long sinceMs, boolean ofBlind) {}
+
   private final Rulebook rulebook;
   private final int agent;
-  private final int afterChangeNumber;
-  private final int throughChangeNumber;
+  private final Task task;
   private final RangeSet owed;
 
   /** The log had no gap up to here. Later events raise their doubts when their gap closes. */
@@ -38,27 +48,22 @@ final class Lookback {
   private final FoldSink sink;
   private long firstSeq = UNLOCATED;
 
+  /** The last number of the base that it has taken notice of. */
+  private long skippedSeq;
+
   Lookback(
-      Rulebook rulebook,
-      int agent,
-      int afterChangeNumber,
-      int throughChangeNumber,
-      RangeSet owed,
-      long wholeThroughSeq,
-      FoldSink sink) {
+      Rulebook rulebook, int agent, Task task, RangeSet owed, long wholeThroughSeq, FoldSink sink) {
     this.rulebook = rulebook;
     this.agent = agent;
-    this.afterChangeNumber = afterChangeNumber;
-    this.throughChangeNumber = throughChangeNumber;
+    this.task = task;
     this.owed = owed;
     this.sink = sink;
     this.wholeThroughSeq = wholeThroughSeq;
     this.positionTracker = new PositionTracker(rulebook, agent, sink);
   }
 
-  /** The latest version for all of whose places the agent's past is folded. */
-  int afterChangeNumber() {
-    return afterChangeNumber;
+  Task task() {
+    return task;
   }
 
   boolean isDone() {
@@ -66,15 +71,15 @@ final class Lookback {
   }
 
   /** Does some of the work and says how much; 0 if the store cannot be read now. */
-  int advance(int maxEvents, EventSource source, List<Reducer> reducers, PositionTracker live) {
+  int advance(int maxEvents, EventSource source, List<Reducer> reducers, OrderedChecks live) {
     if (firstSeq == UNLOCATED) {
       locate(source, live);
       return maxEvents;
     }
     LogBase base = source.base(agent);
-    if (base != null && owed.first(0) <= base.lastSeq()) {
+    if (base != null && owed.first(0) <= base.lastSeq() && skippedSeq < base.lastSeq()) {
       skipTo(base);
-      // Some of those events may be kept, and another fold may have counted them.
+      // Another fold may have counted more of those events than are kept.
       reducers.forEach(reducer -> reducer.skippedThrough(base.throughMs()));
       return 1;
     }
@@ -88,18 +93,38 @@ final class Lookback {
     List<Event> counted = new ArrayList<>(batch.events());
     counted.removeIf(event -> event.timeMs() < countsFromMs);
     for (Event event : batch.events()) {
-      if (event.seq() <= wholeThroughSeq) {
+      if (event.seq() > skippedSeq && event.seq() <= wholeThroughSeq) {
         positionTracker.accept(event);
       }
     }
+    reportAfterService(counted);
     for (Rule rule : rulebook.rules()) {
-      if (rule.sinceMsOfPlacesAfter(afterChangeNumber) != Mission.NO_END) {
+      if (rule.sinceMsOfPlacesAfter(task.afterChangeNumber) != Mission.NO_END) {
         reducers.get(rule.index()).foldPast(agent, counted, place -> isAdded(rule, place));
       }
     }
     return batch.events().size();
   }
 
+  private void reportAfterService(List<Event> events) {
+    Mission mission = rulebook.mission();
+    long fromMs = mission.service(agent).leavesMs();
+    long reported = -1;
+    for (Event event : events) {
+      long window = mission.windowOf(event.timeMs());
+      if (event.timeMs() >= fromMs && window != reported) {
+        reported = window;
+        sink.breach(
+            new Breach(
+                agent,
+                window,
+                Limit.RETIRED,
+                List.of(new EventRange(agent, event.seq(), event.seq()))));
+      }
+    }
+  }
+
+  /** The kept events are still owed, for what they prove. The doubt covers all else. */
   private void skipTo(LogBase base) {
     ExpiredDoubt.raise(rulebook, base, sink);
     for (Event carriedEvent : base.carriedEvents()) {
@@ -109,20 +134,22 @@ final class Lookback {
         positionTracker.accept(carriedEvent);
       }
     }
-    owed.remove(0, base.lastSeq());
+    owed.removeAll(base.expiredEvents());
+    skippedSeq = base.lastSeq();
   }
 
   private boolean isAdded(Rule rule, int place) {
     int changeNumber = rule.span(place).changeNumber();
-    return changeNumber > afterChangeNumber && changeNumber <= throughChangeNumber;
+    return changeNumber > task.afterChangeNumber && changeNumber <= task.throughChangeNumber;
   }
 
-  /** Skips to the last fix before anything that can matter to the added places. */
-  private void locate(EventSource source, PositionTracker live) {
-    long sinceMs = rulebook.sinceMsOfPlacesAfter(afterChangeNumber);
-    long before = lastBefore(sinceMs, source, agent, wholeThroughSeq);
+  /** Skips to the last fix before anything that can matter. */
+  private void locate(EventSource source, OrderedChecks live) {
+    long sinceMs = task.sinceMs;
+    long before =
+        live.times.isSplitAt(sinceMs) ? lastBefore(sinceMs, source, agent, wholeThroughSeq) : 0;
     long floor = baseSeq(source, agent);
-    long seq = Math.min(before, live.firstSeqBlindAt(sinceMs));
+    long seq = Math.min(before, live.positionTracker.firstSeqBlindAt(sinceMs));
     for (long step = 1;
         seq > Math.max(1, floor) && !isAnchor(source.read(agent, seq, seq), sinceMs);
         step *= 2) {
@@ -165,13 +192,21 @@ final class Lookback {
   }
 
   void write(ByteWriter out) {
-    owed.write(out.varint(afterChangeNumber).varint(throughChangeNumber));
+    out.varint(task.afterChangeNumber).varint(task.throughChangeNumber);
+    owed.write(out.varint(task.sinceMs).bool(task.ofBlind).varint(skippedSeq));
     positionTracker.write(null, out.varint(wholeThroughSeq).varint(firstSeq));
   }
 
   static Lookback read(Rulebook rulebook, int agent, FoldSink sink, ByteReader in, int version) {
-    Lookback read =
-        new Lookback(rulebook, agent, in.index(), in.index(), RangeSet.read(in), in.varint(), sink);
+    int after = in.index();
+    int through = in.index();
+    Task task =
+        version > 4
+            ? new Task(after, through, in.varint(), in.bool())
+            : new Task(after, through, rulebook.sinceMsOfPlacesAfter(after), false);
+    long skippedSeq = version > 4 ? in.varint() : 0;
+    Lookback read = new Lookback(rulebook, agent, task, RangeSet.read(in), in.varint(), sink);
+    read.skippedSeq = skippedSeq;
     read.firstSeq = in.varint();
     read.positionTracker.restore(null, in, version);
     return read;

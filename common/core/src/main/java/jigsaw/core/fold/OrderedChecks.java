@@ -25,6 +25,7 @@ final class OrderedChecks {
   final PositionTracker positionTracker;
   final Sealer sealer;
   final StrayCheck strayCheck;
+  final EventTimes times = new EventTimes();
 
   private final Mission mission;
   private final int agent;
@@ -82,6 +83,7 @@ final class OrderedChecks {
   void accept(DecodedRun run) {
     EventView first = run.first();
     sealer.accept(run);
+    times.accept(run);
     if (counts(first)) {
       limits.accept(run);
       // No marker of a retired agent proves its stays, so its next event can prove a long one.

@@ -17,8 +17,10 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,11 @@ final class PositionTracker {
     return overlongBlinds.tailMap(timeMs, true).values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
+  /** Whether a blind that it has taken lasts to that time. */
+  boolean isBlindAt(long timeMs) {
+    return blindUntilMs >= timeMs || overlongBlinds.ceilingKey(timeMs) != null;
+  }
+
   /** Only the first of a run can end a doubt or raise one. */
   void accept(DecodedRun run) {
     accept(run.first(), run.lookalike());
@@ -152,11 +159,21 @@ final class PositionTracker {
       } else if (!event.hasFix() && rule.needsFix(event)) {
         doubt(rule, event, Missing.Cause.NO_FIX, event.timeMs());
       }
+      if (!event.hasFix()) {
+        for (int place : rule.laterPlacesNeedingFix(event)) {
+          doubt(rule, place, event, Missing.Cause.NO_FIX, event.timeMs());
+        }
+      }
     }
   }
 
   private boolean isHidden(Rule rule, Concerns concerns, long timeMs) {
-    return rule.isHiddenBy(concerns, rulebook.mission().rosterHistory(agent).loosestSince(timeMs));
+    AgentSpec limits = rulebook.mission().rosterHistory(agent).loosestSince(timeMs);
+    return rule.isHiddenBy(
+        concerns,
+        rule.spec().scope() == RuleSpec.Scope.FLEET
+            ? limits.ableToDoAll(rule.spec().kinds())
+            : limits);
   }
 
   private void losePosition(EventView event) {
@@ -222,6 +239,10 @@ final class PositionTracker {
   }
 
   private void doubt(Rule rule, EventView since, Missing.Cause cause, long untilMs) {
+    doubt(rule, Doubt.ANY_PLACE, since, cause, untilMs);
+  }
+
+  private void doubt(Rule rule, int place, EventView since, Missing.Cause cause, long untilMs) {
     long fromMs = Math.max(since.timeMs(), countsFromMs);
     long throughMs = Math.max(since.timeMs(), untilMs - 1);
     if (throughMs < fromMs) {
@@ -234,7 +255,15 @@ final class PositionTracker {
         limit()
             .admit(
                 new Doubt(
-                    rule.index(), agent, since.seq(), cause, fromMs, throughMs, anchor, narrowing));
+                    rule.index(),
+                    agent,
+                    since.seq(),
+                    cause,
+                    fromMs,
+                    throughMs,
+                    anchor,
+                    narrowing,
+                    place));
     if (admitted != null) {
       sink.doubt(admitted);
     }

@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -56,9 +57,29 @@ final class StrayCheck {
 
   /** Takes a new seal, with events from beyond a gap, which no check has compared with it. */
   void sealed(List<Event> beyondGap) {
+    for (Event suspect : suspects) {
+      // It was too fast for some earlier anchor, which a shard may still hold.
+      if (suspect.seq() <= sealer.sealed().seq()) {
+        lastSeq = Math.max(lastSeq, suspect.seq());
+      }
+    }
     suspects.removeIf(suspect -> suspect.seq() <= sealer.sealed().seq());
     judge(suspects);
     judge(beyondGap);
+  }
+
+  /** A marker that counts more events before a sealed off is over shows that the off was broken. */
+  void await(Iterable<Marker> waiting) {
+    Boundary sealed = sealer.sealed();
+    for (Marker marker : waiting) {
+      if (rulebook.mission().endOf(marker.window()) > sealed.offUntilMs()) {
+        return;
+      }
+      if (marker.lastSeq() > sealed.seq()) {
+        lastSeq = Math.max(lastSeq, sealed.seq() + 1);
+        return;
+      }
+    }
   }
 
   private void judge(List<Event> events) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param received the folded events after {@code sealedSeq}
  * @param heldEndMs the window end of the latest marker that waits for its events, or 0
  * @param heldSeq that marker's last number
- * @param strayedSeq the last event known to lie beyond the agent's reach or kinds, or 0
+ * @param strayedSeq the last event known to lie beyond the agent's reach or kinds, or 0. It is
+ *     still given once that is sealed, for the views that have not sealed it
  * @param fault why the agent's markers seal nothing, if they do not
  * @param changeNumber the version of the mission that the replica follows
  * @param pastChangeNumber the latest version for whose places it has folded the agent's past

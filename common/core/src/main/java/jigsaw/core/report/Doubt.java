@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param throughMs the span's last instant
  * @param anchor the agent's last fix before the span, if any
  * @param earlierAnchors those of earlier windows. A place beyond the reach of one is not in doubt
+ * @param place the only one that is in doubt, or {@link #ANY_PLACE}
  */
 public record Doubt(
     int rule,
@@ -24,7 +26,13 @@ public record Doubt(
     long fromMs,
     long throughMs,
     @Nullable Fix anchor,
-    List<Fix> earlierAnchors) {
+    List<Fix> earlierAnchors,
+    int place) {
+  public static final int ANY_PLACE = -1;
+
+  /** Added to the stored cause if a place follows it. */
+  private static final int HAS_PLACE = 0x40;
+
   /**
    * With this cause it stands for a known piece, at the anchor, that the agent's own marker or its
    * retirement had ruled out. What is in doubt is then the Clears that have been given.
@@ -39,7 +47,7 @@ public record Doubt(
       long fromMs,
       long throughMs,
       @Nullable Fix anchor) {
-    this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of());
+    this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of(), ANY_PLACE);
   }
 
   /**
@@ -51,12 +59,13 @@ public record Doubt(
   }
 
   public void write(ByteWriter out) {
-    out.varint(rule)
-        .varint(agent)
-        .varint(seq)
-        .choice(cause)
-        .varint(fromMs)
-        .varint(throughMs - fromMs);
+    out.varint(rule).varint(agent).varint(seq);
+    if (place == ANY_PLACE) {
+      out.choice(cause);
+    } else {
+      out.u8(cause.ordinal() | HAS_PLACE).varint(place);
+    }
+    out.varint(fromMs).varint(throughMs - fromMs);
     out.list(
         Stream.concat(Stream.ofNullable(anchor), earlierAnchors.stream()).toList(),
         Fix::writeFields);
@@ -66,20 +75,24 @@ public record Doubt(
     int rule = in.index();
     int agent = in.index();
     long seq = in.varint();
-    Missing.Cause cause = in.choice(Missing.Cause.values());
+    int code = in.u8();
+    if ((code & ~HAS_PLACE) >= Missing.Cause.values().length) {
+      throw new MalformedException("a doubt has the unknown cause " + code);
+    }
+    Missing.Cause cause = Missing.Cause.values()[code & ~HAS_PLACE];
+    int place = (code & HAS_PLACE) == 0 ? ANY_PLACE : in.index();
     long fromMs = in.varint();
     long throughMs = fromMs + in.varint();
     List<Fix> anchors = in.list(Fix::readFields);
-    return anchors.isEmpty()
-        ? new Doubt(rule, agent, seq, cause, fromMs, throughMs, null)
-        : new Doubt(
-            rule,
-            agent,
-            seq,
-            cause,
-            fromMs,
-            throughMs,
-            anchors.getFirst(),
-            anchors.subList(1, anchors.size()));
+    return new Doubt(
+        rule,
+        agent,
+        seq,
+        cause,
+        fromMs,
+        throughMs,
+        anchors.isEmpty() ? null : anchors.getFirst(),
+        anchors.subList(Math.min(1, anchors.size()), anchors.size()),
+        place);
   }
 }

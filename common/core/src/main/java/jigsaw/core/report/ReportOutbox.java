@@ -15,7 +15,7 @@ public final class ReportOutbox implements FoldSink {
 
   private record BreachKey(int agent, long window) {}
 
-  private record DoubtKey(int rule, int agent, long seq, int cause, long fromMs) {}
+  private record DoubtKey(int rule, int place, int agent, long seq, int cause, long fromMs) {}
 
   private final FactQueue facts = new FactQueue();
   private final Map<DoubtKey, Doubt> doubts = new LinkedHashMap<>();
@@ -32,7 +32,12 @@ public final class ReportOutbox implements FoldSink {
   public void doubt(Doubt doubt) {
     doubts.merge(
         new DoubtKey(
-            doubt.rule(), doubt.agent(), doubt.seq(), doubt.cause().ordinal(), doubt.fromMs()),
+            doubt.rule(),
+            doubt.place(),
+            doubt.agent(),
+            doubt.seq(),
+            doubt.cause().ordinal(),
+            doubt.fromMs()),
         doubt,
         (held, next) -> next.throughMs() > held.throughMs() ? next : held);
   }

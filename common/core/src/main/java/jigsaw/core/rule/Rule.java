@@ -117,6 +117,11 @@ public abstract class Rule {
     return false;
   }
 
+  /** The places added since this event, which has no fix, for which only a fix could place it. */
+  public int[] laterPlacesNeedingFix(EventView event) {
+    return Places.NONE;
+  }
+
   /** For how long a {@link PlaceState} can still judge the windows that it is told to forget. */
   public long rememberedMs() {
     return 0;

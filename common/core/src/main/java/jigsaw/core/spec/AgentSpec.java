@@ -50,6 +50,12 @@ public record AgentSpec(
         key);
   }
 
+  /** This row, as if the agent carried these kinds and could emit without limit. */
+  public AgentSpec ableToDoAll(List<String> allKinds) {
+    return new AgentSpec(
+        name, squad, region, start, maxSpeedMps, allKinds, sensorRangeM, UNLIMITED, area, key);
+  }
+
   public AgentSpec withKey(String newKey) {
     return new AgentSpec(
         name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, newKey);

@@ -46,6 +46,7 @@ public final class ScriptedShard implements EventSource {
   private final Map<Integer, LogBase> bases = new HashMap<>();
   private UnaryOperator<Report> asReported = report -> report;
   private long scanned;
+  private long stream = 1;
   private Rulebook rulebook;
   private List<SquadFold> folds;
   private Decider decider;
@@ -79,6 +80,12 @@ public final class ScriptedShard implements EventSource {
   /** From now on the shard is given the squads' reports in this form. */
   void reportAs(UnaryOperator<Report> form) {
     asReported = form;
+  }
+
+  /** Another replica reports from now on. The shard keeps what the last one said. */
+  void takeOver() {
+    stream++;
+    folds.forEach(SquadFold::reportAllCoverage);
   }
 
   public void follow(Amendment change) {
@@ -183,6 +190,15 @@ public final class ScriptedShard implements EventSource {
     foldOf(agent).fold(marker);
   }
 
+  /** The agent sends a marker for the window that ends then, with a digest of nothing. */
+  void sealWrongly(long seconds, int agent) {
+    long window = mission().windowOf(at(seconds) - 1);
+    foldOf(agent)
+        .fold(
+            new Marker(
+                agent, window, log(agent).size(), new byte[DigestChain.BYTES], true, new byte[64]));
+  }
+
   public void decide(long seconds) {
     decideAt(at(seconds));
   }
@@ -190,7 +206,7 @@ public final class ScriptedShard implements EventSource {
   /** Delivers all reports, and leaves event requests and recalls open. */
   void decideOnce(long seconds) {
     folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
-    decider.accept(1, outbox.take(Integer.MAX_VALUE));
+    decider.accept(stream, outbox.take(Integer.MAX_VALUE));
     feed.addAll(decider.decide(at(seconds)));
   }
 
@@ -209,7 +225,7 @@ public final class ScriptedShard implements EventSource {
             .squads()
             .forEach(squad -> decider.accept(folds.get(squad).respondTo(eventRequest)));
       }
-      decider.accept(1, asReported.apply(outbox.take(Integer.MAX_VALUE)));
+      decider.accept(stream, asReported.apply(outbox.take(Integer.MAX_VALUE)));
       feed.addAll(decider.decide(nowMs));
     }
     folds.forEach(fold -> fold.reportOverdue(nowMs));
@@ -217,8 +233,12 @@ public final class ScriptedShard implements EventSource {
 
   /** The latest record of the rule's near place for that time. */
   public Verdict verdict(int rule, long seconds) {
+    return verdict(rule, 0, seconds);
+  }
+
+  Verdict verdict(int rule, int place, long seconds) {
     return feed.stream()
-        .filter(record -> record.rule() == rule && record.place() == 0)
+        .filter(record -> record.rule() == rule && record.place() == place)
         .filter(record -> record.fromMs() <= at(seconds) && at(seconds) < record.toMs())
         .toList()
         .getLast();

@@ -292,13 +292,16 @@ public final class Reports implements FoldSink {
     sendUrgent.request();
   }
 
-  /** Goes to the shard that decides the agent's limits, and to those that it may block. */
+  /**
+   * Goes to the shard that decides the agent's limits, and to those that it may block. If it has
+   * ever strayed that is all of them, since any may hold an older view that excuses it.
+   */
   @Override
   public void coverage(Coverage coverage) {
     int home = placement.shardOf(Verdict.LIMITS, coverage.agent());
     int squad = stripe.rulebook().roster().squadOf(coverage.agent());
     for (int shard = 0; shard < streams.size(); shard++) {
-      if (shard == home || coverage.strayed() || nearByShard.get(shard).contains(squad)) {
+      if (shard == home || coverage.strayedSeq() > 0 || nearByShard.get(shard).contains(squad)) {
         streams.get(shard).lazy.coverage(coverage);
         streams.get(shard).hurryBatch();
       }

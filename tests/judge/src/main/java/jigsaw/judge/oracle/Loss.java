@@ -9,6 +9,7 @@ import jigsaw.core.log.Lookalike;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,9 @@ public record Loss(
             || rule.spec().kinds().stream()
                 .anyMatch(
                     kind ->
-                        Unicode.contains(agent.kinds(), kind) && names(event, "collect:" + kind));
+                        (rule.spec().scope() == RuleSpec.Scope.FLEET
+                                || Unicode.contains(agent.kinds(), kind))
+                            && names(event, "collect:" + kind));
   }
 
   private static boolean isUnplacedPiece(Event event, OracleRule rule) {

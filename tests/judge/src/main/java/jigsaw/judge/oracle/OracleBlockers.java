@@ -114,7 +114,7 @@ public final class OracleBlockers {
     int agent = loss.agent();
     if (lastMs < loss.fromMs()
         || countsThroughMs < mission.startOf(window)
-        || !reach.able(agent)
+        || !(reach.everywhere() || reach.able(agent))
         || !reach.surely(agent, loss.anchor(), lastMs, place)) {
       return false;
     }

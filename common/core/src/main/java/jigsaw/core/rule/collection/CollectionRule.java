@@ -1,9 +1,6 @@
 package jigsaw.core.rule.collection;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Places;
@@ -20,7 +17,6 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Unicode;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -38,27 +34,16 @@ public final class CollectionRule extends Rule {
    */
   private final long[] knownFromMs;
 
+  /** By site, since when there has been one of its name. */
+  private final long[] namedFromMs;
+
+  private final SiteNames names;
+
   public CollectionRule(Mission mission, int index) {
     super(mission, index);
-    Map<String, List<PlaceSpec>> earlier =
-        mission.rules().subList(0, index).stream()
-            .filter(rule -> rule.name().equals(spec().name()) && rule.type().equals(spec().type()))
-            .flatMap(rule -> rule.places().stream())
-            .collect(Collectors.groupingBy(PlaceSpec::name));
-    knownFromMs =
-        spec().places().stream()
-            .mapToLong(site -> knownFromMs(site, earlier.getOrDefault(site.name(), List.of())))
-            .toArray();
-  }
-
-  private static long knownFromMs(PlaceSpec site, List<PlaceSpec> namesakes) {
-    long fromMs = site.span().fromMs();
-    for (PlaceSpec before : namesakes.reversed()) {
-      if (before.span().toMs() == fromMs && before.shape().equalsExact(site.shape())) {
-        fromMs = before.span().fromMs();
-      }
-    }
-    return fromMs;
+    names = new SiteNames(mission, index);
+    knownFromMs = spec().places().stream().mapToLong(names::shapedFromMs).toArray();
+    namedFromMs = spec().places().stream().mapToLong(names::namedFromMs).toArray();
   }
 
   @Override
@@ -89,7 +74,17 @@ public final class CollectionRule extends Rule {
 
   @Override
   public boolean needsFix(EventView event) {
-    return kindOf(event) >= 0 && placeNamedBy(event).length == 0;
+    return kindOf(event) >= 0 && !names.isKnown(event.site(), event.timeMs());
+  }
+
+  @Override
+  public int[] laterPlacesNeedingFix(EventView event) {
+    if (kindOf(event) < 0 || isOnlyFor(placeNamedBy(event)) || needsFix(event)) {
+      return Places.NONE;
+    }
+    return IntStream.range(0, knownFromMs.length)
+        .filter(site -> knownFromMs[site] > event.timeMs() && countsIfNear(event, site))
+        .toArray();
   }
 
   /** Two sightings of a kind stand for a whole lookback, which would take long to read back. */
@@ -167,10 +162,7 @@ public final class CollectionRule extends Rule {
     }
     // Only nearness ties a collect to a site that comes later, since only that was checked.
     IntStream near =
-        Arrays.stream(places().near(event, rangeM))
-            .filter(
-                site ->
-                    bearsName(site, event) || (named.length == 0 && !namesAnother(event, site)));
+        Arrays.stream(places().near(event, rangeM)).filter(site -> countsIfNear(event, site));
     return IntStream.concat(Arrays.stream(named), near).distinct().toArray();
   }
 
@@ -179,13 +171,10 @@ public final class CollectionRule extends Rule {
     return named.length > 0 && span(named[0]).open();
   }
 
-  private boolean bearsName(int site, EventView event) {
-    return Unicode.same(spec().places().get(site).name(), event.site());
-  }
-
-  /** Whether the rule knows the event's site by the time that this one comes into force. */
-  private boolean namesAnother(EventView event, int site) {
-    return inForce(event.site(), Math.max(event.timeMs(), span(site).fromMs())).length > 0;
+  /** It does unless it names another site, which the rule knew when it first also knew this one. */
+  private boolean countsIfNear(EventView event, int site) {
+    return Unicode.same(spec().places().get(site).name(), event.site())
+        || !names.isKnown(event.site(), Math.max(event.timeMs(), namedFromMs[site]));
   }
 
   private int[] inForce(String name, long timeMs) {

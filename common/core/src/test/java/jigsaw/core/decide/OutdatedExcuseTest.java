@@ -1,0 +1,112 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.verdict.Answer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing excuses an agent once the cluster holds evidence against the excuse. */
+class OutdatedExcuseTest {
+  @Test
+  void aFormerReplicasViewDoesNotExcuseAnAgentThatWasCarriedAwayAndSealed() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20_000));
+    shard.run(10, 10, 0);
+    shard.takeOver();
+    shard.record(0, Event.position(at(15), lat(0), lon(0)));
+    shard.run(20, 20, 0);
+    shard.decide(33);
+
+    assertThat(shard.verdict(SITES, 20).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(SITES, 1, 20).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  /** Each fix is within reach of the last sealed one, so the agent never strays. */
+  @Test
+  void norOneThatOutranItsSpeedLittleByLittle() {
+    ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 450));
+    shard.run(10, 10, 0);
+    shard.takeOver();
+    for (int step = 1; step <= 31; step++) {
+      shard.record(0, Event.position(at(10 * step + 9), lat(0), lon(450 - 14 * step)));
+      shard.run(10 * step + 10, 10 * step + 10, 0);
+    }
+    shard.decide(333);
+
+    assertThat(shard.verdict(CELLS, 320).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkerThatCountsMoreEventsEndsAnOff(boolean returned) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.run(10, 10, 0);
+    if (returned) {
+      shard.recordOnly(0, Event.position(at(15), lat(0), lon(0)));
+    }
+    shard.run(20, 20, 0);
+
+    assertThat(shard.verdict(SITES, 10).answer())
+        .isEqualTo(returned ? Answer.UNKNOWN : Answer.CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkerWithAWrongDigestProvesNoStay(boolean aheadOfItsEvent) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 100));
+    shard.recordOnly(0, Event.position(at(1), lat(0), lon(0)));
+    shard.record(1, Event.position(at(15), lat(0), lon(0)));
+    if (aheadOfItsEvent) {
+      shard.sealWrongly(20, 0);
+    }
+    shard.deliver(0, 1);
+    shard.sealWrongly(20, 0);
+    shard.run(20, 20, 1);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES})
+  void underFleetScopeTheRosterExcusesNoBlind(int rule) {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Edits.withRule(Edits.endless(Edits.harmless("a", 0)), rule, Edits::ofFleet));
+    shard.record(0, Event.blind(at(1), lat(0), lon(0), at(9), Concerns.POSITION));
+    shard.record(0, Event.blind(at(11), lat(0), lon(0), at(19)));
+    shard.run(10, 20, 0);
+
+    assertThat(shard.verdict(rule, 0).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(rule, 10).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, CELLS})
+  void aBlindThatLastsBeyondAChangeHidesWhatTheNewLimitsAllow(int rule) {
+    ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 150));
+    shard.record(0, Event.blind(at(1), lat(0), lon(150), at(100)));
+    shard.record(0, Event.position(at(2), lat(0), lon(150)));
+    shard.run(10, 10, 0);
+    shard.follow(
+        Amendment.apply(
+            shard.mission(), shard.mission().withAgents(List.of(agent("a", 150))), at(20)));
+    shard.run(20, 130, 0);
+
+    assertThat(shard.verdict(rule, 0).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(rule, 50).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(rule, 120).answer()).isEqualTo(Answer.CLEAR);
+  }
+}

@@ -1,0 +1,142 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the events that were stored before an order count for after it. */
+class StoredPastTest {
+  private static final int NEW_VERSION = 3;
+  private static final int ADDED = 2;
+
+  private final ScriptedShard shard =
+      new ScriptedShard(
+          Edits.withRule(
+              Edits.endless(agent("a", 20), agent("b", 0)),
+              SITES,
+              rule ->
+                  Edits.within(rule, 60_000)
+                      .withPlaces(List.of(Edits.site("depot", 0), Edits.site("quay", 40)))));
+
+  @Test
+  void aCollectWithNoFixPutsOnlyTheSiteThatWasRedrawnInDoubt() {
+    shard.record(0, Event.collect(at(1), 0, 0, "a", "depot"));
+    change(rule -> rule.withPlaces(List.of(Edits.site("depot", 1), Edits.site("quay", 40))));
+    shard.run(20, 80, 0, 1);
+
+    assertThat(shard.verdict(SITES, ADDED, 20).missing())
+        .extracting(Missing::cause)
+        .containsExactly(Missing.Cause.NO_FIX);
+    assertThat(shard.verdict(SITES, ADDED, 70).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(SITES, 1, 20).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void aRenamedSiteKeepsItsCollects() {
+    shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "depot"));
+    shard.record(1, Event.collect(at(1), lat(0), lon(0), "b", "depot"));
+    change(rule -> rule.withPlaces(List.of(Edits.site("store", 0), Edits.site("quay", 40))));
+    shard.run(20, 30, 0, 1);
+
+    assertThat(shard.verdict(SITES, ADDED, 20).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(SITES, 1, 20).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovedSitesCollectsDoNotPassToItsNeighbour(boolean withFix) {
+    shard.record(0, Event.collect(at(1), withFix ? lat(0) : 0, withFix ? lon(20) : 0, "a", "quay"));
+    shard.record(1, Event.collect(at(1), lat(0), lon(0), "b", "depot"));
+    change(rule -> Edits.within(rule, 90_000).withPlaces(List.of(Edits.site("depot", 0))));
+    shard.run(20, 30, 0, 1);
+
+    assertThat(shard.verdict(NEW_VERSION, 20).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void aCollectThatNamedNoKnownSiteStaysWithItsNeighbour() {
+    shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "pier"));
+    shard.record(1, Event.collect(at(1), lat(0), lon(0), "b", "depot"));
+    change(
+        rule ->
+            Edits.within(rule, 90_000)
+                .withPlaces(List.of(Edits.site("depot", 0), Edits.site("pier", 40))));
+    shard.run(20, 30, 0, 1);
+
+    assertThat(shard.verdict(NEW_VERSION, 20).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  @Test
+  void aLookbackFindsWhatCameBeforeAClockRanBackwards() {
+    shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "depot"));
+    for (int i = 0; i < 20; i++) {
+      shard.record(0, Event.position(i, lat(0), lon(20)));
+    }
+    shard.record(0, Event.position(at(2), lat(0), lon(20)));
+    shard.restart();
+    change(rule -> Edits.within(rule, 90_000));
+    shard.record(1, Event.collect(at(21), lat(0), lon(0), "b", "depot"));
+    shard.run(30, 30, 0, 1);
+
+    assertThat(shard.verdict(NEW_VERSION, 20).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  @Test
+  void aLookbackCountsTheEventsThatAreKeptAmongExpiredOnes() {
+    shard.record(0, Event.collect(at(1), lat(0), lon(20), "a", "depot"));
+    shard.record(0, Event.collect(at(2), lat(0), lon(20), "b", "depot"));
+    for (long second = 10; second <= 200; second += 10) {
+      shard.record(0, Event.position(at(second - 5), lat(0), lon(20)));
+      shard.run(second, second, 0, 1);
+    }
+    shard.expire();
+    assertThat(shard.expired(0).isEmpty()).isFalse();
+    shard.follow(
+        Amendment.apply(
+            shard.mission(),
+            Edits.withRule(shard.mission(), SITES, rule -> Edits.within(rule, 600_000)),
+            at(210)));
+    shard.run(210, 220, 0, 1);
+
+    assertThat(shard.verdict(NEW_VERSION, 210).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(NEW_VERSION, 1, 210).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void eventsThatAreStoredDisproveAnEarlierEndOfService() {
+    for (long second = 10; second <= 40; second += 10) {
+      shard.record(0, Event.position(at(second - 5), lat(0), lon(20)));
+      shard.run(second, second, 0, 1);
+    }
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), true));
+    shard.decide(44);
+
+    assertThat(shard.feed())
+        .filteredOn(record -> record.broke() == Limit.RETIRED)
+        .extracting(Verdict::fromMs)
+        .containsExactly(at(20), at(30));
+  }
+
+  /** Seals the first window, and changes the collection rule from the third. */
+  private void change(UnaryOperator<RuleSpec> edit) {
+    shard.run(10, 10, 0, 1);
+    shard.follow(
+        Amendment.apply(shard.mission(), Edits.withRule(shard.mission(), SITES, edit), at(20)));
+  }
+}

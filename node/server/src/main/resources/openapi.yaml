@@ -330,7 +330,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [who, reason], properties: {who: {}, reason: {}, id: {}}}
+            schema: {type: object, required: [who, reason], properties: {who: {}, reason: {}, id: {}, accept_loss: {type: boolean}}}
       responses:
         "200": {description: "A zip archive of data/, and last SHA256SUMS", content: {application/zip: {}}}
         default: {$ref: "#/components/responses/Error"}

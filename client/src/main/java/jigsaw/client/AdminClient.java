@@ -52,8 +52,9 @@ public final class AdminClient {
   }
 
   /** Copies a running node's data into a new folder, and puts that on record. */
-  public void backUp(int node, Path backup, String who, String reason) {
+  public void backUp(int node, Path backup, String who, String reason, boolean acceptLoss) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("who", who).put("reason", reason);
+    body.put("accept_loss", acceptLoss);
     try (InputStream archive = requests.postForBytes(node, NodeRequests.target("backup"), body)) {
       NodeBackup.unpack(new BufferedInputStream(archive, 1 << 16), backup);
     } catch (IOException e) {

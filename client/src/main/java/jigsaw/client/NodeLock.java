@@ -3,7 +3,6 @@ package jigsaw.client;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,10 +39,7 @@ public final class NodeLock implements AutoCloseable {
 
   /** Claims the node's data, which may be a link that another node's folder has too. */
   public static NodeLock acquireData(NodeFolder folder) throws IOException {
-    if (!Files.isDirectory(folder.data())) {
-      Files.createDirectories(folder.data());
-      new FileDisk(folder.path()).syncFolder();
-    }
+    FileDisk.makeDurable(folder.data());
     return new NodeLock(claim(folder.data()));
   }
 

@@ -80,7 +80,7 @@ public final class Settling {
       return Optional.of(
           name
               + ": it still has work, which moves once a live node can take it and the others have"
-              + " caught up. If it is gone for good, 'jigsaw cluster revoke' gives up its disk");
+              + " caught up. If it is gone for good, 'jigsaw cluster revoke --accept-loss' gives up its disk");
     }
     try {
       long version = client.documentOf(node, "ready").path("placement_version").asLong();

@@ -2,9 +2,12 @@ package jigsaw.net;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,6 +33,34 @@ public final class FileDisk implements Disk {
       attempt("create", () -> Files.createDirectories(this.folder));
       parent.syncFolder();
     }
+  }
+
+  /**
+   * Creates the folder if it is absent, and syncs it and every folder above. Whoever made them, an
+   * installer or a run that was killed, may not have.
+   *
+   * @return its real path
+   */
+  public static Path makeDurable(Path folder) throws IOException {
+    Path real = Files.createDirectories(folder).toRealPath();
+    // By both ways, since a link must last as well as what it leads to.
+    for (Path end : new LinkedHashSet<>(List.of(real, folder.toAbsolutePath()))) {
+      for (Path each = end; each != null; each = each.getParent()) {
+        try (FileChannel entries = FileChannel.open(each, StandardOpenOption.READ)) {
+          entries.force(true);
+        } catch (IOException e) {
+          // Others' folders may be closed to this user, or on a file system that is read-only.
+          if (Files.isWritable(each) && Files.isReadable(each) && isOnSameStore(each, real)) {
+            throw e;
+          }
+        }
+      }
+    }
+    return real;
+  }
+
+  private static boolean isOnSameStore(Path one, Path other) throws IOException {
+    return Files.getFileStore(one).equals(Files.getFileStore(other));
   }
 
   @Override

@@ -3,7 +3,6 @@ package jigsaw.net;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
@@ -18,7 +17,7 @@ public final class SpoolLock implements Closeable {
   private final FileChannel channel;
 
   public SpoolLock(Path path) throws IOException {
-    folder = Files.createDirectories(path).toRealPath();
+    folder = FileDisk.makeDurable(path);
     if (!HELD.add(folder)) {
       throw new IOException(path + " is in use by another agent of this process");
     }

@@ -30,18 +30,17 @@ final class MoveDriver {
   private final Peers peers;
   private final Control control;
   private final SquadTier squads;
-  private final MoveTracker tracker;
+  private final MoveTracker tracker = new MoveTracker();
   private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> report = CompletableFuture.completedFuture(null);
   private @Nullable Configuration applied;
   private boolean ticking;
 
-  MoveDriver(Loop loop, Peers peers, Control control, SquadTier squads, long giveUpAfterMs) {
+  MoveDriver(Loop loop, Peers peers, Control control, SquadTier squads) {
     this.loop = loop;
     this.peers = peers;
     this.control = control;
     this.squads = squads;
-    tracker = new MoveTracker(giveUpAfterMs);
     peers.listen(TOPIC, loop, (node, _, message) -> receive(node, new ByteReader(message)));
   }
 

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.NodeChanges;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.wire.Membership;
 import jigsaw.wire.Placement;
@@ -35,7 +34,7 @@ final class MoveTracker {
     FENCE("move-fence", "the new node has caught up", Membership::advance),
     GIVE_UP(
         "move-give-up",
-        "the old node stays silent, and the others cannot check their disks without it",
+        "the old node is revoked, and the others cannot check their disks without it",
         Membership::giveUpLeaver);
 
     final String action;
@@ -57,15 +56,9 @@ final class MoveTracker {
 
   private record Epoch(long number, long sinceTick) {}
 
-  private final long giveUpAfterTicks;
   private final Map<Integer, Report> reports = new HashMap<>();
   private final Map<Integer, Epoch> epochs = new HashMap<>();
   private long tick;
-  private long leadingSinceTick;
-
-  MoveTracker(long giveUpAfterMs) {
-    giveUpAfterTicks = Math.max(REPORT_LIFE_TICKS, giveUpAfterMs / TICK_MS);
-  }
 
   void heard(int node, List<MoveProgress> progress) {
     Map<Integer, MoveProgress> bySquad = new HashMap<>();
@@ -76,11 +69,7 @@ final class MoveTracker {
   /** Returns the steps of the most pressing kind that is due, which is none on a follower. */
   List<Step> tick(Configuration known, boolean leading) {
     Placement placement = known.placement();
-    List<Integer> drained = NodeChanges.drained(known);
     tick++;
-    if (!leading) {
-      leadingSinceTick = tick;
-    }
     if (!placement.hasMoves()) {
       reports.clear();
     }
@@ -90,7 +79,7 @@ final class MoveTracker {
         .forEach(
             (squad, membership) -> {
               if (membership.isMoving()) {
-                next(squad, membership, placement, drained)
+                next(squad, membership, placement)
                     .ifPresent(
                         kind ->
                             due.computeIfAbsent(kind, _ -> new ArrayList<>())
@@ -100,8 +89,7 @@ final class MoveTracker {
     return leading ? due.values().stream().findFirst().orElse(List.of()) : List.of();
   }
 
-  private Optional<Kind> next(
-      int squad, Membership move, Placement placement, List<Integer> drained) {
+  private Optional<Kind> next(int squad, Membership move, Placement placement) {
     long sinceTick =
         epochs.merge(
                 squad,
@@ -109,21 +97,16 @@ final class MoveTracker {
                 (seen, now) -> seen.number == now.number ? seen : now)
             .sinceTick;
     boolean joint = move.state() == Membership.State.JOINT;
+    // Any other disk may come back with the only copy of something, however long it is silent.
+    boolean gone = placement.nodes().get(move.leaver()).isRevoked();
     if (move.isLeaverGivenUp()
-        ? isHeard(move.leaver())
+        ? !gone || isHeard(move.leaver())
         : joint && !isCaughtUp(squad, move) && tick - sinceTick > JOINT_PATIENCE_TICKS) {
       return Optional.of(Kind.RETREAT);
     }
     if (isCaughtUp(squad, move)) {
       return Optional.of(joint ? Kind.FINISH : Kind.FENCE);
     }
-    long silentTicks =
-        tick - Math.max(Math.max(sinceTick, leadingSinceTick), heardAtTick(move.leaver()));
-    // The end of a drain tells the operator that the disk may be wiped, so it must be sure.
-    boolean gone =
-        drained.contains(move.leaver())
-            ? placement.nodes().get(move.leaver()).isRevoked()
-            : silentTicks > giveUpAfterTicks;
     return !joint && gone && !move.isLeaverGivenUp() && waitsForLeaver(squad, move)
         ? Optional.of(Kind.GIVE_UP)
         : Optional.empty();

@@ -2,6 +2,7 @@ package jigsaw.server;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
@@ -17,6 +18,7 @@ import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.shard.ShardConfig;
 import jigsaw.squad.SquadTier;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
 
@@ -30,7 +32,9 @@ public final class Node {
   private final SquadTier squads;
   private final MissionTier missionTier;
   private final MoveDriver moves;
+  private final RevocationSurvey revocations;
   private final Retention retention;
+  private final int self;
   private final Administration administration;
   private Rulebook rulebook;
 
@@ -48,6 +52,7 @@ public final class Node {
       Configuration first,
       ControlSettings settings,
       StoreSettings storeSettings) {
+    self = peers.self();
     List<Placement.Node> founders = first.placement().nodes();
     String name =
         peers.self() < founders.size()
@@ -72,7 +77,10 @@ public final class Node {
             clusterId,
             settings.group());
     Loop follower = host.newWorker("placement");
-    moves = new MoveDriver(follower, peers, control, squads, settings.replaceAfterMs());
+    moves = new MoveDriver(follower, peers, control, squads);
+    revocations =
+        new RevocationSurvey(
+            host, follower, peers, control::current, this::groupStatuses, squads::checkCopies);
     followMission(known);
     retention = new Retention(host, peers.self(), control, missionTier, squads);
     administration = new FencedAdministration(control, missionTier, follower);
@@ -115,6 +123,32 @@ public final class Node {
       awaited.add("the squad tier is reading its disk");
     }
     return awaited;
+  }
+
+  /**
+   * Finds out whether this node holds all that was acknowledged or committed before this call, of
+   * its squads and Raft groups. Whatever counts it as a copy goes by this.
+   */
+  public CompletableFuture<CopyCheck> checkCopies() {
+    List<String> awaited = awaited();
+    if (!awaited.isEmpty()) {
+      return CompletableFuture.completedFuture(new CopyCheck(List.of(), awaited));
+    }
+    CompletableFuture<CopyCheck> all = squads.checkCopies();
+    for (Group group : groups()) {
+      if (group.status().voters().contains(self)) {
+        CopyCheck behind =
+            CopyCheck.lacking("it has not caught up with the leader of " + group.status().name());
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        group.loop().execute(() -> group.read(read::complete));
+        all = all.thenCombine(read, (some, current) -> current ? some : some.plus(behind));
+      }
+    }
+    return all;
+  }
+
+  public RevocationSurvey revocations() {
+    return revocations;
   }
 
   public List<GroupStatus> groupStatuses() {

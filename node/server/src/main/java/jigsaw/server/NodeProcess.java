@@ -155,6 +155,8 @@ public final class NodeProcess {
             node::awaited,
             node::groups,
             node::groupStatuses,
+            node::checkCopies,
+            node.revocations()::ask,
             node.administration(),
             host.clock()),
         data);

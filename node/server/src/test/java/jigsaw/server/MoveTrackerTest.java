@@ -19,9 +19,9 @@ import org.junit.jupiter.api.Test;
 /** One squad moves from node 0 to node 3, and nodes 1 and 2 stay. */
 class MoveTrackerTest {
   private static final List<Integer> OLD = List.of(0, 1, 2);
-  private static final long GIVE_UP_AFTER_MS = 5000;
+  private static final long AN_HOUR_MS = 3_600_000;
 
-  private final MoveTracker tracker = new MoveTracker(GIVE_UP_AFTER_MS);
+  private final MoveTracker tracker = new MoveTracker();
   private Configuration known = begun();
 
   @Test
@@ -51,19 +51,24 @@ class MoveTrackerTest {
   }
 
   @Test
-  void aSilentNodeIsGivenUpOnlyIfItIsWaitedForAndOnlyUntilItIsBack() {
-    run(2 * GIVE_UP_AFTER_MS, Map.of(1, CAUGHT_UP, 2, CAUGHT_UP, 3, BEHIND));
+  void aSilentNodeIsNeverGivenUp() {
+    run(AN_HOUR_MS, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
     assertThat(squad().isLeaverGivenUp()).isFalse();
-    run(100, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
-    assertThat(squad().isLeaverGivenUp()).isTrue();
-    run(100, Map.of(0, BEHIND, 1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
+  }
+
+  @Test
+  void aSilentNodeThatAnEarlierReleaseGaveUpIsAwaitedAgain() {
+    known =
+        known.withPlacement(known.placement().withMemberships(Map.of(0, squad().giveUpLeaver())));
+    run(100, Map.of(1, CAUGHT_UP, 2, CAUGHT_UP, 3, CAUGHT_UP));
     assertThat(squad().isLeaverGivenUp()).isFalse();
+    assertThat(squad().voters()).isEqualTo(OLD);
   }
 
   @Test
   void aDrainGivesUpNoDiskUnlessTheNodeIsRevoked() {
     known = NodeChanges.drain("n0").applyTo(known, 0).next();
-    run(4 * GIVE_UP_AFTER_MS, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
+    run(AN_HOUR_MS, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
     assertThat(squad().isLeaverGivenUp()).isFalse();
 
     known = NodeChanges.revoke("n0").applyTo(known, 0).next();

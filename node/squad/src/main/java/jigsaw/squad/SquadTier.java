@@ -24,6 +24,7 @@ import jigsaw.host.Peers;
 import jigsaw.squad.checkpoint.Checkpoint;
 import jigsaw.squad.checkpoint.Checkpointer;
 import jigsaw.squad.ingest.Signatures;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.query.TierStatus;
@@ -307,6 +308,22 @@ public final class SquadTier {
       }
     }
     return total;
+  }
+
+  /** Finds out which replicas hold all that was acknowledged before this call. */
+  public CompletableFuture<CopyCheck> checkCopies() {
+    CompletableFuture<CopyCheck> all = CompletableFuture.completedFuture(CopyCheck.NOTHING_HELD);
+    for (Slot slot : slots) {
+      Stripe stripe = slot.stripe;
+      CompletableFuture<CopyCheck> own = new CompletableFuture<>();
+      if (stripe == null) {
+        own.complete(CopyCheck.lacking("its squad tier has not started"));
+      } else {
+        slot.loop.execute(() -> stripe.checkCopies(own::complete));
+      }
+      all = all.thenCombine(own, CopyCheck::plus);
+    }
+    return all;
   }
 
   /** How far this node's replicas of moving squads have come. */

@@ -23,11 +23,13 @@ import jigsaw.squad.ingest.Signatures;
 import jigsaw.squad.peer.Peer;
 import jigsaw.squad.peer.PeerChannels;
 import jigsaw.squad.peer.PeerMessage;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.EvidencePager;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.query.StatusCollector;
 import jigsaw.squad.query.TierStatus;
+import jigsaw.squad.repair.CopyChecker;
 import jigsaw.squad.repair.Reconciler;
 import jigsaw.squad.repair.Repair;
 import jigsaw.squad.repair.RepairServer;
@@ -82,6 +84,7 @@ final class Stripe implements PeerChannels.Listener {
   private final RepairServer repairServer;
   private final Summaries summaries;
   private final Reconciler reconciler;
+  private final CopyChecker copyChecker;
   private final EvidencePager evidence;
   private final Sessions sessions;
   private final LinkPoller poller;
@@ -115,6 +118,7 @@ final class Stripe implements PeerChannels.Listener {
     repairServer = new RepairServer(context, logs, replicas, channels);
     summaries = new Summaries(context, replicas, channels, repair);
     reconciler = new Reconciler(context, replicas, channels, summaries);
+    copyChecker = new CopyChecker(context, logs, replicas, reconciler);
     evidence = new EvidencePager(context, logs, replicas, reconciler);
     sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
     statusCollector = new StatusCollector(context, logs, replicas, sessions);
@@ -271,7 +275,7 @@ final class Stripe implements PeerChannels.Listener {
       }
       case PeerMessage.NewBase(LogBase base) -> bases.onBase(peer, base);
       case PeerMessage.Fetch fetch -> repairServer.onFetch(peer, priority, fetch);
-      case PeerMessage.FetchResponse response -> repair.onFetchResponse(peer, response);
+      case PeerMessage.FetchResponse response -> repair.onFetchResponse(peer, priority, response);
       case PeerMessage.RangesRequest call -> reconciler.onRangesRequest(peer, call);
       case PeerMessage.Roll roll -> reconciler.onRoll(peer, roll);
       case PeerMessage.Status status -> roles.onStatus(peer, status);
@@ -298,8 +302,12 @@ final class Stripe implements PeerChannels.Listener {
   List<MoveProgress> moveProgress() {
     return replicas.squads().stream()
         .filter(squad -> squad.membership.isMoving())
-        .map(squad -> squad.progress(context.nowMs(), logs.isFull()))
+        .map(squad -> squad.progress(context.nowMs(), logs.isFit()))
         .toList();
+  }
+
+  void checkCopies(Consumer<CopyCheck> answer) {
+    copyChecker.check(answer);
   }
 
   void sweepLinks() {

@@ -12,6 +12,8 @@ import jigsaw.squad.query.SquadStatus;
 import jigsaw.wire.Membership;
 import jigsaw.wire.agent.ToAgent.Refused;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   private final TestCluster cluster = new TestCluster(3);
@@ -54,6 +56,38 @@ class RepairTest {
       cluster.connect(agent, 2).send(cluster.firstMarker(agent, List.of()));
     }
     cluster.await(() -> cluster.shard.firstWindowAnswer() == Answer.CLEAR, 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 2000})
+  void anEmptyDiskIsFilledHoweverSlowTheLink(int bytesPerSecond) {
+    long before = cluster.counter(0, Counters.Name.BYTES_TO_PEERS);
+    for (int agent = 0; agent < TestCluster.AGENTS; agent++) {
+      cluster.store(0, TestCluster.positions(agent, 1, 8000));
+    }
+    long oneCopyBytes = (cluster.counter(0, Counters.Name.BYTES_TO_PEERS) - before) / 2;
+    world.runFor(1000);
+    world.network().throttle(2, bytesPerSecond);
+    cluster.node(2).disk().wipe();
+    cluster.node(2).restart();
+
+    world.runFor(5000 + 2000 * oneCopyBytes / bytesPerSecond);
+
+    assertThat(cluster.counter(2, Counters.Name.EVENTS_DURABLE)).isEqualTo(32_000);
+  }
+
+  @Test
+  void aLostAnswerIsAskedForAgain() {
+    cluster.store(0, log);
+    world.network().dropIf((_, to, topic, _) -> to == 2 && topic.startsWith("squad-bulk"));
+    cluster.node(2).disk().wipe();
+    cluster.node(2).restart();
+    world.runFor(5000);
+
+    world.network().dropIf((_, _, _, _) -> false);
+    world.runFor(3500);
+
+    expectWholeLogOn(2);
   }
 
   @Test

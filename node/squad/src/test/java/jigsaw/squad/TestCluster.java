@@ -29,6 +29,7 @@ import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
 import jigsaw.squad.query.AgentProblem;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.MoveProgress;
 import jigsaw.squad.query.TierStatus;
@@ -288,6 +289,10 @@ final class TestCluster {
 
   TierStatus status(int node) {
     return get(tier(node).status());
+  }
+
+  CopyCheck checkCopies(int node) {
+    return get(tier(node).checkCopies());
   }
 
   long counter(int node, Counters.Name name) {

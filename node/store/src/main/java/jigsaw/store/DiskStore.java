@@ -44,6 +44,7 @@ public final class DiskStore implements EvidenceStore {
   private final Maintenance maintenance;
   private final Expiry expiry;
   private DamageListener listener = (agent, events, windows) -> {};
+  private boolean verified;
 
   /** Recovers the store in the folder, blocking until that is done. */
   public static EvidenceStore open(Host host, Loop loop, String folder) {
@@ -77,8 +78,10 @@ public final class DiskStore implements EvidenceStore {
         .forEach(this::recoverHolding);
     maintenance = new Maintenance(loop, host.newWorker(folder + "-upkeep"), disk, compactor);
     expiry = new Expiry(loop, this, disk, maintenance, compactor, entryRanges);
-    maintenance.scrub(
-        scrubber, settings.scrubIntervalMicros(), f -> reader.audit(f.agent(), f.block()));
+    Consumer<Scrubber.Finding> found = finding -> audit(finding.agent(), finding.block());
+    // One task later, so that the listener has heard of the last finding.
+    maintenance.verify(nextGeneration - 1, found, () -> loop.execute(() -> verified = true));
+    maintenance.scrub(scrubber, settings.scrubIntervalMicros(), found);
   }
 
   @Override
@@ -214,6 +217,11 @@ public final class DiskStore implements EvidenceStore {
   @Override
   public void onDamage(DamageListener newListener) {
     listener = newListener;
+  }
+
+  @Override
+  public boolean isVerified() {
+    return verified;
   }
 
   @Override

@@ -83,6 +83,12 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Replaces the listener. It is called in a task of its own, never inside a read. */
   void onDamage(DamageListener listener);
 
+  /**
+   * Whether all that was stored before it opened has been read since, and the listener told of any
+   * damage. Until then the held ranges are only what the indexes claim.
+   */
+  boolean isVerified();
+
   Expiry expiry();
 
   /** Free space on the store's disk, as last measured. Cheap. */

@@ -48,18 +48,44 @@ final class Maintenance {
             }));
   }
 
-  /** Scrubs from now on, and gives the loop each finding in a task of its own. */
+  /**
+   * Checks every segment up to a generation once, and then tells the loop. It rests for as long as
+   * it works, and compaction gets in between.
+   */
+  void verify(long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
+    worker.execute(
+        unlessClosed(() -> verifyOn(new Scrubber(disk, 0), lastGeneration, found, done)));
+  }
+
+  private void verifyOn(
+      Scrubber scrubber, long lastGeneration, Consumer<Scrubber.Finding> found, Runnable done) {
+    if (scrubber.hasPassed(lastGeneration, compactor.indexes())) {
+      loop.execute(unlessClosed(done));
+      return;
+    }
+    long startNanos = worker.monotonicNanos();
+    checkNext(scrubber, found);
+    worker.schedule(
+        1 + (worker.monotonicNanos() - startNanos) / 1000,
+        unlessClosed(() -> verifyOn(scrubber, lastGeneration, found, done)));
+  }
+
+  /** Scrubs from now on. */
   void scrub(Scrubber scrubber, long intervalMicros, Consumer<Scrubber.Finding> found) {
     worker.schedule(
         intervalMicros,
         unlessClosed(
             () -> {
-              for (Scrubber.Finding finding :
-                  scrubber.checkNext(compactor.indexes(), compactor.segments())) {
-                loop.execute(unlessClosed(() -> found.accept(finding)));
-              }
+              checkNext(scrubber, found);
               scrub(scrubber, intervalMicros, found);
             }));
+  }
+
+  /** Gives the loop each finding in a task of its own. */
+  private void checkNext(Scrubber scrubber, Consumer<Scrubber.Finding> found) {
+    for (Scrubber.Finding finding : scrubber.checkNext(compactor.indexes(), compactor.segments())) {
+      loop.execute(unlessClosed(() -> found.accept(finding)));
+    }
   }
 
   /** Trims all segments after the delay, in place of any such pass under way. */

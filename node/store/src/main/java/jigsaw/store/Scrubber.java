@@ -19,6 +19,11 @@ final class Scrubber {
     this.generation = generation;
   }
 
+  /** Whether it has gone past that generation, or past the last that there is. */
+  boolean hasPassed(long last, List<IndexFile> indexes) {
+    return indexes.isEmpty() || generation > Math.min(last, indexes.getLast().lastGeneration());
+  }
+
   List<Finding> checkNext(List<IndexFile> indexes, RangeSet present) {
     if (indexes.isEmpty()) {
       return List.of();

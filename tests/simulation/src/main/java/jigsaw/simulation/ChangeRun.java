@@ -152,9 +152,7 @@ final class ChangeRun {
     storm.end();
     faults.mend();
     world.runFor(Math.max(0, faults.stalledUntilMs() - world.wallMs()));
-    if (!storm.costTwoMachines()) {
-      finish();
-    }
+    finish();
     return new Simulation.Result(
         world.fingerprint(), stage.elapsedMs(), stage.invariantChecker().counts());
   }

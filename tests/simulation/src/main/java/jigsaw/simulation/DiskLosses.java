@@ -14,8 +14,6 @@ final class DiskLosses {
   private final Map<Integer, Drive.Image> backups = new HashMap<>();
   private int victim = NOBODY;
   private int losses;
-  private long givenUpWhenWhole;
-  private boolean overlapped;
 
   /** A flipped bit may lie unnoticed for long, and redundancy is not back before it is found. */
   private boolean latent;
@@ -23,20 +21,10 @@ final class DiskLosses {
   DiskLosses(Stage stage, SimNodes cluster) {
     this.stage = stage;
     this.cluster = cluster;
-    stage.invariantChecker().waive(Invariant.ACKNOWLEDGED_SURVIVES, this::overlappedGivingUp);
   }
 
   void backUp(int node) {
     backups.put(node, cluster.machine(node).disk().image());
-  }
-
-  /** A disk that a move gives up, and another's loss, are two at once. */
-  boolean overlappedGivingUp() {
-    overlapped |=
-        victim != NOBODY
-            && stage.setup().severity() == Setup.Severity.ANYTHING
-            && cluster.disksGivenUp() > givenUpWhenWhole;
-    return overlapped;
   }
 
   boolean allows(int node) {
@@ -74,9 +62,8 @@ final class DiskLosses {
   }
 
   private void restored(int loss) {
-    if (loss == losses && !overlappedGivingUp()) {
+    if (loss == losses) {
       victim = NOBODY;
-      givenUpWhenWhole = cluster.disksGivenUp();
     }
   }
 

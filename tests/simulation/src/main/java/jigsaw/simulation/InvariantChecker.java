@@ -1,9 +1,7 @@
 package jigsaw.simulation;
 
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import jigsaw.host.sim.World;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,7 +13,6 @@ final class InvariantChecker {
 
   private final World world;
   private final Map<String, Long> counts = new TreeMap<>();
-  private final Map<Invariant, BooleanSupplier> waivers = new EnumMap<>(Invariant.class);
   private @Nullable BrokenInvariant first;
 
   InvariantChecker(World world) {
@@ -30,14 +27,9 @@ final class InvariantChecker {
   }
 
   void broken(Invariant invariant, String what, @Nullable Throwable cause) {
-    if (first == null && !waivers.getOrDefault(invariant, () -> false).getAsBoolean()) {
+    if (first == null) {
       first = new BrokenInvariant(invariant, world.nowMicros() / 1000, what, cause);
     }
-  }
-
-  /** The invariant does not bind once the run has gone beyond what its promise assumes. */
-  void waive(Invariant invariant, BooleanSupplier beyondAssumptions) {
-    waivers.put(invariant, beyondAssumptions);
   }
 
   void throwIfBroken() {

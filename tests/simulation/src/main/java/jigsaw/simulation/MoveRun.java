@@ -54,18 +54,16 @@ final class MoveRun {
     moveFaults.end();
     faults.mend();
 
-    if (!disks.overlappedGivingUp()) {
-      stage.await(Invariant.NOTHING_IS_DROPPED, PATIENCE_MS, orders::awaited);
-      for (int drained : nodeOrders.awaitDrained(PATIENCE_MS)) {
-        stage.invariantChecker().note("node drained", drained);
-        faults.losePower(cluster.machine(drained), 3 * PATIENCE_MS);
-      }
-      stage.await(
-          Invariant.NOTHING_IS_DROPPED,
-          PATIENCE_MS,
-          () -> robots.stream().allMatch(SimRobot::finished) ? "" : "an agent has not finished");
-      EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
+    stage.await(Invariant.NOTHING_IS_DROPPED, PATIENCE_MS, orders::awaited);
+    for (int drained : nodeOrders.awaitDrained(PATIENCE_MS)) {
+      stage.invariantChecker().note("node drained", drained);
+      faults.losePower(cluster.machine(drained), 3 * PATIENCE_MS);
     }
+    stage.await(
+        Invariant.NOTHING_IS_DROPPED,
+        PATIENCE_MS,
+        () -> robots.stream().allMatch(SimRobot::finished) ? "" : "an agent has not finished");
+    EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
     cluster.noteAudit();
     stage.invariantChecker().throwIfBroken();
     return new Simulation.Result(

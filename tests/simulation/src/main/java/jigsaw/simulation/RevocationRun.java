@@ -115,13 +115,11 @@ final class RevocationRun {
     stepFaults.end();
     faults.mend();
     await(Invariant.NOTHING_IS_DROPPED, orders::awaited);
-    if (!disks.overlappedGivingUp()) {
-      robAndRestore();
-      if (!spareFirst) {
-        addSpare(() -> {});
-      }
-      finish();
+    robAndRestore();
+    if (!spareFirst) {
+      addSpare(() -> {});
     }
+    finish();
     cluster.noteAudit();
     stage.invariantChecker().throwIfBroken();
     return new Simulation.Result(

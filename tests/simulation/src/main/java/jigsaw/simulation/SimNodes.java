@@ -96,13 +96,6 @@ final class SimNodes {
         .forEach(entry -> stage.invariantChecker().note("audit: " + entry.order().action(), entry));
   }
 
-  /** How often a move has gone on without a disk that it could have needed. */
-  long disksGivenUp() {
-    return configuration().audit().stream()
-        .filter(entry -> entry.order().action().equals("move-give-up"))
-        .count();
-  }
-
   /** The latest that any node has known. */
   Placement placement() {
     return Arrays.stream(nodes)

@@ -86,10 +86,6 @@ public final class Simulation {
     query();
     Storm storm = new Storm(stage, cluster, robots, faults);
     long servingMs = weather(storm);
-    if (storm.costTwoMachines()) {
-      stage.invariantChecker().note("two machines lost at once", "");
-      return result();
-    }
     EvidenceQuery.readEveryReplica(stage, cluster, PATIENCE_MS);
     faults.mend();
     long promptFromMs =

@@ -71,10 +71,6 @@ final class Storm {
     stage.world().after(random.nextInt(2 * meanGapMs), this::strike);
   }
 
-  boolean costTwoMachines() {
-    return disks.overlappedGivingUp();
-  }
-
   /** A staged sequence of faults needs this long to play out. */
   long leastMs() {
     return leastMs;

@@ -95,7 +95,7 @@ class FoundBugsTest {
   }
 
   /** The shard is on nodes 0 to 2, and the control group does not need node 2. */
-  private static Setup fourNodes() {
+  static Setup fourNodes() {
     Setup drawn = Setup.draw(new Random(1));
     List<Placement.Node> nodes =
         IntStream.range(0, 4)

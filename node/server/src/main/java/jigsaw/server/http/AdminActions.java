@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 final class AdminActions {
   private AdminActions() {}
 
-  static Map<String, AdminEndpoints.Action> all() {
+  static Map<String, AdminEndpoints.Action> all(NodeServices services) {
     Map<String, AdminEndpoints.Action> actions = new LinkedHashMap<>();
     // These only go on record.
     for (String name : List.of("note", "restart", "gate-override")) {
@@ -22,7 +22,7 @@ final class AdminActions {
     actions.put("alerts-add", of(AlertRoute::adding, AlertRoute.FIELDS.toArray(String[]::new)));
     actions.put("alerts-remove", of(AlertRoute::removing, "name"));
     MissionActions.addTo(actions);
-    NodeActions.addTo(actions);
+    NodeActions.addTo(actions, services);
     RetentionActions.addTo(actions);
     SecretActions.addTo(actions);
     return actions;

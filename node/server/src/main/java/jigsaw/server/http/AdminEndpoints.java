@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
@@ -116,10 +117,12 @@ final class AdminEndpoints {
     }
   }
 
-  /** An order whose body says only who gives it and why. */
-  static Order plainOrderIn(Context request, String action) {
+  /** Reads an order that is no {@link Action}, with its one flag. */
+  static <T> T readOrder(
+      Context request, String action, String flag, BiFunction<Order, Boolean, T> reader) {
     try {
-      return orderIn(bodyOf(request, List.of("id", "who", "reason")), action);
+      JsonNode body = bodyOf(request, List.of("id", "who", "reason", flag));
+      return reader.apply(orderIn(body, action), OrderFields.flag(body, flag));
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

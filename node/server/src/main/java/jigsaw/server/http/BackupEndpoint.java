@@ -2,19 +2,33 @@ package jigsaw.server.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import jigsaw.mission.control.Administration;
+import jigsaw.client.Polling;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
 import jigsaw.server.backup.FreezableHost;
 import jigsaw.server.backup.FrozenData;
 
 /** Puts a backup of this node on record, and sends it. */
-record BackupEndpoint(String node, Administration administration, FreezableHost data) {
+record BackupEndpoint(String node, NodeServices services, FreezableHost data) {
+  /** Time for a node that has just started to compare its disk. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private record Terms(Order order, boolean acceptLoss) {}
+
   void backup(Context request, Reply reply) throws IOException {
-    Order order = AdminEndpoints.plainOrderIn(request, "backup");
-    List<String> changes = List.of("a copy of the data of " + node);
-    Reply.awaitSilently(administration.commit(order, (now, _) -> new Outcome(now, changes)));
+    Terms terms = AdminEndpoints.readOrder(request, "backup", "accept_loss", Terms::new);
+    boolean upToDate = Polling.until(PATIENCE, () -> Readiness.missing(services).isEmpty());
+    if (!upToDate && !terms.acceptLoss) {
+      throw ApiException.unavailable(
+          "it may lack acknowledged evidence or verdicts. 'jigsaw cluster ready' says why, and waits"
+              + " for it; --accept-loss copies it as it is");
+    }
+    List<String> changes =
+        List.of("a copy of the data of " + node + (upToDate ? "" : ", which is not up to date"));
+    Reply.awaitSilently(
+        services.administration().commit(terms.order, (now, _) -> new Outcome(now, changes)));
     try (FrozenData frozen = data.freeze()) {
       frozen.writeTo(reply.begin("application/zip"));
     }

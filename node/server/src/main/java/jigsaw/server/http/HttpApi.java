@@ -43,7 +43,7 @@ public final class HttpApi implements AutoCloseable {
 
   /** Binds the node's HTTP port and starts to serve. */
   public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
-    BackupEndpoint backup = new BackupEndpoint(node.name(), services.administration(), data);
+    BackupEndpoint backup = new BackupEndpoint(node.name(), services, data);
     Supplier<Selections> selections =
         Derived.ofMission(
             services.administration()::current,
@@ -174,7 +174,7 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/explain", () -> operator::explain);
     config.routes.get("/", OperatorEndpoints::console);
     config.routes.get("/console/{file}", OperatorEndpoints::console);
-    Map<String, AdminEndpoints.Action> actions = AdminActions.all();
+    Map<String, AdminEndpoints.Action> actions = AdminActions.all(services);
     actions.put("acknowledge", incidents.acknowledge());
     actions.forEach(description::addOrder);
     get.accept("/v1/openapi", () -> description::serve);

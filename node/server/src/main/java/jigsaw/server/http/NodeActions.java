@@ -14,19 +14,24 @@ final class NodeActions {
 
   private NodeActions() {}
 
-  static void addTo(Map<String, AdminEndpoints.Action> actions) {
+  static void addTo(Map<String, AdminEndpoints.Action> actions, NodeServices services) {
     actions.put("node-add", AdminActions.of(NodeActions::add, "name", "host", "site", "port"));
     actions.put(
         "node-drain",
         AdminActions.of(body -> NodeChanges.drain(AdminEndpoints.text(body, "name")), "name"));
     actions.put(
-        "node-revoke", AdminActions.of(NodeActions::revoke, "name", "admin_sha256", "read"));
+        "node-revoke",
+        AdminActions.of(
+            body -> revoke(body, services), "name", "accept_loss", "admin_sha256", "read"));
     actions.put("rebalance", AdminActions.of(_ -> NodeChanges.rebalance()));
   }
 
   /** With new tokens, which then begin to count in the same revision. */
-  private static Administration.Change revoke(JsonNode body) {
-    Administration.Change revocation = NodeChanges.revoke(AdminEndpoints.text(body, "name"));
+  private static Administration.Change revoke(JsonNode body, NodeServices services) {
+    boolean acceptLoss = OrderFields.flag(body, "accept_loss");
+    Administration.Change revocation =
+        Reply.awaitSilently(services.revocations().apply(AdminEndpoints.text(body, "name")))
+            .revocation(acceptLoss);
     if (!body.has("admin_sha256") && !body.has("read")) {
       return revocation;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -15,12 +16,16 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.host.WallClock;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.query.MissionQueries;
+import jigsaw.server.RevocationGuard;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;
 
 /**
  * What the API asks of its node. Any thread may call each of them.
  *
+ * @param copies finds out whether the node holds all that was acknowledged
+ * @param revocations asks the other nodes whether they can do without the one of that name
  * @param awaited what the node lacks before it serves, for a person; empty once it does
  */
 public record NodeServices(
@@ -35,6 +40,8 @@ public record NodeServices(
     Supplier<List<String>> awaited,
     Supplier<List<Group>> groups,
     Supplier<List<GroupStatus>> groupStatuses,
+    Supplier<CompletableFuture<CopyCheck>> copies,
+    Function<String, CompletableFuture<RevocationGuard>> revocations,
     Administration administration,
     WallClock clock) {
   LongSupplier clusterTimeMs() {

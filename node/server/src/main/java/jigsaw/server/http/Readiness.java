@@ -25,6 +25,7 @@ final class Readiness {
       return List.of("it has not heard from the control group");
     }
     Set<String> lacks = new LinkedHashSet<>(services.awaited().get());
+    lacks.addAll(missing(services));
     long behind = tier.squads().stream().filter(squad -> !squad.reconciled()).count();
     if (behind > 0 || placement.isLearner(self)) {
       lacks.add("it is still comparing or fetching its squads' evidence");
@@ -46,6 +47,15 @@ final class Readiness {
           }
         });
     return List.copyOf(lacks);
+  }
+
+  /** Why the node may not hold all that was acknowledged before this call; empty if it does. */
+  static List<String> missing(NodeServices services) {
+    try {
+      return Reply.awaitSilently(services.copies().get()).lacks();
+    } catch (ApiException tooSlow) {
+      return List.of("it could not check its copies in time");
+    }
   }
 
   private static boolean isSettled(GroupStatus group, String name, List<Integer> members) {

@@ -31,6 +31,8 @@ import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.Situation;
 import jigsaw.mission.query.UnavailableException;
 import jigsaw.mission.query.VerdictScan;
+import jigsaw.server.RevocationGuard;
+import jigsaw.squad.query.CopyCheck;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.squad.query.TierStatus;
 import jigsaw.wire.Cursor;
@@ -58,6 +60,7 @@ final class ScriptedNode implements MissionQueries, Administration {
   private final List<List<Verdict>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
   private CompletableFuture<Boolean> published = new CompletableFuture<>();
 
+  volatile CopyCheck copies = CopyCheck.NOTHING_HELD;
   private volatile @Nullable Configuration configuration;
 
   NodeServices services(Configuration first) {
@@ -74,6 +77,8 @@ final class ScriptedNode implements MissionQueries, Administration {
         () -> awaited,
         List::of,
         () -> groups,
+        () -> CompletableFuture.completedFuture(copies),
+        name -> CompletableFuture.completedFuture(new RevocationGuard(name, Map.of())),
         this,
         clock);
   }

@@ -42,7 +42,7 @@ public final class StatusCollector {
                 new TierStatus(agents, squads, logs.isFull(), stripe.counters().snapshot()));
             return false;
           }
-          squads.add(squad.status(stripe.nowMs()));
+          squads.add(squad.status(stripe.nowMs(), logs.isFit()));
           squad.agents.forEach(agent -> agents.add(statusOf(agent)));
           return true;
         });

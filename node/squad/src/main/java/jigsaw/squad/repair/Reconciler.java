@@ -10,6 +10,7 @@ import jigsaw.squad.peer.Peer;
 import jigsaw.squad.peer.PeerChannels;
 import jigsaw.squad.peer.PeerMessage;
 import jigsaw.squad.state.AgentReplica;
+import jigsaw.squad.state.Coalesced;
 import jigsaw.squad.state.Priority;
 import jigsaw.squad.state.Replicas;
 import jigsaw.squad.state.SquadReplica;
@@ -95,6 +96,8 @@ public final class Reconciler {
   private final PeerChannels channels;
   private final Summaries summaries;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
+  private final List<Long> unconfirmed = new ArrayList<>();
+  private final Coalesced placementQuestion;
 
   public Reconciler(
       StripeContext stripe, Replicas replicas, PeerChannels channels, Summaries summaries) {
@@ -102,6 +105,7 @@ public final class Reconciler {
     this.replicas = replicas;
     this.channels = channels;
     this.summaries = summaries;
+    this.placementQuestion = new Coalesced(stripe.loop(), this::askPlacement);
   }
 
   /** Marks the squad as not reconciled until it has caught up with what its peers have from now. */
@@ -134,6 +138,11 @@ public final class Reconciler {
     start(new Barrier(Purpose.QUERY, agent.squad, List.of(agent), caughtUp), QUERY_PATIENCE_MS);
   }
 
+  /** The same for all of the squad's agents. */
+  void awaitAcknowledged(SquadReplica squad, long patienceMs, Consumer<Boolean> caughtUp) {
+    start(new Barrier(Purpose.QUERY, squad, squad.agents, caughtUp), patienceMs);
+  }
+
   private void persist(Purpose purpose, SquadReplica squad, Runnable done) {
     Consumer<Boolean> ended =
         passed -> {
@@ -158,8 +167,18 @@ public final class Reconciler {
 
   private void confirmPlacement(long id, Barrier barrier) {
     if (barrier.mayDoWithOnePeer() && !barrier.placementConfirmed) {
-      stripe.authority().askVersion(latest -> stripe.loop().execute(() -> onLatest(id, latest)));
+      unconfirmed.add(id);
+      placementQuestion.request();
     }
+  }
+
+  /** One question serves all the barriers that began before it. */
+  private void askPlacement() {
+    List<Long> ids = List.copyOf(unconfirmed);
+    unconfirmed.clear();
+    stripe
+        .authority()
+        .askVersion(latest -> stripe.loop().execute(() -> ids.forEach(id -> onLatest(id, latest))));
   }
 
   private void onLatest(long id, long placementVersion) {

@@ -2,12 +2,11 @@ package jigsaw.squad.repair;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.LogKind;
 import jigsaw.squad.Counters;
@@ -33,8 +32,6 @@ public final class Repair {
   private static final int FETCH_ENTRIES = 2 * EntryBatch.STEP_EVENTS;
   private static final int LIVE_REQUESTS = 2;
   private static final int BULK_REQUESTS = 8;
-  private static final long LIVE_PATIENCE_MS = 200;
-  private static final long BULK_PATIENCE_MS = 1000;
 
   /** How many agents one call may pass over because their peers are busy. */
   private static final int MOST_PASSED = 32;
@@ -45,13 +42,10 @@ public final class Repair {
     final Target target;
     final List<PeerMessage.Want> wants = new ArrayList<>();
     final Map<AgentReplica, EntryRanges> overdue = new LinkedHashMap<>();
-    final long sentMs;
     long entries;
-    boolean supplied;
 
-    Request(Target target, long sentMs) {
+    Request(Target target) {
       this.target = target;
-      this.sentMs = sentMs;
     }
   }
 
@@ -61,8 +55,14 @@ public final class Repair {
   private final LocalCopy copy;
   private final PeerChannels channels;
   private final SequencedMap<AgentReplica, EntryRanges> waiting = new LinkedHashMap<>();
-  private final Set<AgentReplica> requested = new HashSet<>();
-  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final Map<Target, FetchQueue<Request>> queues = new LinkedHashMap<>();
+
+  /** The request that each agent waits for. */
+  private final Map<AgentReplica, Request> requested = new HashMap<>();
+
+  /** Sent, and neither lost nor stored yet. */
+  private final List<Request> open = new ArrayList<>();
+
   private boolean yielding;
 
   public Repair(
@@ -79,7 +79,7 @@ public final class Repair {
   }
 
   void add(AgentReplica agent, EntryRanges overdue) {
-    if (requested.contains(agent)) {
+    if (requested.containsKey(agent)) {
       return;
     }
     if (priorityOf(overdue) == Priority.LIVE) {
@@ -94,21 +94,21 @@ public final class Repair {
   }
 
   /**
-   * Gives up on unanswered requests, and makes new ones.
+   * Lets other peers be asked for what is overdue, and makes new requests.
    *
    * @param giveWay ask for bulk only now, and not again as answers come, because what is missing is
    *     likely to be a replay that is still on its way
    */
   public void tick(boolean giveWay) {
     yielding = giveWay;
-    long nowMs = stripe.nowMs();
-    for (long id : List.copyOf(requests.keySet())) {
-      Request request = requests.get(id);
-      if (request != null
-          && !request.supplied
-          && nowMs - request.sentMs
-              > (request.target.priority == Priority.LIVE ? LIVE_PATIENCE_MS : BULK_PATIENCE_MS)) {
-        finish(id, request, true);
+    for (Target target : List.copyOf(queues.keySet())) {
+      FetchQueue<Request> queue = queueTo(target);
+      queue.tick(stripe.nowMs());
+      if (!channels.peers().contains(target.peer)) {
+        queues.remove(target);
+        queue.unanswered().forEach(request -> finish(request, true));
+      } else if (queue.isStalled()) {
+        queue.unanswered().forEach(request -> release(request, true));
       }
     }
     fetch();
@@ -146,17 +146,17 @@ public final class Repair {
         continue;
       }
       Target target = new Target(peer, priority);
-      if (!drafts.containsKey(target) && !hasRoom(target)) {
+      if ((!drafts.containsKey(target) && !hasRoom(target)) || isAsked(target, agent)) {
         mustWait = true;
         continue;
       }
       EntryRanges wanted = wanted(agent, overdue, theirs);
       if (!wanted.isEmpty()) {
-        Request draft = drafts.computeIfAbsent(target, to -> new Request(to, stripe.nowMs()));
+        Request draft = drafts.computeIfAbsent(target, Request::new);
         draft.wants.add(new PeerMessage.Want(agent.index, wanted));
         draft.overdue.put(agent, overdue);
         draft.entries += wanted.size();
-        requested.add(agent);
+        requested.put(agent, draft);
         if (draft.entries >= FETCH_ENTRIES) {
           drafts.remove(target);
           send(draft);
@@ -168,11 +168,22 @@ public final class Repair {
   }
 
   private boolean hasRoom(Target target) {
-    int open = 0;
-    for (Request request : requests.values()) {
-      open += request.target.equals(target) ? 1 : 0;
+    int count = 0;
+    for (Request request : open) {
+      count += request.target.equals(target) ? 1 : 0;
     }
-    return open < (target.priority == Priority.LIVE ? LIVE_REQUESTS : yielding ? 1 : BULK_REQUESTS);
+    return !queueTo(target).isStalled()
+        && count
+            < (target.priority == Priority.LIVE ? LIVE_REQUESTS : yielding ? 1 : BULK_REQUESTS);
+  }
+
+  private boolean isAsked(Target target, AgentReplica agent) {
+    return open.stream().anyMatch(r -> r.target.equals(target) && r.overdue.containsKey(agent));
+  }
+
+  private FetchQueue<Request> queueTo(Target target) {
+    return queues.computeIfAbsent(
+        target, to -> new FetchQueue<>(channels, to.peer, to.priority, stripe.random().nextLong()));
   }
 
   private EntryRanges wanted(AgentReplica agent, EntryRanges overdue, EntryRanges theirs) {
@@ -184,19 +195,18 @@ public final class Repair {
   }
 
   private void send(Request request) {
-    long id = stripe.random().nextLong();
-    requests.put(id, request);
-    channels.send(
-        request.target.peer, request.target.priority, new PeerMessage.Fetch(id, request.wants));
+    open.add(request);
+    queueTo(request.target).send(request, request.wants, stripe.nowMs());
   }
 
-  public void onFetchResponse(Peer peer, PeerMessage.FetchResponse response) {
-    Request request = requests.get(response.id());
-    if (request == null || request.supplied || !request.target.peer.equals(peer)) {
+  /** An answer is stored however late it comes. */
+  public void onFetchResponse(Peer peer, Priority priority, PeerMessage.FetchResponse response) {
+    Request request =
+        queueTo(new Target(peer, priority))
+            .answered(response.id(), stripe.nowMs(), lost -> finish(lost, true));
+    if (request == null) {
       return;
     }
-    request.supplied = true;
-    Priority priority = request.target.priority;
     List<EntryBatch> adopted = new ArrayList<>();
     Scheduler scheduler = stripe.scheduler();
     for (EntryBatch entryBatch : response.entryBatches()) {
@@ -205,7 +215,7 @@ public final class Repair {
     scheduler.run(
         priority,
         () -> {
-          logs.store().sync(() -> settle(response.id(), request, adopted));
+          logs.store().sync(() -> settle(request, adopted));
           return 0;
         });
   }
@@ -218,7 +228,7 @@ public final class Repair {
     return entryBatch.count();
   }
 
-  private void settle(long id, Request request, List<EntryBatch> synced) {
+  private void settle(Request request, List<EntryBatch> synced) {
     Priority priority = request.target.priority;
     for (EntryBatch entryBatch : synced) {
       stripe
@@ -230,7 +240,7 @@ public final class Repair {
         .run(
             priority,
             () -> {
-              finish(id, request, !synced.isEmpty());
+              finish(request, !synced.isEmpty());
               if (!yielding || priority == Priority.LIVE) {
                 fetch();
               }
@@ -248,12 +258,16 @@ public final class Repair {
     return entryBatch.count();
   }
 
-  private void finish(long id, Request request, boolean askAgain) {
-    requests.remove(id);
+  private void finish(Request request, boolean askAgain) {
+    open.remove(request);
+    release(request, askAgain);
+  }
+
+  /** Its agents wait for it no longer. */
+  private void release(Request request, boolean askAgain) {
     request.overdue.forEach(
         (agent, overdue) -> {
-          requested.remove(agent);
-          if (askAgain) {
+          if (requested.remove(agent, request) && askAgain) {
             waiting.put(agent, overdue);
           }
         });

@@ -3,7 +3,9 @@ package jigsaw.squad.repair;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.squad.peer.Peer;
@@ -17,7 +19,10 @@ import jigsaw.squad.state.StoredLogs;
 import jigsaw.squad.state.StripeContext;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the fetches of a peer that is repairing itself, with durable content only. */
+/**
+ * Answers the fetches of a peer that is repairing itself, with durable content only. Those of one
+ * priority are answered in order, which {@link FetchQueue} relies on.
+ */
 public final class RepairServer {
   private static final int ANSWER_ENTRIES = 4 * EntryBatch.STEP_EVENTS;
   private static final long ANSWER_HEAP_BYTES = 1 << 20;
@@ -27,7 +32,7 @@ public final class RepairServer {
   private final StoredLogs logs;
   private final Replicas replicas;
   private final PeerChannels channels;
-  private final int[] unanswered = new int[Priority.values().length];
+  private final Map<Priority, Deque<Answer>> unanswered = new EnumMap<>(Priority.class);
 
   public RepairServer(
       StripeContext stripe, StoredLogs logs, Replicas replicas, PeerChannels channels) {
@@ -38,10 +43,24 @@ public final class RepairServer {
   }
 
   public void onFetch(Peer peer, Priority priority, PeerMessage.Fetch fetch) {
-    if (unanswered[priority.ordinal()] < MOST_UNANSWERED) {
-      unanswered[priority.ordinal()]++;
-      stripe.scheduler().defer(priority, new Answer(peer, priority, fetch)::step);
+    Deque<Answer> queue = unanswered.computeIfAbsent(priority, _ -> new ArrayDeque<>());
+    if (queue.size() < MOST_UNANSWERED) {
+      queue.add(new Answer(peer, priority, fetch));
+      if (queue.size() == 1) {
+        stripe.scheduler().defer(priority, () -> step(priority, queue));
+      }
     }
+  }
+
+  private int step(Priority priority, Deque<Answer> queue) {
+    int entries = queue.getFirst().step();
+    if (queue.getFirst().isComplete()) {
+      queue.removeFirst();
+    }
+    if (!queue.isEmpty()) {
+      stripe.scheduler().defer(priority, () -> step(priority, queue));
+    }
+    return entries;
   }
 
   /** One answer, read from the disk a step at a time. */
@@ -74,15 +93,12 @@ public final class RepairServer {
         }
       }
       if (isComplete()) {
-        unanswered[priority.ordinal()]--;
         channels.send(peer, priority, new PeerMessage.FetchResponse(id, entryBatches));
-      } else {
-        stripe.scheduler().defer(priority, this::step);
       }
       return entries - entriesBefore;
     }
 
-    private boolean isComplete() {
+    boolean isComplete() {
       return wants.isEmpty() || entries >= ANSWER_ENTRIES || heapBytes >= ANSWER_HEAP_BYTES;
     }
 

@@ -142,9 +142,9 @@ public final class SquadReplica {
     return membership.leaver() == self;
   }
 
-  public MoveProgress progress(long nowMs, boolean diskFull) {
+  public MoveProgress progress(long nowMs, boolean diskFit) {
     boolean fit =
-        !diskFull
+        diskFit
             && peersAmong(membership.survivors()).stream().allMatch(peer -> peer.isHeard(nowMs));
     MoveProgress.Status behind =
         reconciled ? MoveProgress.Status.BEHIND : MoveProgress.Status.UNRECONCILED;
@@ -160,8 +160,8 @@ public final class SquadReplica {
     return heard;
   }
 
-  public SquadStatus status(long nowMs) {
-    int copies = reconciled && !isLearner() ? 1 : 0;
+  public SquadStatus status(long nowMs, boolean diskFit) {
+    int copies = reconciled && diskFit && !isLearner() ? 1 : 0;
     for (Peer peer : peersAmong(membership.members())) {
       if (peer.isHeard(nowMs) && agents.stream().allMatch(agent -> agent.isCurrentAt(peer))) {
         copies++;

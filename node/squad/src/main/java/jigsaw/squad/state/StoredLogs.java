@@ -43,6 +43,11 @@ public final class StoredLogs {
     return store.freeBytes() < TierStatus.RESERVE_BYTES;
   }
 
+  /** Whether the disk may count as a copy: it is known to hold what it lists, and has room. */
+  public boolean isFit() {
+    return store.isVerified() && !isFull();
+  }
+
   /** Live sets: do not change them. */
   public EntryRanges held(int agent) {
     return new EntryRanges(store.heldEvents(agent), store.heldWindows(agent));

@@ -3,8 +3,10 @@ package jigsaw.host.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import jigsaw.core.bytes.MalformedException;
@@ -32,6 +34,7 @@ public final class Network {
   private static final class Route {
     boolean cut;
     long lastArrivalMicros;
+    final Map<String, Long> busyUntilMicros = new HashMap<>();
   }
 
   private final World world;
@@ -39,6 +42,7 @@ public final class Network {
   private final List<List<Route>> routes = new ArrayList<>();
   private final Set<SimConnection> connections = new LinkedHashSet<>();
   private final List<MalformedException> malformed = new ArrayList<>();
+  private final Map<Integer, Long> rates = new HashMap<>();
   private Weather weather = Weather.CALM;
   private Filter dropped = (from, to, topic, message) -> false;
 
@@ -54,6 +58,11 @@ public final class Network {
   /** Drops the messages that match, in place of any earlier filter. */
   public void dropIf(Filter filter) {
     dropped = filter;
+  }
+
+  /** Each topic from any machine to this one carries so much, in order. 0 lifts the limit. */
+  public void throttle(int to, long bytesPerSecond) {
+    rates.put(to, bytesPerSecond);
   }
 
   /** Silently loses what one machine sends to the other, and holds up links that way. */
@@ -110,6 +119,14 @@ public final class Network {
             world.machine(to).host().simPeers().deliver(sender.simPeers(), topic, message);
           }
         };
+    long rate = from == to ? 0 : rates.getOrDefault(to, 0L);
+    if (rate > 0) {
+      long freeMicros = Math.max(sentMicros, route.busyUntilMicros.getOrDefault(topic, 0L));
+      long dueMicros = freeMicros + 1 + message.length * 1_000_000L / rate;
+      route.busyUntilMicros.put(topic, dueMicros);
+      world.at(dueMicros + now.delayMicros, arrive);
+      return true;
+    }
     int copies = happens(now.loss) ? 0 : happens(now.duplicate) ? 2 : 1;
     for (int copy = 0; copy < copies; copy++) {
       if (happens(now.straggle)) {

@@ -18,6 +18,7 @@ import jigsaw.client.NodeFolder;
 import jigsaw.client.OperatorTokens;
 import jigsaw.client.Settling;
 import jigsaw.client.StrandedAgents;
+import jigsaw.client.UnreachableException;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.net.Authority;
@@ -105,6 +106,13 @@ final class ClusterNodeCommands {
     @Parameters(paramLabel = "NAME")
     private String name = "";
 
+    @Option(
+        names = "--accept-loss",
+        description =
+            "Even if it may have the only copy of some evidence, or verdicts must then wait for a"
+                + " node that is down.")
+    private boolean acceptLoss;
+
     @Override
     public Integer call() {
       ClusterFolder folder = order.folder();
@@ -115,6 +123,7 @@ final class ClusterNodeCommands {
                   .map(node -> node.name().equals(name) ? node.revoked() : node)
                   .toList());
       ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name);
+      fields.put("accept_loss", acceptLoss);
       order.shun(name);
       ObjectNode entry = order.sendWithTokens("node-revoke", fields, admin, folder.readToken());
       if (!order.dryRun()) {
@@ -206,14 +215,27 @@ final class ClusterNodeCommands {
         description = "May be repeated. Default: every node that holds something.")
     private List<String> names = new ArrayList<>();
 
+    @Option(
+        names = "--accept-loss",
+        description = "Also copy a node that may lack acknowledged evidence or verdicts.")
+    private boolean acceptLoss;
+
     @Override
     public Integer call() {
       NodeBackup.requireNew(backup);
       Placement placement = ClusterClient.connect(order.folder()).placement();
+      List<String> failures = new ArrayList<>();
       for (int node : chosen(placement)) {
         Path copy = backup.resolve(placement.nodes().get(node).name());
-        order.backUp(node, copy);
-        System.err.println((order.dryRun() ? "Would write " : "Wrote ") + copy);
+        try {
+          order.backUp(node, copy, acceptLoss);
+          System.err.println((order.dryRun() ? "Would write " : "Wrote ") + copy);
+        } catch (UnreachableException e) {
+          failures.add(String.valueOf(e.getMessage()));
+        }
+      }
+      if (!failures.isEmpty()) {
+        throw new UnreachableException(String.join("\n", failures));
       }
       return 0;
     }

@@ -80,9 +80,9 @@ public final class OrderOptions {
         .collect(Collectors.toMap(Map.Entry::getKey, key -> key.getValue().publicBase64()));
   }
 
-  public void backUp(int node, Path backup) {
+  public void backUp(int node, Path backup, boolean acceptLoss) {
     if (!dryRun) {
-      new AdminClient(folder()).backUp(node, backup, who, reason);
+      new AdminClient(folder()).backUp(node, backup, who, reason, acceptLoss);
     }
   }
 

@@ -1,0 +1,68 @@
+package jigsaw.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import jigsaw.consensus.GroupStatus;
+import jigsaw.mission.control.Control;
+import jigsaw.mission.shard.ShardMember;
+import jigsaw.squad.query.CopyCheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the API does on a node's word that it holds all that was acknowledged. */
+class UpToDateApiTest {
+  private static final CopyCheck BEHIND = CopyCheck.lacking("it missed a minute");
+
+  @Test
+  void aNodeThatHasFallenBehindIsNotReady(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      ScriptedNode node = cluster.nodes.getFirst();
+      node.groups =
+          Stream.of(Control.NAME, ShardMember.groupName(0))
+              .map(name -> new GroupStatus(name, true, 1, 7, 9, List.of(0, 1, 2), List.of(), ""))
+              .toList();
+      assertThat(get(cluster, "ready").statusCode()).isEqualTo(200);
+
+      node.copies = BEHIND;
+
+      assertThat(get(cluster, "ready").body()).contains("503", "it missed a minute");
+      assertThat(get(cluster, "metrics").body()).contains("jigsaw_ready 0.0");
+    }
+  }
+
+  @Test
+  void aNodeThatIsBehindIsBackedUpOnlyIfTheOrderAcceptsThat(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      assertThat(post(cluster, "backup", "").statusCode()).isEqualTo(200);
+
+      cluster.nodes.getFirst().copies = BEHIND;
+
+      assertThat(post(cluster, "backup", "").body()).contains("503", "--accept-loss");
+      assertThat(post(cluster, "backup", ",'accept_loss':true").statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aNodeThatNoOtherCanStandInForIsRevokedOnlyIfTheOrderAcceptsThat(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      assertThat(post(cluster, "admin/node-revoke", ",'name':'n2'").body())
+          .contains("409", "only copy");
+      assertThat(post(cluster, "admin/node-revoke", ",'name':'n2','accept_loss':true").body())
+          .contains("revision", "accepted: n2 may have the only copy");
+    }
+  }
+
+  private static HttpResponse<String> get(ScriptedCluster cluster, String target) {
+    return HttpApiTest.send(cluster, "GET", target, cluster.folder.readToken(), "");
+  }
+
+  private static HttpResponse<String> post(ScriptedCluster cluster, String target, String fields) {
+    String body = "{'who':'me','reason':'a test'" + fields + "}";
+    return HttpApiTest.send(
+        cluster, "POST", target, cluster.folder.adminToken(), body.replace('\'', '"'));
+  }
+}

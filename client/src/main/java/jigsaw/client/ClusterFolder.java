@@ -1,11 +1,7 @@
 package jigsaw.client;
 
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +19,7 @@ import jigsaw.net.FileDisk;
 import jigsaw.net.Pem;
 import jigsaw.wire.Placement;
 import jigsaw.wire.keys.KeyRing;
+import jigsaw.wire.keys.RevokedKeys;
 import jigsaw.wire.keys.SigningKey;
 
 /**
@@ -32,7 +29,6 @@ import jigsaw.wire.keys.SigningKey;
 public final class ClusterFolder extends SettingsFolder {
   private static final String AUTHORITY_KEY = "secrets/ca.key";
   private static final String AGENT_KEYS = "secrets/agents.keys";
-  private static final String PLACEMENT_LOCK = "latest-placement.lock";
   private static final String KEY_RING = "key-ring.bin";
   private static final String LATEST_MISSION = "latest-mission.bin";
 
@@ -106,6 +102,10 @@ public final class ClusterFolder extends SettingsFolder {
 
   /** Adds private keys, by agent name, to those that the folder holds. */
   public void keepAgentKeys(Map<String, SigningKey> keys) {
+    inTurn(() -> appendAgentKeys(keys));
+  }
+
+  private void appendAgentKeys(Map<String, SigningKey> keys) {
     boolean any = Files.exists(path().resolve(AGENT_KEYS));
     StringBuilder lines =
         new StringBuilder(any ? readText(AGENT_KEYS, text -> text.strip() + "\n") : "");
@@ -166,35 +166,40 @@ public final class ClusterFolder extends SettingsFolder {
   public void catchUp(long revision) {
     ClusterClient client = ClusterClient.connect(this, revision);
     remember(client.placement());
-    if (client.mission().changeNumber() > 0 || !client.keys().changed().isEmpty()) {
-      write(KEY_RING, client.keys().encode());
-      write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
+    if (!client.mission().history().revocations().isEmpty()) {
+      remember(RevokedKeys.in(client.mission(), client.allKeys()));
     }
+    if (client.mission().changeNumber() > 0
+        || !client.keys().changed().isEmpty()
+        || Files.exists(path().resolve(KEY_RING))) {
+      // A command that ran beside this one may have kept a later mission, or later keys.
+      inTurn(() -> keepMission(client.refreshed()));
+    }
+    updateNodeFolders();
   }
 
-  /** Commands that run side by side take turns at this. */
-  @Override
-  public void remember(Placement later) {
-    if (later.version() > latestPlacement().version()) {
-      // A process may hold a file's lock only once.
-      synchronized (ClusterFolder.class) {
-        rememberUnderLock(later);
+  private void keepMission(ClusterClient client) {
+    write(KEY_RING, client.keys().encode());
+    write(LATEST_MISSION, MissionCodec.encode(client.keys().withNewestKeys(client.mission())));
+  }
+
+  /** A node that is deployed again from here must find its peers, and know what is revoked. */
+  private void updateNodeFolders() {
+    Placement latest = latestPlacement();
+    for (int index = 0; index < latest.nodes().size(); index++) {
+      Placement.Node node = latest.nodes().get(index);
+      if (!node.isRevoked() && Files.isWritable(pathOf(node).resolve(PLACEMENT))) {
+        NodeFolder folder = NodeFolder.open(pathOf(node));
+        folder.remember(latest);
+        folder.remember(revokedKeys());
       }
     }
   }
 
-  private void rememberUnderLock(Placement later) {
-    try (FileChannel file =
-            FileChannel.open(
-                path().resolve(PLACEMENT_LOCK),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        FileLock _ = file.lock()) {
-      super.remember(later);
-      write(PrometheusTargets.FILE, PrometheusTargets.of(latestPlacement()));
-    } catch (IOException e) {
-      throw InputException.of(path().toString(), e);
-    }
+  @Override
+  void keep(Placement latest) {
+    super.keep(latest);
+    write(PrometheusTargets.FILE, PrometheusTargets.of(latest));
   }
 
   public String adminToken() {

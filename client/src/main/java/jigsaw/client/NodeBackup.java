@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -24,11 +25,13 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import jigsaw.files.text.InputException;
+import jigsaw.mission.control.RestoreMark;
 import jigsaw.net.FileDisk;
 
 /**
  * A copy of a node's data: the mission, the audit log, its shards' ledgers and its evidence. A node
- * recovers from any earlier state of its own disk, so restoring is copying back.
+ * recovers from any earlier state of its own disk, so restoring is copying back, with a {@link
+ * RestoreMark}.
  */
 public final class NodeBackup {
   /** In the format of sha256sum, and written last. */
@@ -108,8 +111,8 @@ public final class NodeBackup {
   /** Checks an {@link Archive} and writes it into a new folder that only its owner can read. */
   public static void unpack(InputStream archive, Path backup) throws IOException {
     requireNew(backup);
-    Files.setPosixFilePermissions(
-        Files.createDirectories(backup), PosixFilePermissions.fromString("rwx------"));
+    FileDisk.makeDurable(backup);
+    Files.setPosixFilePermissions(backup, PosixFilePermissions.fromString("rwx------"));
     Sums sums = new Sums();
     ZipInputStream zip = new ZipInputStream(archive);
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -142,6 +145,9 @@ public final class NodeBackup {
         throw new InputException(
             backup.toString(), 0, "differs from its %s; delete %s".formatted(SUMS, draft));
       }
+      RestoreMark.put(
+          new FileDisk(draft.resolve(RestoreMark.FOLDER)), new SecureRandom().nextLong());
+      new FileDisk(draft).syncFolder();
       Files.move(draft, node.data());
       new FileDisk(node.path()).syncFolder();
     }

@@ -2,9 +2,12 @@ package jigsaw.client;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.function.Function;
@@ -18,6 +21,7 @@ import jigsaw.host.Disk;
 import jigsaw.net.ClusterTrust;
 import jigsaw.net.FileDisk;
 import jigsaw.wire.Placement;
+import jigsaw.wire.keys.RevokedKeys;
 import org.jspecify.annotations.Nullable;
 
 /** What a cluster's folder and a node's folder both hold. Errors name the file. */
@@ -25,6 +29,8 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
   static final String MISSION = "mission.bin";
   static final String PLACEMENT = "placement.bin";
   static final String LATEST_PLACEMENT = "latest-placement.bin";
+  static final String REVOKED_KEYS = "revoked-keys.bin";
+  private static final String LOCK = "latest-placement.lock";
   static final String AUTHORITY = "ca.pem";
   static final String ADMIN_TOKEN = "secrets/admin.token";
   static final String ADMIN_DIGEST = "secrets/admin.sha256";
@@ -65,12 +71,50 @@ public abstract sealed class SettingsFolder permits ClusterFolder, NodeFolder {
         : placement();
   }
 
-  /** Keeps a placement, if it is later than the one here. */
+  /** Keeps a placement, if it is later than the one here. No node or revocation is forgotten. */
   public void remember(Placement later) {
     if (later.version() > latestPlacement().version()) {
-      ByteWriter out = new ByteWriter();
-      later.write(out);
-      write(LATEST_PLACEMENT, out.toBytes());
+      inTurn(
+          () -> {
+            Placement held = latestPlacement();
+            if (later.version() > held.version()) {
+              keep(later.knowing(held.nodes()));
+            }
+          });
+    }
+  }
+
+  void keep(Placement latest) {
+    ByteWriter out = new ByteWriter();
+    latest.write(out);
+    write(LATEST_PLACEMENT, out.toBytes());
+  }
+
+  /** All that this folder has ever heard of. */
+  public RevokedKeys revokedKeys() {
+    return Files.exists(path.resolve(REVOKED_KEYS))
+        ? read(REVOKED_KEYS, RevokedKeys::decode)
+        : RevokedKeys.NONE;
+  }
+
+  public void remember(RevokedKeys revoked) {
+    if (!revokedKeys().and(revoked).equals(revokedKeys())) {
+      inTurn(() -> write(REVOKED_KEYS, revokedKeys().and(revoked).encode()));
+    }
+  }
+
+  /** Processes and threads that write this folder take turns. A turn may not begin another. */
+  final void inTurn(Runnable writing) {
+    // A process may hold a file's lock only once.
+    synchronized (SettingsFolder.class) {
+      try (FileChannel file =
+              FileChannel.open(
+                  path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          FileLock _ = file.lock()) {
+        writing.run();
+      } catch (IOException e) {
+        throw InputException.of(path.toString(), e);
+      }
     }
   }
 

@@ -9,12 +9,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.files.text.InputException;
 import jigsaw.net.Authority;
+import jigsaw.wire.Placement;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +106,39 @@ class ClusterFolderTest {
     assertThatThrownBy(node::controlSettings)
         .hasMessageContaining("node.properties: 'replace_after_s'");
     assertThatThrownBy(node::peerDetours).hasMessageContaining("'dial.n3' must be HOST:PORT");
+  }
+
+  @Test
+  void keysThatAreKeptSideBySideAreAllKept() throws IOException {
+    ClusterFolder folder = create(MISSION);
+    IntStream.range(0, 40)
+        .mapToObj(
+            agent ->
+                CompletableFuture.runAsync(
+                    () ->
+                        ClusterFolder.open(folder.path())
+                            .keepAgentKeys(
+                                Map.of("a" + agent, SigningKey.generate(new SecureRandom()))),
+                    task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(Files.readAllLines(folder.path().resolve("secrets/agents.keys"))).hasSize(41);
+  }
+
+  @Test
+  void aPlacementOfANewHistoryForgetsNoNodeAndNoRevocation() {
+    ClusterFolder folder = create(MISSION);
+    Placement first = folder.placement();
+    List<Placement.Node> lost = new ArrayList<>(first.nodes());
+    lost.set(1, lost.get(1).revoked());
+    lost.add(new Placement.Node("n4", "", "d", 1, 2, 3));
+    folder.remember(first.withNodes(lost));
+
+    folder.remember(first.withVersion(1_800_000_000_000L));
+
+    assertThat(folder.latestPlacement().version()).isEqualTo(1_800_000_000_000L);
+    assertThat(folder.latestPlacement().nodes()).isEqualTo(lost);
   }
 
   @Test

@@ -105,6 +105,37 @@ public record Placement(
         memberships);
   }
 
+  public Placement withVersion(long other) {
+    return new Placement(
+        other,
+        nodes,
+        stripes,
+        squadReplicas,
+        shardMembers,
+        controlMembers,
+        shardOfPlace,
+        memberships);
+  }
+
+  /**
+   * The same version, with the nodes and revocations that a restore may have made it forget.
+   *
+   * @param known the nodes of any other placement of this cluster
+   */
+  public Placement knowing(List<Node> known) {
+    List<Node> all = new ArrayList<>(nodes);
+    for (int index = 0; index < known.size(); index++) {
+      Node node = known.get(index);
+      int own = indexOf(node.name());
+      if (own >= 0 && node.isRevoked()) {
+        all.set(own, all.get(own).revoked());
+      } else if (own < 0 && index == all.size()) {
+        all.add(node);
+      }
+    }
+    return withNodes(all).withVersion(version);
+  }
+
   /** The same version, with these shards for each rule's places. */
   public Placement withPlaces(List<List<Integer>> shards) {
     return new Placement(

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -37,6 +38,7 @@ public final class MissionTier {
   private final ShardConfig first;
   private final Placement founding;
   private final GroupSettings settings;
+  private final LongSupplier confirmedRevision;
   private final Loop loop;
   private final QueryService queries;
   private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
@@ -54,10 +56,10 @@ public final class MissionTier {
    * @param clusterId the same on every node of a cluster, and on no other
    */
   public MissionTier(Host host, Peers peers, Rulebook rules, Placement placement, long clusterId) {
-    this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT);
+    this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT, () -> 1);
   }
 
-  /** {@code founding} is the cluster's first placement. */
+  /** {@code founding} is the cluster's first placement. See {@link ShardMember} for the last. */
   public MissionTier(
       Host host,
       Peers peers,
@@ -65,7 +67,9 @@ public final class MissionTier {
       Placement founding,
       Placement placement,
       long clusterId,
-      GroupSettings settings) {
+      GroupSettings settings,
+      LongSupplier confirmedRevision) {
+    this.confirmedRevision = confirmedRevision;
     this.founding = founding;
     this.host = host;
     this.peers = peers;
@@ -191,6 +195,7 @@ public final class MissionTier {
               peers,
               first,
               () -> known,
+              confirmedRevision,
               shard,
               founding,
               () -> placement,

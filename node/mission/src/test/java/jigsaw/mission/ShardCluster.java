@@ -66,7 +66,8 @@ final class ShardCluster {
                               founding,
                               placement,
                               seed,
-                              OFTEN_SNAPSHOT));
+                              OFTEN_SNAPSHOT,
+                              () -> 1));
                       if (machine.node() >= outsider) {
                         reporters.add(new Reporter(host, host.peers(), fleet, placement));
                       }

@@ -16,6 +16,7 @@ import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.shard.ShardConfig;
 import jigsaw.squad.SquadTier;
 import jigsaw.squad.query.CopyCheck;
@@ -75,7 +76,8 @@ public final class Node {
             first.placement(),
             known.placement(),
             clusterId,
-            settings.group());
+            settings.group(),
+            control::confirmedRevision);
     Loop follower = host.newWorker("placement");
     moves = new MoveDriver(follower, peers, control, squads);
     revocations =
@@ -86,7 +88,7 @@ public final class Node {
     administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
     control.whenConfirmed(follower, squads::confirm);
-    control.start();
+    control.start(() -> missionTier.groups().stream().allMatch(Group::serving));
   }
 
   public Control control() {
@@ -164,7 +166,12 @@ public final class Node {
     if (latest.mission().changeNumber() != rulebook.mission().changeNumber()) {
       rulebook = new Rulebook(latest.mission());
     }
-    missionTier.follow(new ShardConfig(latest.revision(), rulebook, latest.placement()));
+    missionTier.follow(
+        new ShardConfig(
+            latest.revision(),
+            rulebook,
+            latest.placement(),
+            Restores.doubtSinceMs(latest).isPresent()));
     squads.apply(latest.keys());
     squads.apply(rulebook, latest.placement());
   }

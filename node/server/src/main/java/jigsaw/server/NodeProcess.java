@@ -5,7 +5,8 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -47,7 +48,7 @@ public final class NodeProcess {
   private final TlsPeers peers;
   private final Node node;
   private final FreezableHost data;
-  private final CountDownLatch revoked = new CountDownLatch(1);
+  private final CompletableFuture<InputException> ending = new CompletableFuture<>();
 
   private NodeProcess(NodeFolder folder, NettyHost host, Host forRoles) {
     this.folder = folder;
@@ -78,7 +79,7 @@ public final class NodeProcess {
   }
 
   /**
-   * Runs the node until its thread is interrupted or it hears that it is revoked, and closes the
+   * Runs the node until its thread is interrupted or it hears that it may not serve, and closes the
    * host.
    *
    * @param wrap gives the host that the node's roles see
@@ -102,23 +103,31 @@ public final class NodeProcess {
   private void serve(Consumer<LongSupplier> onServing) throws BindException, InterruptedException {
     Loop watcher = host.newWorker("node");
     node.control().subscribe(watcher, latest -> followNodes(watcher, latest.placement().nodes()));
-    node.control().subscribe(watcher, latest -> keepOutsideData(watcher, latest));
+    FolderKeeper keeper = new FolderKeeper(folder, node, watcher);
+    node.control().subscribe(watcher, keeper::follow);
+    node.control().subscribe(watcher, _ -> endIfRevoked(watcher));
+    var _ =
+        node.control()
+            .misfit()
+            .thenAccept(
+                cause -> ending.complete(new InputException(folder.path().toString(), 0, cause)));
     peers.open(new InetSocketAddress(folder.bindHost(), self.peerPort()));
     AgentListener.open(
         host,
         identity,
         new InetSocketAddress(folder.bindHost(), self.agentPort()),
         () -> NodeChanges.formerAgentPorts(node.control().current(), self.host()),
-        node.squads()::hasStarted,
+        () -> node.squads().hasStarted() && !keeper.takesRevokedKey(),
         node.squads()::loopFor,
         node.squads()::accept);
     try (HttpApi api = openHttpApi()) {
       watcher.execute(() -> identity.watch(watcher, api::renew));
       Runnable served = () -> onServing.accept(() -> node.squads().eventsStored().join());
       watcher.execute(() -> logProgress(watcher, List.of(""), served));
-      revoked.await();
+      throw ending.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e);
     }
-    throw revocation();
   }
 
   private void followNodes(Loop watcher, List<Placement.Node> nodes) {
@@ -126,12 +135,9 @@ public final class NodeProcess {
     watcher.schedule(FAREWELL_MICROS, () -> peers.shutOutRevoked(nodes));
   }
 
-  /** After data/ is emptied, the node must still know its peers and refuse old tokens. */
-  private void keepOutsideData(Loop watcher, Configuration latest) {
-    folder.remember(latest.placement());
-    folder.tokens(latest.settings());
+  private void endIfRevoked(Loop watcher) {
     if (folder.latestPlacement().nodes().get(folder.index()).isRevoked()) {
-      watcher.schedule(FAREWELL_MICROS, revoked::countDown);
+      watcher.schedule(FAREWELL_MICROS, () -> ending.complete(revocation()));
     }
   }
 

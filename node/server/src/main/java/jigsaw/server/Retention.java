@@ -18,6 +18,7 @@ import jigsaw.host.Loop;
 import jigsaw.mission.MissionTier;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.RetentionSetting;
 import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.ShardNeeds;
@@ -75,11 +76,17 @@ public final class Retention {
     long pauseMs = Math.min(keepMs / ROUNDS_PER_KEEP, LONGEST_PAUSE_MS);
     if (keepMs == 0
         || !squads.ready()
+        || mayLackOrders()
         || loop.monotonicNanos() - lastRoundNanos < pauseMs * 1_000_000) {
       rest();
       return;
     }
     then(missionTier.needs(), shards -> new Round(shards).start());
+  }
+
+  /** One of them may have made the retention longer. */
+  private boolean mayLackOrders() {
+    return Restores.doubtSinceMs(control.current()).isPresent();
   }
 
   private void rest() {
@@ -164,7 +171,7 @@ public final class Retention {
 
     private void expire() {
       OptionalLong keepMs = RetentionSetting.keepMs(control.current());
-      if (keepMs.isEmpty()) {
+      if (keepMs.isEmpty() || mayLackOrders()) {
         rest();
         return;
       }

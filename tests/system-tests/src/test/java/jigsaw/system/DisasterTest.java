@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.LocalCluster;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
@@ -19,11 +20,14 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
+import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -96,13 +100,70 @@ class DisasterTest {
     Path backup = temp.resolve("backup");
     Jigsaw.succeed("cluster", "backup", backup, "--cluster", dir, "--reason", "a test");
     decideTheSecondWindow();
+    restoreAll(backup);
+    cluster.up();
+    assertThat(Jigsaw.succeed("status", "--cluster", dir, "--json"))
+        .contains("jigsaw cluster resume");
+    order("cluster", "resume");
+    assertThat(Jigsaw.succeed("status", "--cluster", dir, "--json"))
+        .doesNotContain("jigsaw cluster resume");
+    checkAftermath();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasRevokedStaysSoAfterARestore(boolean nodesForget) throws Exception {
+    Path backup = temp.resolve("backup");
+    order("cluster", "backup", backup);
+    order("key", "revoke", leaderOf(QUIET).name, "--stolen", "-5s");
+    order("cluster", "add", "n4", "--host", "127.0.0.9");
+    order("cluster", "revoke", "n4");
+    long lostVersion = cluster.folder().latestPlacement().version();
+    RevokedKeys revoked = cluster.folder().revokedKeys();
+    restoreAll(backup);
+    for (int node = 0; node < 3 && nodesForget; node++) {
+      Files.delete(cluster.folder().node(node).path().resolve("revoked-keys.bin"));
+    }
+    cluster.up();
+    if (nodesForget) {
+      order("cluster", "resume");
+    }
+
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (ClusterClient.connect(cluster.folder()).placement().nodes().size() < 4
+        && Instant.now().isBefore(deadline)) {
+      Thread.sleep(200);
+    }
+    ClusterClient client = ClusterClient.connect(cluster.folder());
+    assertThat(revoked.byKey()).hasSize(1);
+    assertThat(RevokedKeys.in(client.mission(), client.allKeys())).isEqualTo(revoked);
+    assertThat(client.placement().nodes().get(3).isRevoked()).isTrue();
+    assertThat(client.placement().version()).isGreaterThan(lostVersion);
+  }
+
+  @Test
+  void aNodeFolderThatStaysBehindFollowsTheCluster() throws Exception {
+    order("cluster", "add", "n4", "--host", "127.0.0.9");
+    order("cluster", "add", "n5", "--host", "127.0.0.10");
+    order("cluster", "revoke", "n5");
+
+    assertThat(cluster.folder().node(3).latestPlacement())
+        .isEqualTo(cluster.folder().latestPlacement());
+  }
+
+  private void order(Object... words) throws Exception {
+    Jigsaw.succeed(
+        Stream.concat(Stream.of(words), Stream.of("--cluster", dir, "--reason", "a test"))
+            .toArray());
+  }
+
+  private void restoreAll(Path backup) throws Exception {
     cluster.down();
     for (int node = 0; node < 3; node++) {
       discardData(node);
       String name = "n" + (node + 1);
       Jigsaw.succeed("cluster", "restore", backup.resolve(name), dir.resolve("nodes/" + name));
     }
-    checkAftermath();
   }
 
   private void decideTheSecondWindow() throws Exception {

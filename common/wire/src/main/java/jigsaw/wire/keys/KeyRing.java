@@ -32,6 +32,10 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
       return new Key(base64, Mission.NO_END, Mission.NO_END);
     }
 
+    public boolean isRevoked() {
+      return linksUntilMs == 0;
+    }
+
     public Key limitedTo(long linksMs, long markersMs) {
       return new Key(base64, Math.min(linksUntilMs, linksMs), Math.min(markersUntilMs, markersMs));
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Control implements Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final int MAX_OPEN_QUESTIONS = 4096;
 
   private enum Kind {
@@ -66,6 +67,10 @@ public final class Control implements Administration {
   private volatile @Nullable ControlMachine machine;
   private final List<Confirmation> confirmations = new ArrayList<>();
   private final Confirmation sinceStart;
+  private final RestoreWatch restoreWatch;
+  private final CompletableFuture<String> misfit = new CompletableFuture<>();
+  private BooleanSupplier shardsRun = () -> true;
+  private volatile long restoreMark;
   private int lastTold;
 
   /**
@@ -83,13 +88,23 @@ public final class Control implements Administration {
     liveness = new Liveness(settings.replaceAfterMs());
     file = new ConfigurationFile(host.disk(NAME), first);
     current = file.stored();
+    restoreMark = RestoreMark.read(host.disk(RestoreMark.FOLDER));
+    restoreWatch = new RestoreWatch(loop::monotonicNanos);
     gossip = new Gossip(peers, loop, first, current, this::learn);
     Group.whenSummoned(peers, NAME, loop, this::openMember);
     updateMember();
   }
 
-  /** Starts to follow the control group. */
+  /** Starts to follow the control group, on a node that has no shard. */
   public void start() {
+    start(() -> true);
+  }
+
+  /**
+   * Starts to follow the control group. {@code run} says whether this node's shards have started.
+   */
+  public void start(BooleanSupplier run) {
+    shardsRun = run;
     peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
     gossip.start();
     loop.execute(this::tick);
@@ -101,7 +116,20 @@ public final class Control implements Administration {
     return sinceStart.result().isDone();
   }
 
-  /** Runs the task once that is so, and after the loop's subscribers have been told of it. */
+  /** The latest revision at some time since this node started, or else {@link Long#MAX_VALUE}. */
+  public long confirmedRevision() {
+    return sinceStart.result().getNow(Long.MAX_VALUE);
+  }
+
+  /** Completes, with the cause for a person, if this node's disk is of a history that was lost. */
+  public CompletableFuture<String> misfit() {
+    return misfit;
+  }
+
+  /**
+   * Runs the task once it is {@link #confirmed}, and after the loop's subscribers have been told of
+   * it.
+   */
   public void whenConfirmed(Loop taskLoop, Runnable task) {
     loop.execute(
         () -> {
@@ -114,6 +142,9 @@ public final class Control implements Administration {
     List<String> awaited = new ArrayList<>();
     if (!confirmed()) {
       awaited.add("it takes no evidence until the control group has confirmed its configuration");
+    }
+    if (!confirmed() && restoreMark != RestoreMark.NONE) {
+      awaited.add("after a restore, that needs every shard to have started");
     }
     if (current.placement().controlMembers().contains(peers.self())) {
       member()
@@ -182,7 +213,7 @@ public final class Control implements Administration {
     if (questions.size() > MAX_OPEN_QUESTIONS) {
       questions.pollFirstEntry();
     }
-    byte[] question = message(Kind.VERSION_QUESTION).int64(id).toBytes();
+    byte[] question = word().write(message(Kind.VERSION_QUESTION)).int64(id).toBytes();
     current.placement().controlMembers().forEach(node -> peers.send(node, NAME, question));
   }
 
@@ -208,10 +239,14 @@ public final class Control implements Administration {
 
   private void tick() {
     updateMember();
+    if (restoreMark != RestoreMark.NONE && confirmed()) {
+      RestoreMark.remove(host.disk(RestoreMark.FOLDER));
+      restoreMark = RestoreMark.NONE;
+    }
     Placement placement = current.placement();
     // One more node in turn, in case every member that this node knows of has been replaced.
     lastTold = (lastTold + 1) % placement.nodes().size();
-    byte[] alive = message(Kind.ALIVE).toBytes();
+    byte[] alive = word().write(message(Kind.ALIVE)).toBytes();
     IntStream.concat(placement.controlMembers().stream().mapToInt(n -> n), IntStream.of(lastTold))
         .distinct()
         .forEach(
@@ -222,11 +257,35 @@ public final class Control implements Administration {
 
     Group group = member;
     liveness.tick(group != null && group.leading());
-    if (group != null && group.leading()) {
-      commitWhatTheLogLacks();
+    if (leadsWholeLog()) {
+      commitAfterTheLog(current);
       PlacementController.next(current, liveness).ifPresent(this::take);
+    } else if (leads() && restoreWatch.find(current) == RestoreWatch.Finding.RESTORED) {
+      beginHistory();
     }
     loop.schedule(liveness.tickMs() * 1000, this::tick);
+  }
+
+  private RestoreWatch.Word word() {
+    return new RestoreWatch.Word(
+        restoreMark, confirmed(), shardsRun.getAsBoolean(), current.revision());
+  }
+
+  private boolean leads() {
+    Group group = member;
+    return group != null && group.leading();
+  }
+
+  /** Until then, nothing is confirmed and no order is taken. */
+  private boolean leadsWholeLog() {
+    return leads() && restoreWatch.find(current) == RestoreWatch.Finding.WHOLE;
+  }
+
+  private void beginHistory() {
+    if (Objects.requireNonNull(machine).committed().revision() <= current.revision()) {
+      LOG.warn("The control group's log is from a backup, so a new history begins");
+      commitAfterTheLog(Restores.begin(current, restoreWatch.marks(), loop.wallMs()));
+    }
   }
 
   /** Should this not commit, the next tick proposes it again. */
@@ -239,13 +298,13 @@ public final class Control implements Administration {
   }
 
   /**
-   * After a restore from backups, nodes may follow a later revision than the group's log has. No
-   * order that they work out from it could count.
+   * After the loss of disks, nodes may follow a later revision than the group's log has. No order
+   * that they work out from it could count.
    */
-  private void commitWhatTheLogLacks() {
+  private void commitAfterTheLog(Configuration next) {
     Configuration committed = Objects.requireNonNull(machine).committed();
-    if (committed.revision() < current.revision()) {
-      propose(ConfigurationDelta.between(committed, current));
+    if (committed.revision() < next.revision()) {
+      propose(ConfigurationDelta.between(committed, next));
     }
   }
 
@@ -266,9 +325,16 @@ public final class Control implements Administration {
     in.version(FORMAT, "a control message");
     liveness.heard(node);
     switch (in.choice(Kind.values())) {
-      case ALIVE -> {}
-      case PROPOSAL -> propose(in.blob());
-      case VERSION_QUESTION -> answerIfLeading(node, in.int64());
+      case ALIVE -> restoreWatch.hear(node, RestoreWatch.Word.read(in));
+      case PROPOSAL -> {
+        if (leadsWholeLog()) {
+          propose(in.blob());
+        }
+      }
+      case VERSION_QUESTION -> {
+        restoreWatch.hear(node, RestoreWatch.Word.read(in));
+        answerIfLeading(node, in.int64());
+      }
       case VERSION_ANSWER -> {
         Answer answer = questions.remove(in.int64());
         if (answer != null) {
@@ -280,7 +346,7 @@ public final class Control implements Administration {
 
   private void answerIfLeading(int node, long id) {
     Group group = member;
-    if (group != null && group.leading()) {
+    if (group != null && leadsWholeLog()) {
       Consumer<Boolean> onRead =
           fresh -> {
             if (fresh) {
@@ -310,6 +376,10 @@ public final class Control implements Administration {
 
   private void learn(Configuration next) {
     if (next.revision() <= current.revision()) {
+      return;
+    }
+    Restores.misfit(current, next).ifPresent(misfit::complete);
+    if (misfit.isDone()) {
       return;
     }
     file.store(next);

@@ -11,6 +11,7 @@ import jigsaw.core.change.KeyTheft;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.wire.keys.KeyRing;
+import jigsaw.wire.keys.RevokedKeys;
 
 /** Orders that give agents new keys. Their logs carry on. */
 public final class KeyChanges {
@@ -58,6 +59,51 @@ public final class KeyChanges {
               .applyTo(current.withKeys(new KeyRing(changed)), nowMs);
       return new Outcome(amended.next(), replaced.changes());
     };
+  }
+
+  /**
+   * Revokes again each of these keys that a restore has brought back, and puts in its successor.
+   */
+  public static Administration.Change revokeAgain(RevokedKeys revoked) {
+    return (current, nowMs) -> {
+      Configuration next = current;
+      List<String> changes = new ArrayList<>();
+      for (Map.Entry<Integer, RevokedKeys.Theft> entry :
+          revoked.unknownTo(current.mission(), current.keys()).entrySet()) {
+        KeyTheft theft = new KeyTheft(entry.getKey(), entry.getValue().stolenMs());
+        Map<Integer, List<KeyRing.Key>> changed = new TreeMap<>(next.keys().changed());
+        changed.put(
+            theft.agent(),
+            succeeded(next.keys().of(next.mission(), theft.agent()), entry.getValue(), revoked));
+        next =
+            MissionChanges.amending((known, _) -> theft.amend(known))
+                .applyTo(next.withKeys(new KeyRing(changed)), nowMs)
+                .next();
+        changes.add(
+            "~ agent %s: its stolen keys are revoked from %s"
+                .formatted(
+                    next.mission().agents().get(theft.agent()).name(),
+                    Instant.ofEpochMilli(theft.stolenMs())));
+      }
+      if (changes.isEmpty()) {
+        throw new RefusedChangeException("those keys are all revoked");
+      }
+      return new Outcome(next, changes);
+    };
+  }
+
+  /** Keys that were given since the restore stay as they are. */
+  private static List<KeyRing.Key> succeeded(
+      List<KeyRing.Key> keys, RevokedKeys.Theft theft, RevokedKeys revoked) {
+    List<KeyRing.Key> all = new ArrayList<>();
+    for (KeyRing.Key key : keys) {
+      boolean stolen = revoked.byKey().containsKey(key.base64());
+      all.add(stolen ? key.limitedTo(0, theft.stolenMs()) : key);
+    }
+    if (all.getFirst().isRevoked() && !revoked.byKey().containsKey(theft.successor())) {
+      all.addFirst(KeyRing.Key.unlimited(theft.successor()));
+    }
+    return List.copyOf(all);
   }
 
   private static List<KeyRing.Key> limited(List<KeyRing.Key> keys, long linksMs, long markersMs) {

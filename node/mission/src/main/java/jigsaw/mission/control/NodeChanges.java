@@ -82,6 +82,39 @@ public final class NodeChanges {
     };
   }
 
+  /**
+   * Brings back the nodes, and their revocations, that a restore has made the placement forget. An
+   * index or a name must not be given out twice, since the old certificates are still good.
+   */
+  public static Administration.Change recall(List<Placement.Node> known) {
+    return (current, nowMs) -> {
+      List<Placement.Node> all = current.placement().knowing(known).nodes();
+      Configuration next = current;
+      List<String> changes = new ArrayList<>();
+      for (int index = 0; index < all.size(); index++) {
+        Placement.Node node = all.get(index);
+        List<Placement.Node> nodes = next.placement().nodes();
+        if (index == nodes.size()) {
+          next =
+              next.withPlacement(
+                  next.placement()
+                      .withNodes(Stream.concat(nodes.stream(), Stream.of(node)).toList()));
+          next = node.isRevoked() ? next.withSetting(DRAINED + node.name(), "") : next;
+          changes.add("+ node " + node.name() + (node.isRevoked() ? ", revoked" : ""));
+        }
+      }
+      for (int index = 0; index < all.size(); index++) {
+        if (!all.get(index).equals(next.placement().nodes().get(index)) && changes.isEmpty()) {
+          return revoke(all.get(index).name()).applyTo(next, nowMs);
+        }
+      }
+      if (changes.isEmpty()) {
+        throw new RefusedChangeException("the placement has all those nodes");
+      }
+      return new Outcome(next, changes);
+    };
+  }
+
   /** Has squads moved until the nodes that are alive have like shares of the agents. */
   public static Administration.Change rebalance() {
     return (current, _) -> {

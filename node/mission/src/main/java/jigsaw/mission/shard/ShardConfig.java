@@ -17,13 +17,28 @@ import jigsaw.wire.Placement;
  * One revision of the control group's configuration, as the mission tier needs it.
  *
  * @param placement says which shard has each of the mission's places
+ * @param inDoubt whether orders may have been lost in a restore, so that nothing new is decided
  */
-public record ShardConfig(long revision, Rulebook rules, Placement placement) {
+public record ShardConfig(long revision, Rulebook rules, Placement placement, boolean inDoubt) {
   /** In place of a whole mission, as releases up to 0.2.0 wrote it. No mission begins so. */
   private static final byte[] DELTA = {0};
 
-  /** Writes it for a reader that has the earlier one. Of the placement, only places concern it. */
+  public ShardConfig(long revision, Rulebook rules, Placement placement) {
+    this(revision, rules, placement, false);
+  }
+
+  /**
+   * Writes it for a reader that has the earlier one. Of the placement, only places concern it.
+   * Nothing may follow it.
+   */
   void writeAfter(ShardConfig earlier, ByteWriter out) {
+    writeMissionAfter(earlier, out);
+    if (inDoubt) {
+      out.bool(true);
+    }
+  }
+
+  private void writeMissionAfter(ShardConfig earlier, ByteWriter out) {
     Mission mission = rules.mission();
     out.varint(revision).varint(mission.changeNumber());
     if (mission.changeNumber() == earlier.rules.mission().changeNumber()) {
@@ -45,14 +60,19 @@ public record ShardConfig(long revision, Rulebook rules, Placement placement) {
     boolean compiled = in.index() == known.rules.mission().changeNumber();
     byte[] whole = in.blob();
     if (whole.length == 0) {
-      return new ShardConfig(nextRevision, rules, placement);
+      return new ShardConfig(nextRevision, rules, placement, readDoubt(in));
     }
     boolean delta = Arrays.equals(whole, DELTA);
     Mission mission = delta ? MissionDelta.read(rules.mission(), in) : MissionCodec.decode(whole);
     return new ShardConfig(
         nextRevision,
         compiled ? known.rules : new Rulebook(mission),
-        delta ? readAddedPlaces(mission, in) : Placement.read(in));
+        delta ? readAddedPlaces(mission, in) : Placement.read(in),
+        readDoubt(in));
+  }
+
+  private static boolean readDoubt(ByteReader in) {
+    return in.remaining() > 0 && in.bool();
   }
 
   private Placement readAddedPlaces(Mission next, ByteReader in) {

@@ -1,6 +1,7 @@
 package jigsaw.mission.shard;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -32,6 +33,7 @@ public final class ShardMember implements StateMachine {
   private final int shard;
   private final ConfigProposer configProposer;
   private final Supplier<Placement> placement;
+  private final LongSupplier confirmedRevision;
   private final Group group;
   private final Loop worker;
   private final Stripes stripes;
@@ -45,19 +47,25 @@ public final class ShardMember implements StateMachine {
   private long beats;
   private volatile boolean closed;
 
-  /** Starts the member. {@code placement} gives the latest one, on any thread. */
+  /**
+   * Starts the member. The suppliers are asked on any thread.
+   *
+   * @param confirmedRevision it decides nothing as leader until the shard has reached this, since a
+   *     log from an old disk lacks the fences of later orders
+   */
   public ShardMember(
       Host host,
       Peers peers,
       ShardConfig origin,
       Supplier<ShardConfig> known,
+      LongSupplier confirmedRevision,
       int shard,
       Placement founding,
       Supplier<Placement> placement,
       GroupSettings settings,
       FeedRouter ownReaders) {
     this.shard = shard;
-
+    this.confirmedRevision = confirmedRevision;
     this.placement = placement;
     Placement first = placement.get();
     Supplier<List<Integer>> others =
@@ -190,7 +198,8 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void onRoleChange() {
-    boolean leading = group.leading() && !closed;
+    boolean leading =
+        group.leading() && !closed && state.revision() >= confirmedRevision.getAsLong();
     long term = group.status().term();
     if (leadership != null && (!leading || leadership.term() != term)) {
       endLeadership();

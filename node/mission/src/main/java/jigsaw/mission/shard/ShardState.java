@@ -59,7 +59,7 @@ final class ShardState implements ShardView {
     return new Selector(config.rules().mission(), config.placement());
   }
 
-  /** The revision at which a fence stands, or 0. Any thread may call this. */
+  /** The revision at which an order's fence stands, or 0. Any thread may call this. */
   long fencedRevision() {
     return fencedRevision;
   }
@@ -69,11 +69,15 @@ final class ShardState implements ShardView {
     if (revision != config.revision()) {
       return revision < config.revision() ? new Fencing.Superseded() : null;
     }
-    if (fenceMs <= fromMs) {
+    // The fence after a restore may lie before a Violation that was proved ahead of time.
+    if (fenceMs <= fromMs && !config.inDoubt()) {
       return new Fencing.Standing();
     }
     long earliestMs = decider.view().undecidedFromMs();
-    return fromMs < earliestMs ? new Fencing.TooEarly(earliestMs) : null;
+    if (fromMs < earliestMs) {
+      return new Fencing.TooEarly(earliestMs);
+    }
+    return fenceMs <= fromMs ? new Fencing.Standing() : null;
   }
 
   private void apply(ConfigEntry configEntry) {
@@ -95,6 +99,7 @@ final class ShardState implements ShardView {
   private void advanceTo(ShardConfig next) {
     boolean amended =
         next.rules().mission().changeNumber() != config.rules().mission().changeNumber();
+    long nextFenceMs = next.inDoubt() ? Math.min(fenceMs, doubtfulFromMs()) : Mission.NO_END;
     config = next;
     savedConfig = null;
     if (amended) {
@@ -103,7 +108,14 @@ final class ShardState implements ShardView {
       decider = newDecider();
       decider.restore(new ByteReader(held.toBytes()));
     }
-    setFence(Mission.NO_END);
+    setFence(nextFenceMs);
+  }
+
+  /** A restored shard's time is that of its backup until it has heard of the restore. */
+  private long doubtfulFromMs() {
+    Mission mission = config.rules().mission();
+    long windowMs = mission.startOf(Math.max(mission.firstWindow(), mission.windowOf(timeMs)));
+    return Math.min(windowMs, decider.view().undecidedFromMs());
   }
 
   private void setFence(long fromMs) {
@@ -113,7 +125,7 @@ final class ShardState implements ShardView {
 
   private void noteFence(long fromMs) {
     fenceMs = fromMs;
-    fencedRevision = fromMs == Mission.NO_END ? 0 : config.revision();
+    fencedRevision = fromMs == Mission.NO_END || config.inDoubt() ? 0 : config.revision();
   }
 
   private Decider newDecider() {

@@ -23,6 +23,7 @@ final class AdminActions {
     actions.put("alerts-remove", of(AlertRoute::removing, "name"));
     MissionActions.addTo(actions);
     NodeActions.addTo(actions, services);
+    RestoreActions.addTo(actions);
     RetentionActions.addTo(actions);
     SecretActions.addTo(actions);
     return actions;

@@ -13,6 +13,7 @@ import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.mission.control.Configuration;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Restores;
 import jigsaw.mission.control.RetentionSetting;
 import jigsaw.squad.query.AgentProblem;
 import jigsaw.squad.query.AgentStatus;
@@ -113,6 +114,7 @@ final class NodeEndpoints {
     document.put("state", awaited.isEmpty() ? "serving" : "waiting");
     awaited.forEach(document.putArray("awaited")::add);
     Configuration known = services.administration().current();
+    Restores.describeDoubt(known).ifPresent(doubt -> document.put("restore_doubt", doubt));
     NodeChanges.drained(known).stream()
         .map(node -> known.placement().nodes().get(node).name())
         .forEach(document.putArray("drained")::add);

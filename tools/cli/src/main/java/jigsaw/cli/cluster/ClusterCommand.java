@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       ClusterNodeCommands.Ready.class,
       ClusterNodeCommands.Restart.class,
       ClusterNodeCommands.Backup.class,
-      ClusterNodeCommands.Restore.class
+      ClusterNodeCommands.Restore.class,
+      ClusterResumeCommand.class
     })
 public final class ClusterCommand {}

@@ -263,6 +263,9 @@ final class ClusterNodeCommands {
     @Override
     public Integer call() throws IOException {
       NodeBackup.restore(backup, NodeFolder.open(node));
+      System.err.println(
+          "Restored. Start all nodes, give the orders since the backup again, and run 'jigsaw cluster"
+              + " resume'.");
       return 0;
     }
   }

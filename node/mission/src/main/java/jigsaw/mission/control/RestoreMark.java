@@ -1,0 +1,32 @@
+package jigsaw.mission.control;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import jigsaw.host.Disk;
+
+/** Says that a node's data came from a backup. It stays until the cluster has taken that up. */
+public final class RestoreMark {
+  /** Within a node's data. */
+  public static final String FOLDER = Control.NAME;
+
+  static final long NONE = 0;
+  private static final String FILE = "restored";
+
+  private RestoreMark() {}
+
+  /** It is durable on return. {@code id} tells it from the marks of other restores. */
+  public static void put(Disk folder, long id) {
+    folder.replace(FILE, ByteBuffer.allocate(Long.BYTES).putLong(id).array());
+  }
+
+  /** Not {@link #NONE} if the file is there, however damaged. */
+  static long read(Disk folder) {
+    byte[] id = folder.readAll(FILE);
+    return id == null ? NONE : ByteBuffer.wrap(Arrays.copyOf(id, Long.BYTES)).getLong() | 1;
+  }
+
+  static void remove(Disk folder) {
+    folder.delete(FILE);
+    folder.syncFolder();
+  }
+}

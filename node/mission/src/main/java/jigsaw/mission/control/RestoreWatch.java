@@ -1,0 +1,119 @@
+package jigsaw.mission.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.wire.Placement;
+
+/**
+ * Tells the control group's leader whether its log may have come from backups. One loop owns it.
+ *
+ * <p>The log is whole if a majority of the members ran on. Otherwise one restored member is enough
+ * to begin a new history.
+ */
+final class RestoreWatch {
+  /** For the word of a node that may be down. One that runs speaks at least once a second. */
+  private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /**
+   * What a node says of itself.
+   *
+   * @param mark its {@link RestoreMark}
+   * @param shardsRun whether its members of shards have passed their gates
+   */
+  record Word(long mark, boolean confirmed, boolean shardsRun, long revision) {
+    ByteWriter write(ByteWriter out) {
+      return out.int64(mark).bool(confirmed).bool(shardsRun).varint(revision);
+    }
+
+    static Word read(ByteReader in) {
+      return new Word(in.int64(), in.bool(), in.bool(), in.varint());
+    }
+  }
+
+  enum Finding {
+    /** The leader may confirm its configuration and take orders. */
+    WHOLE,
+    NOT_YET_KNOWN,
+    /** Nodes that may know of later orders are still to be heard. */
+    GATHERING,
+    RESTORED
+  }
+
+  private record Heard(Word word, long atNanos) {}
+
+  private final LongSupplier nanos;
+  private final Map<Integer, Heard> heard = new TreeMap<>();
+  private long waitingSinceNanos = NEVER;
+  private long gatheringSinceNanos = NEVER;
+
+  RestoreWatch(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  void hear(int node, Word word) {
+    heard.put(node, new Heard(word, nanos.getAsLong()));
+  }
+
+  List<Long> marks() {
+    return heard.values().stream()
+        .map(one -> one.word.mark)
+        .filter(mark -> mark != RestoreMark.NONE)
+        .toList();
+  }
+
+  Finding find(Configuration current) {
+    List<Integer> members = current.placement().controlMembers();
+    if (count(members, Word::confirmed) > members.size() / 2) {
+      waitingSinceNanos = NEVER;
+      gatheringSinceNanos = NEVER;
+      return Finding.WHOLE;
+    }
+    if (count(members, word -> isNewlyRestored(word, current)) > 0) {
+      return hasHeardEnough(current) ? Finding.RESTORED : Finding.GATHERING;
+    }
+    waitingSinceNanos = waitingSinceNanos == NEVER ? nanos.getAsLong() : waitingSinceNanos;
+    return haveSpoken(members, current.placement()) || isOld(waitingSinceNanos)
+        ? Finding.WHOLE
+        : Finding.NOT_YET_KNOWN;
+  }
+
+  private static boolean isNewlyRestored(Word word, Configuration current) {
+    return word.mark != RestoreMark.NONE && !Restores.hasTakenUp(current, word.mark);
+  }
+
+  /**
+   * A shard's log cannot go back, so the new history must continue what every shard has followed.
+   */
+  private boolean hasHeardEnough(Configuration current) {
+    Placement placement = current.placement();
+    if (placement.shardMembers().stream().anyMatch(shard -> count(shard, Word::shardsRun) == 0)
+        || heard.values().stream()
+            .anyMatch(one -> one.word.revision > current.revision() && !isOld(one.atNanos))) {
+      return false;
+    }
+    gatheringSinceNanos = gatheringSinceNanos == NEVER ? nanos.getAsLong() : gatheringSinceNanos;
+    return haveSpoken(IntStream.range(0, placement.nodes().size()).boxed().toList(), placement)
+        || isOld(gatheringSinceNanos);
+  }
+
+  private boolean haveSpoken(List<Integer> nodes, Placement placement) {
+    return nodes.stream()
+        .allMatch(node -> heard.containsKey(node) || placement.nodes().get(node).isRevoked());
+  }
+
+  private long count(List<Integer> nodes, Predicate<Word> test) {
+    return nodes.stream().map(heard::get).filter(one -> one != null && test.test(one.word)).count();
+  }
+
+  private boolean isOld(long thenNanos) {
+    return nanos.getAsLong() - thenNanos > PATIENCE_NANOS;
+  }
+}

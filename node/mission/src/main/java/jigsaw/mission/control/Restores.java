@@ -1,0 +1,116 @@
+package jigsaw.mission.control;
+
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * What the configuration says of restores. Each begins a new history, whose revisions and
+ * placements are numbered from the time in milliseconds. So they outrank all those of the history
+ * that was lost, wherever two are compared.
+ */
+public final class Restores {
+  /** Followed by a history's first revision. It holds the change number and placement before it. */
+  private static final String HISTORY = "history/";
+
+  private static final String MARK = "restore-mark/";
+  private static final String DOUBT = "restore-doubt-since";
+
+  private Restores() {}
+
+  /** Since when orders may be missing, if nobody has yet said that they were given again. */
+  public static OptionalLong doubtSinceMs(Configuration configuration) {
+    String since = configuration.settings().getOrDefault(DOUBT, "");
+    return since.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(since));
+  }
+
+  /** The doubt for a person, with what ends it. */
+  public static Optional<String> describeDoubt(Configuration configuration) {
+    return doubtSinceMs(configuration).stream()
+        .mapToObj(
+            sinceMs ->
+                ("the cluster was restored, and decides nothing since %s. Give the orders since"
+                        + " then again, each with its --from, and run 'jigsaw cluster resume'")
+                    .formatted(Instant.ofEpochMilli(sinceMs)))
+        .findFirst();
+  }
+
+  /** The operator's word that the lost orders have been given again. */
+  public static Administration.Change resume() {
+    return (current, _) -> {
+      long sinceMs =
+          doubtSinceMs(current)
+              .orElseThrow(() -> new RefusedChangeException("no restore is in doubt"));
+      return new Outcome(
+          current.withSetting(DOUBT, ""),
+          List.of("verdicts since " + Instant.ofEpochMilli(sinceMs) + " go by the present orders"));
+    };
+  }
+
+  /** Whether a history has begun since the disk with this mark was restored. */
+  static boolean hasTakenUp(Configuration configuration, long mark) {
+    return configuration.settings().containsKey(MARK + mark);
+  }
+
+  /** The first revision of a new history, after the last that is known of the old one. */
+  static Configuration begin(Configuration last, Collection<Long> marks, long nowMs) {
+    long revision = Math.max(last.revision() + 1, nowMs);
+    long sinceMs =
+        doubtSinceMs(last)
+            .orElse(
+                last.audit().isEmpty() ? last.mission().startsMs() : last.audit().getLast().atMs());
+    Configuration next =
+        last.withSetting(DOUBT, Long.toString(sinceMs))
+            .withSetting(
+                HISTORY + revision,
+                last.mission().changeNumber() + " " + last.placement().version());
+    for (long mark : marks) {
+      next = next.withSetting(MARK + mark, "");
+    }
+    AuditEntry entry =
+        new AuditEntry(
+            revision,
+            nowMs,
+            new Order("restore " + revision, "the cluster", "restore", "it started from backups"),
+            List.of("orders since " + Instant.ofEpochMilli(sinceMs) + " may be lost"));
+    return new Configuration(
+        revision,
+        next.mission(),
+        next.placement().withVersion(Math.max(last.placement().version() + 1, nowMs)),
+        next.settings(),
+        next.keys(),
+        Stream.concat(last.audit().stream(), Stream.of(entry)).toList());
+  }
+
+  /**
+   * Why a disk that has followed {@code own} cannot follow {@code later}, if it cannot. Evidence
+   * and verdicts are stored by the indexes of agents and places, and replicas by their squads'
+   * epochs, which another history gives out differently.
+   */
+  static Optional<String> misfit(Configuration own, Configuration later) {
+    return later.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(HISTORY))
+        .map(setting -> Map.entry(firstRevisionOf(setting), setting.getValue().split(" ", -1)))
+        .filter(history -> history.getKey() > own.revision())
+        .min(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .filter(
+            base ->
+                own.mission().changeNumber() > Long.parseLong(base[0])
+                    || own.placement().version() > Long.parseLong(base[1]))
+        .map(
+            _ ->
+                ("its data has orders up to %s, and the cluster has since been restored without"
+                        + " them. To keep them, restore the other nodes again and start all together."
+                        + " Otherwise move its data/ aside, and start it again")
+                    .formatted(Instant.ofEpochMilli(own.audit().getLast().atMs())));
+  }
+
+  private static long firstRevisionOf(Map.Entry<String, String> setting) {
+    return Long.parseLong(setting.getKey().substring(HISTORY.length()));
+  }
+}

@@ -1,0 +1,225 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.sim.Drive;
+import jigsaw.host.sim.Machine;
+import jigsaw.host.sim.World;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.KeyChanges;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RestoreMark;
+import jigsaw.mission.control.Restores;
+import jigsaw.mission.query.Selection;
+import jigsaw.mission.query.VerdictScan;
+import jigsaw.wire.keys.RevokedKeys;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Whole nodes that start from backups, in virtual time. No agent of the first roster can reach the
+ * far post, so only the order that adds its crew keeps that from being Clear.
+ */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
+class RestoreTest {
+  private static final int FAR = 1;
+  private static final int SPARE = 3;
+  private static final Mission BOTH_CREWS = Posts.mission(2, World.START_MS, Mission.NO_END);
+  private static final Administration.Change NOTE = (now, _) -> new Outcome(now, List.of());
+
+  private final SimulatedOperations cluster;
+  private final Map<Integer, Drive.Image> backups = new TreeMap<>();
+
+  RestoreTest(long seed) {
+    cluster =
+        new SimulatedOperations(
+            seed, BOTH_CREWS.withAgents(BOTH_CREWS.agents().subList(0, Posts.CREW)));
+    cluster.world.runFor(15_000);
+  }
+
+  @Test
+  void nothingSinceTheBackupIsClearUntilTheLostOrdersAreGivenAgain() {
+    backUp(0, 1, 2);
+    long backupMs = cluster.world.wallMs();
+    long fromMs = addTheFarCrew();
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+
+    restoreAndStart(0, 1, 2);
+    assertThat(List.of(backupMs, fromMs)).map(this::answerAt).containsOnly(Answer.UNKNOWN);
+    assertThat(answerAt(World.START_MS)).isEqualTo(Answer.CLEAR);
+    IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).restart());
+    awaitServing(0, 1, 2);
+    assertThat(answerAt(backupMs)).isEqualTo(Answer.UNKNOWN);
+
+    cluster.order(0, MissionChanges.apply(BOTH_CREWS, fromMs));
+    cluster.order(1, Restores.resume());
+    cluster.world.runFor(3000);
+    assertThat(answerAt(backupMs)).isEqualTo(Answer.CLEAR);
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+    assertThat(actions()).containsOnlyOnce("restore");
+  }
+
+  @Test
+  void oneBackupIsEnoughToRaiseTheDoubtAndResumingEndsIt() {
+    backUp(2);
+    cluster.world.runFor(20_000);
+    long laterMs = cluster.world.wallMs();
+    restoreAndStart(0, 1, 2);
+    assertThat(answerAt(laterMs)).isEqualTo(Answer.UNKNOWN);
+
+    cluster.order(0, Restores.resume());
+    cluster.world.runFor(20_000);
+    assertThat(answerAt(laterMs)).isEqualTo(Answer.CLEAR);
+    assertThat(answerAt(cluster.world.wallMs() - 15_000)).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void oneRestoredNodeBesideTwoThatRanOnRaisesNoDoubt() {
+    backUp(1);
+    cluster.order(0, NOTE);
+    restoreAndStart(1);
+    IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).restart());
+    awaitServing(0, 1, 2);
+
+    assertThat(actions()).containsExactly("change");
+    assertThat(answerAt(cluster.world.wallMs() - 15_000)).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void aLateNodeWithAHigherRevisionUndoesNoOrder() {
+    addTheSpare();
+    backUp(0, 1, 2);
+    IntStream.range(0, 5).forEach(_ -> cluster.order(0, NOTE));
+    cluster.world.runFor(2000);
+    cluster.world.machine(SPARE).crash();
+    restoreAndStart(0, 1, 2);
+    cluster.order(0, (now, _) -> new Outcome(now.withSetting("given", "again"), List.of()));
+
+    cluster.world.machine(SPARE).restart();
+    awaitServing(SPARE);
+    assertThat(List.of(0, SPARE)).allMatch(node -> known(node).settings().containsKey("given"));
+  }
+
+  @Test
+  void aNodeThatSurvivedBringsBackTheOrdersThatItKnows() {
+    addTheSpare();
+    backUp(0, 1, 2);
+    addTheFarCrew();
+    restoreAndStart(0, 1, 2);
+
+    assertThat(known(0).mission().agents()).hasSameSizeAs(BOTH_CREWS.agents());
+    assertThat(Restores.doubtSinceMs(known(SPARE))).isPresent();
+  }
+
+  @Test
+  void aLateNodeWithALostMissionDoesNotJoin() {
+    addTheSpare();
+    backUp(0, 1, 2);
+    addTheFarCrew();
+    cluster.world.machine(SPARE).crash();
+    restoreAndStart(0, 1, 2);
+
+    cluster.world.machine(SPARE).restart();
+    assertThat(cluster.await(cluster.node(SPARE).control().misfit())).contains("restored without");
+    cluster.world.runFor(3000);
+    assertThat(cluster.node(SPARE).control().confirmed()).isFalse();
+    assertThat(known(0).mission().agents()).hasSize(Posts.CREW);
+  }
+
+  @Test
+  void aKeyThatWasRevokedSinceIsRevokedAgainAndItsSuccessorWorks() {
+    backUp(0, 1, 2);
+    String successor = Posts.key(9).publicBase64();
+    cluster.order(0, KeyChanges.revoke("a0", successor, cluster.world.wallMs() - 5000));
+    Configuration lost = known(0);
+    RevokedKeys kept = RevokedKeys.decode(RevokedKeys.in(lost.mission(), lost.keys()).encode());
+    restoreAndStart(0, 1, 2);
+
+    cluster.order(0, KeyChanges.revokeAgain(kept));
+    assertThat(known(0).keys()).isEqualTo(lost.keys());
+    assertThat(known(0).mission().history().revocations()).containsOnlyKeys(0);
+    assertThat(kept.unknownTo(known(0).mission(), known(0).keys())).isEmpty();
+  }
+
+  private void addTheSpare() {
+    cluster.order(0, NodeChanges.add(SimulatedOperations.at(SPARE)));
+    cluster.boot(SPARE);
+    awaitServing(SPARE);
+  }
+
+  /** Returns from when it applies, once that window has ended. */
+  private long addTheFarCrew() {
+    cluster.world.runFor(10_000);
+    cluster.order(0, MissionChanges.apply(BOTH_CREWS, MissionChanges.SOON));
+    cluster.world.runFor(35_000);
+    return known(0).mission().history().latestFromMs();
+  }
+
+  private void backUp(int... nodes) {
+    IntStream.of(nodes)
+        .forEach(node -> backups.put(node, cluster.world.machine(node).disk().image()));
+  }
+
+  /** Those without a backup start empty. */
+  private void restoreAndStart(int... nodes) {
+    IntStream.of(nodes).forEach(node -> cluster.world.machine(node).crash());
+    cluster.world.runFor(1000);
+    for (int node : nodes) {
+      Machine machine = cluster.world.machine(node);
+      Drive.Image backup = backups.get(node);
+      machine.disk().wipe();
+      if (backup != null) {
+        machine.disk().restore(backup);
+        machine.boot(host -> RestoreMark.put(host.disk(RestoreMark.FOLDER), 2L * node + 1));
+        machine.restart();
+        machine.kill();
+      }
+      cluster.boot(node);
+      machine.restart();
+    }
+    awaitServing(nodes);
+  }
+
+  private void awaitServing(int... nodes) {
+    cluster.await(
+        () -> IntStream.of(nodes).allMatch(node -> cluster.node(node).awaited().isEmpty()));
+    cluster.world.runFor(15_000);
+  }
+
+  private Configuration known(int node) {
+    return cluster.node(node).control().current();
+  }
+
+  private List<String> actions() {
+    return known(0).audit().stream().map(entry -> entry.order().action()).toList();
+  }
+
+  private Answer answerAt(long timeMs) {
+    VerdictScan scan =
+        cluster
+            .node(0)
+            .missionTier()
+            .queries()
+            .verdicts(new Selection(Posts.CROWDING, Posts.place(FAR), timeMs, timeMs + 1));
+    List<Verdict> verdicts = new ArrayList<>();
+    VerdictScan.Page page;
+    do {
+      page = cluster.await(scan.next());
+      verdicts.addAll(page.verdicts());
+    } while (!page.last());
+    return verdicts.getFirst().answer();
+  }
+}

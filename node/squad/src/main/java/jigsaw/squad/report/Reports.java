@@ -191,9 +191,13 @@ public final class Reports implements FoldSink {
     return count;
   }
 
-  /** Whether a continuation that is being folded is known to complete no violation. */
+  /**
+   * Whether a continuation that is being folded is known to complete no violation. Once the mission
+   * has ended no place is hot, and no marker would take it along.
+   */
   boolean canWait(Fact fact) {
-    return hinted[placement.shardOf(fact.rule(), fact.place())]
+    return fact.throughMs() <= stripe.mission().endsMs()
+        && hinted[placement.shardOf(fact.rule(), fact.place())]
         && ageMs <= LIVE_AGE_MS
         && !hot.contains(fact.rule(), fact.place());
   }

@@ -25,7 +25,7 @@ final class OrderedChecks {
   final PositionTracker positionTracker;
   final Sealer sealer;
   final StrayCheck strayCheck;
-  final EventTimes times = new EventTimes();
+  final FoldedTimes times = new FoldedTimes();
 
   private final Mission mission;
   private final int agent;

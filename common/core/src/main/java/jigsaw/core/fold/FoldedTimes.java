@@ -5,7 +5,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.DecodedRun;
 
 /** How far one agent's times have got. A clock can run backwards, so its last event may not say. */
-final class EventTimes {
+final class FoldedTimes {
   private long latestMs;
   private long latestInOrderMs;
 

@@ -158,6 +158,10 @@ class MisreadInputTest {
     "GPS_RAW_INT.fix_type,GPS_FIX_TYPE_3D_FIX,GPS_FIX_TYPE_NO_FIX",
     "GPS.Status,3,1",
     "gps_status,3D Fix,No Fix",
+    "gps_status,GPS OK,GPS jammed",
+    "gps_status,RTK fixed,GNSS lost",
+    "gps_status,DGPS,No 3D fix",
+    "status,flying,GPS off",
     "fix_quality,1,0",
     "fix_quality,1,6",
     "NSats,9,0",
@@ -183,6 +187,43 @@ class MisreadInputTest {
     assertThat(tracks(file, Map.of("fix", "none")).get("a")).allMatch(Event::hasFix);
     assertThatThrownBy(() -> tracks(twoRows("valid", "true", "perhaps"), Map.of()))
         .hasMessageContaining("'perhaps' in the column 'valid'");
+    assertThatThrownBy(() -> tracks(twoRows("gps_status", "GPS", "GPS degraded"), Map.of()))
+        .hasMessageContaining("'GPS degraded' in the column");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "time,lat,lon/1814443200,47,0001,8,0002|5 cells",
+        "time,lat,lon,lat,lon/1814443200,1,2,3,4|'lat' twice",
+        "time,note,lat,lon/1814443200,\",1,2/1814443201,,3,4/1814443202,\",5,6|quotation mark"
+      })
+  void aTrackWhoseRowsHaveAnotherReadingIsRefused(String rows, String cause) throws IOException {
+    Path file = Files.writeString(folder.resolve("a.csv"), rows.replace('/', '\n'));
+    assertThatThrownBy(() -> tracks(file, Map.of())).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aNoteOfSeveralLinesAndEmptySurplusCellsAreRead() throws IOException {
+    Path file = twoRows("note", "\"windy, so\nlow, slow\"", "calm,,");
+    assertThat(tracks(file, Map.of()).get("a")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "'at_most':0,'properties':{}|among its 'properties'",
+        "'properties':{'at_most':null,'AT_MOST':0}|'AT_MOST'",
+        "'properties':{'at_most':0,'at_most':3}|at_most"
+      })
+  void aLimitThatWouldBeIgnoredIsRefused(String fields, String cause) {
+    String cell = CELL.formatted("c", "").replace("\"properties\":{}", fields.replace('\'', '"'));
+    assertThatThrownBy(() -> mission("name: r, type: occupancy, at_most: 3", cell))
+        .hasMessageContaining(cause);
   }
 
   @ParameterizedTest

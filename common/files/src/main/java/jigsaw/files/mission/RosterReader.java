@@ -92,23 +92,15 @@ final class RosterReader {
         new TableNumbers(
             table.separator(),
             table.stream().flatMap(row -> Stream.of(cell(row, "lat"), cell(row, "lon"))).toList());
-    int width = table.header().cells().size();
     List<AgentSpec> agents = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
-      if (row.cells().stream().skip(width).anyMatch(cell -> !cell.isEmpty())) {
-        findings.error(
-            file,
-            row.line(),
-            "the row has "
-                + row.cells().size()
-                + " cells, and the header "
-                + width
-                + "; quote a cell that holds '"
-                + table.separator()
-                + "'");
-      } else {
-        agents.add(agent(row));
+      try {
+        table.requireWidth(row);
+      } catch (IllegalArgumentException e) {
+        findings.error(file, row.line(), String.valueOf(e.getMessage()));
+        continue;
       }
+      agents.add(agent(row));
     }
     return List.copyOf(agents);
   }

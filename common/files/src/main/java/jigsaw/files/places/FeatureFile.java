@@ -29,7 +29,7 @@ final class FeatureFile {
   static List<Feature> read(Path file, Consumer<String> notes) {
     List<Feature> features = new ArrayList<>();
     ObjectNode top = Json.MAPPER.createObjectNode();
-    try (JsonParser in = Json.MAPPER.createParser(TextFile.read(file))) {
+    try (JsonParser in = Json.STRICT.createParser(TextFile.read(file))) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw new InputException(file.toString(), 1, "expected a GeoJSON FeatureCollection");
       }

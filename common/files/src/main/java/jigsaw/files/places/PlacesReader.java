@@ -65,7 +65,7 @@ public final class PlacesReader {
         }
         String subject = label + ": ";
         JsonNode properties = feature.json().path("properties");
-        long limit = limit(properties, rule, ruleLimit);
+        long limit = limit(feature.json(), rule, ruleLimit);
         if (rule.hasLimit() && Geozones.restrictsNothing(feature.json())) {
           // Only a ban that comes from the rule contradicts the zone. Any other limit is the user's
           // own.
@@ -148,20 +148,24 @@ public final class PlacesReader {
         "it has no name; give it an 'id', or the property 'id' or 'name'");
   }
 
-  private static long limit(JsonNode properties, RuleSyntax rule, long ruleLimit) {
+  private static long limit(JsonNode feature, RuleSyntax rule, long ruleLimit) {
     if (!rule.hasLimit()) {
       return 0;
     }
     String key = rule.limitKey();
+    JsonNode properties = feature.path("properties");
     JsonNode own = properties.path(key);
-    if (own.isMissingNode()) {
-      String typed = Spelling.misspelt(key, properties.propertyNames());
-      if (typed != null) {
+    if (feature.hasNonNull(key) && !feature.path(key).equals(own)) {
+      throw new IllegalArgumentException("put its '" + key + "' among its 'properties'");
+    }
+    if (own.isMissingNode() || own.isNull()) {
+      String typed =
+          Spelling.misspelt(
+              key, properties.propertyNames().stream().filter(name -> !name.equals(key)).toList());
+      if (typed != null && (own.isMissingNode() || properties.hasNonNull(typed))) {
         throw new IllegalArgumentException(
             "it has the property '" + typed + "'; did you mean '" + key + "'?");
       }
-    }
-    if (own.isMissingNode() || own.isNull()) {
       return ruleLimit;
     }
     try {

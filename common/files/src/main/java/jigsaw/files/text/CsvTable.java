@@ -57,6 +57,15 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
     return StreamSupport.stream(rows.spliterator(), false);
   }
 
+  /** Throws IllegalArgumentException if the row's cells cannot be matched with the headings. */
+  public void requireWidth(Row row) {
+    if (row.cells.stream().skip(header.cells.size()).anyMatch(cell -> !cell.isEmpty())) {
+      throw new IllegalArgumentException(
+          "the row has %d cells, and the header %d; quote a cell that holds '%s'"
+              .formatted(row.cells.size(), header.cells.size(), separator));
+    }
+  }
+
   private record Body(Path file, String text, char separator, long firstLine) {
     Stream<Row> rows() {
       return Stream.generate(new Cursor(this)::next).takeWhile(row -> !row.cells().isEmpty());
@@ -66,9 +75,12 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
   private static final class Cursor {
     private final Path file;
     private final JsonParser in;
+    private final char separator;
     private long line;
+    private int headerCells;
 
     Cursor(Body body) {
+      separator = body.separator;
       file = body.file;
       line = body.firstLine;
       in =
@@ -86,12 +98,14 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
           if (token == JsonToken.END_ARRAY) {
             line += breaks;
             if (cells.stream().anyMatch(cell -> !cell.isEmpty())) {
+              headerCells = headerCells == 0 ? cells.size() : headerCells;
               return new Row(line - breaks, cells);
             }
             cells.clear();
             breaks = 1;
           } else if (token.isScalarValue()) {
             String cell = in.getString();
+            refuseSwallowedRows(cell);
             breaks += (int) cell.chars().filter(c -> c == '\n').count();
             cells.add(cell.replace('\u00A0', ' ').strip());
           }
@@ -100,6 +114,22 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
         throw new InputException(file.toString(), line, "not valid CSV: " + Json.cause(e));
       }
       return new Row(line, List.of());
+    }
+
+    /** All between two stray quotation marks is one cell, with a row's separators in each line. */
+    private void refuseSwallowedRows(String cell) {
+      if (headerCells == 0 || cell.indexOf('\n') < 0) {
+        return;
+      }
+      long rows = cell.lines().skip(1).filter(text -> !text.isBlank()).count();
+      if (rows > 0
+          && cell.chars().filter(c -> c == separator).count() >= rows * (headerCells - 1)) {
+        throw new InputException(
+            file.toString(),
+            line,
+            "a quotation mark makes one cell of the next %d rows; remove it, or write it twice within quotes"
+                .formatted(rows));
+      }
     }
   }
 }

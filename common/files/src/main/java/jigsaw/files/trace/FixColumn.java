@@ -40,13 +40,15 @@ record FixColumn(int index, String heading, Scale scale) {
   private static final Pattern NUMBER = Pattern.compile("-?\\d+([.,]\\d+)?");
   private static final Pattern NO_FIX =
       Pattern.compile(
-          ".*(nofix|nogps|nognss|nosignal|nolock|notvalid|notfixed|invalid|deadreckoning|gpslost).*|v|void|stale|estimated|searching|acquiring");
+          ".*(nofix|nogps|nognss|nosignal|nolock|notvalid|notfixed|invalid|deadreckoning|no[23]dfix|(gps|gnss|fix|signal)(is)?(lost|jam|spoof|off|err|fail|denied)).*|v|void|stale|estimated|searching|acquiring");
   private static final Pattern NO =
       Pattern.compile(
           "f|false|falsch|faux|falso|n|no|none|off|bad|lost|dr|na|nan|null|unknown|unavailable|timeonly");
+
+  /** Made only of words that tell of a fix, since any other may deny it. */
   private static final Pattern YES =
       Pattern.compile(
-          "t|true|wahr|vrai|verdadero|y|yes|on|a|d|ok|good|valid|active|fix|fixed|float|lock|locked|.*([23]d|gps|gnss|rtk|sbas|ppp|sps|static|single|autonomous|differential).*");
+          "t|true|wahr|vrai|verdadero|y|yes|on|a|d|ok|good|valid|active|(fixed|fix|float|locked|lock|[23]d|d?gps|d?gnss|rtk|sbas|ppp|sps|static|single|autonomous|differential|type|mode|status|solution|ok|good|valid)++");
 
   /**
    * The table's columns of this sort.

@@ -109,6 +109,7 @@ public record TrackCsv(
     List<FileProblem> problems = new ArrayList<>();
     for (CsvTable.Row row : table.rows()) {
       try {
+        table.requireWidth(row);
         String name = Unicode.composed(Values.name(agent == ABSENT ? stem : row.cell(agent)));
         long timeMs = times.parse(row.cell(time));
         Optional<FixColumn> denial =
@@ -178,6 +179,13 @@ public record TrackCsv(
           table.header().line(),
           "which column holds the %s? Add --column %s=HEADING with one of: %s"
               .formatted(role, role, String.join(", ", cells)));
+    }
+    if (found != ABSENT && plain.lastIndexOf(plain.get(found)) != found) {
+      throw new InputException(
+          file.toString(),
+          table.header().line(),
+          "the header has '%s' twice; rename the one that is not the %s"
+              .formatted(cells.get(found), role));
     }
     return found;
   }

@@ -169,7 +169,7 @@ final class AdminEndpoints {
 
   private static JsonNode bodyOf(Context request, List<String> known) {
     Parameters _ = new Parameters(request);
-    JsonNode body = Json.MAPPER.readTree(request.bodyAsBytes());
+    JsonNode body = Json.STRICT.readTree(request.bodyAsBytes());
     if (!body.isObject()) {
       throw new IllegalArgumentException("the body must be one JSON object");
     }

@@ -21,6 +21,8 @@ class OrderInputTest {
           new Refused("admin/retention-set", "'keep':'30d','dry_run':'yes'", "true or false"),
           new Refused("admin/retention-set", "'keep':'30d','dry_run':null", "true or false"),
           new Refused("admin/retention-set?dry_run=true", "'keep':'30d'", "'dry_run'"),
+          new Refused(
+              "admin/retention-set", "'keep':'9d','dry_run':true,'dry_run':false", "dry_run"),
           new Refused("admin/retention-set", "'keep':'1M'", "months"),
           new Refused("admin/retention-set", "'keep':'1.000d'", "two readings"),
           new Refused("admin/node-add", "'name':'n4','host':'h','port':7000.5", "'port'"),

@@ -26,9 +26,10 @@ require_jdk() {
   exit 2
 }
 
-# Java decodes arguments and file names by the locale, and with none it loses all but ASCII.
+# Java decodes arguments and file names by the locale, and loses all but ASCII if there is none, or if
+# any part of it is not installed. That makes `locale` complain, in a sentence.
 default_to_utf8() {
-  case "${LC_ALL:-${LC_CTYPE:-${LANG:-C}}}" in
-    C | POSIX) export LC_ALL=C.UTF-8 ;;
+  case "$(locale charmap 2>&1)" in
+    ANSI_X3.4-1968 | US-ASCII | *' '*) export LC_ALL=C.UTF-8 ;;
   esac
 }

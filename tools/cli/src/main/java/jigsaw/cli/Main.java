@@ -3,6 +3,7 @@ package jigsaw.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.cli.agent.AgentCommand;
@@ -90,10 +91,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // The files and messages are in English, and their numbers are read back.
+    Locale.setDefault(Locale.ROOT);
     // Java has already put this in place of each byte that the locale could not decode.
-    if (Stream.of(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+    if (Stream.concat(Stream.of(args), Stream.of(System.getProperty("user.dir")))
+        .anyMatch(text -> text.indexOf('\uFFFD') >= 0)) {
       System.err.println(
-          "jigsaw: an argument is not text in this locale's encoding, "
+          "jigsaw: an argument or the working folder's name is not text in this locale's encoding, "
               + System.getProperty("native.encoding")
               + "; set LC_ALL to an installed UTF-8 locale, such as C.UTF-8");
       System.exit(BAD_INPUT);

@@ -1,5 +1,8 @@
 package jigsaw.client;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -7,7 +10,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.text.InputException;
 import jigsaw.wire.Placement;
 
 /**
@@ -44,22 +49,71 @@ public final class LocalCluster {
    * @throws UnreachableException if one stops, or naming what is awaited after 60 s
    */
   public void up() {
+    List<Integer> elsewhere = elsewhere();
+    Runnable launch =
+        () ->
+            wanted().stream()
+                .filter(node -> !elsewhere.contains(node))
+                .forEach(node -> node(node).ensureLaunched());
     wanted().forEach(node -> node(node).forgetLaunch());
-    wanted().forEach(node -> node(node).ensureLaunched());
+    launch.run();
     // Launched again each time: a node killed just before this call may only now have gone.
     List<String> awaited =
         new ClusterClient(folder)
             .awaitServing(
                 UP_PATIENCE,
                 () -> {
-                  List<Integer> nodes = wanted();
-                  nodes.forEach(node -> node(node).ensureLaunched());
-                  return nodes;
+                  launch.run();
+                  return wanted();
                 });
     if (!awaited.isEmpty()) {
       throw new UnreachableException(
           "The cluster does not serve after %d s. Its nodes keep running, and await:\n  %s"
               .formatted(UP_PATIENCE.toSeconds(), String.join("\n  ", awaited)));
+    }
+  }
+
+  /** A second process under a node's name and key would push the first off its peers' links. */
+  private List<Integer> elsewhere() {
+    List<Placement.Node> nodes = folder.latestPlacement().nodes();
+    List<Integer> foreign =
+        inService().filter(node -> !isThisMachine(nodes.get(node).host())).boxed().toList();
+    if (foreign.size() == inService().count()) {
+      throw new InputException(
+          folder.path().toString(),
+          0,
+          "no node has an address of this machine; start each on its own with 'jigsaw node'");
+    }
+    return Stream.concat(foreign.stream(), runningFromOtherFolders().stream()).toList();
+  }
+
+  private static boolean isThisMachine(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** The nodes that answer, though their folders here are not in use. */
+  public List<Integer> runningFromOtherFolders() {
+    ClusterClient client = new ClusterClient(folder);
+    return inService()
+        .filter(node -> folder.holdsNode(node) && pid(node).isEmpty())
+        .parallel()
+        .filter(node -> answers(client, node) && pid(node).isEmpty())
+        .boxed()
+        .toList();
+  }
+
+  private static boolean answers(ClusterClient client, int node) {
+    try {
+      return client.documentOf(node, "node").has("node");
+    } catch (RefusedException e) {
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

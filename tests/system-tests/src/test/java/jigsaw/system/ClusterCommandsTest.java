@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import jigsaw.client.LocalCluster;
+import jigsaw.files.mission.MissionFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,42 @@ class ClusterCommandsTest {
       assertThat(node.status()).isEqualTo(75);
     }
     assertThat(Jigsaw.run("node", temp).status()).as("a wrong folder").isEqualTo(2);
+  }
+
+  @Test
+  @Tag("slow")
+  void aNodeThatRunsFromAnotherFolderGetsNoTwinAndIsNotSaidToHaveStopped() throws Exception {
+    Path copy = temp.resolve("copy");
+    try (RunningCluster cluster = new RunningCluster(temp.resolve("cluster"), mission);
+        RunningCluster leftBehind = new RunningCluster(copy, mission)) {
+      LocalCluster.create(cluster.dir(), MissionFiles.read(mission), 3, 0);
+      assertThat(
+              new ProcessBuilder("cp", "-a", cluster.dir().toString(), copy.toString())
+                  .start()
+                  .waitFor())
+          .isZero();
+      cluster.up();
+
+      leftBehind.up();
+      assertThat(copy.resolve("nodes/n1/log")).doesNotExist();
+      assertThat(Jigsaw.run("cluster", "restart", "--cluster", copy, "--reason", "a test").err())
+          .contains("no node runs from this folder");
+      Jigsaw.Outcome down = Jigsaw.run("cluster", "down", copy);
+      assertThat(down.err()).contains("n1, n2, n3");
+      assertThat(down.status()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aNodeOfAnotherMachineIsNotStartedHere() throws Exception {
+    Path dir = temp.resolve("cluster");
+    String hosts = "a.invalid,b.invalid,c.invalid";
+    Jigsaw.succeed("cluster", "init", dir, "--mission", mission, "--hosts", hosts);
+    try (RunningCluster _ = new RunningCluster(dir, mission)) {
+      Jigsaw.Outcome up = Jigsaw.run("cluster", "up", dir);
+      assertThat(up.err()).contains("this machine", "jigsaw node");
+      assertThat(up.status()).isEqualTo(2);
+    }
   }
 
   @Test

@@ -1,8 +1,11 @@
 package jigsaw.cli.cluster;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import jigsaw.client.LocalCluster;
+import jigsaw.files.text.InputException;
+import jigsaw.wire.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,8 +18,19 @@ final class ClusterDownCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    LocalCluster.open(dir).down();
-    System.err.println("The cluster is down.");
+    LocalCluster cluster = LocalCluster.open(dir);
+    cluster.down();
+    List<Placement.Node> nodes = cluster.folder().latestPlacement().nodes();
+    List<String> others =
+        cluster.runningFromOtherFolders().stream().map(node -> nodes.get(node).name()).toList();
+    if (!others.isEmpty()) {
+      throw new InputException(
+          dir.toString(),
+          0,
+          "still running from other folders: %s. Stop each on its own machine"
+              .formatted(String.join(", ", others)));
+    }
+    System.err.println("No node runs from this folder now.");
     return 0;
   }
 }

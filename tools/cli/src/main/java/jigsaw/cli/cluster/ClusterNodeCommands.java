@@ -185,12 +185,18 @@ final class ClusterNodeCommands {
     @Override
     public Integer call() {
       ClusterFolder folder = order.folder();
+      LocalCluster local = new LocalCluster(folder);
+      if (local.running().isEmpty()) {
+        throw new InputException(
+            folder.path().toString(),
+            0,
+            "no node runs from this folder; restart each on its own machine");
+      }
       order.send("restart", Json.MAPPER.createObjectNode());
       if (order.dryRun()) {
         return 0;
       }
       folder.remember(Settling.await(folder, patience.length(), List.of()));
-      LocalCluster local = new LocalCluster(folder);
       for (int node : local.running()) {
         NodeFolder own = folder.node(node);
         local.kill(node);

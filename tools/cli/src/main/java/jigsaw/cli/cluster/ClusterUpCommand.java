@@ -51,7 +51,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     List<Placement.Node> placed = folder.latestPlacement().nodes();
     List<Integer> running = cluster.running();
     System.err.printf(
-        "Mission %s is served by %d nodes:%n", folder.mission().name(), running.size());
+        "Mission %s is served by %d nodes of this folder:%n",
+        folder.mission().name(), running.size());
     for (int index : running) {
       Placement.Node node = placed.get(index);
       System.err.printf(

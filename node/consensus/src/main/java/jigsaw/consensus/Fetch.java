@@ -4,10 +4,14 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls one peer's history from its {@link GateResponder}, a chunk at a time. */
+/**
+ * Pulls one peer's history from its {@link GateResponder}, a chunk at a time. While a chunk is
+ * overdue it asks for no bytes, and that answer comes first only if the chunk is lost. So a slow
+ * link carries nothing twice.
+ */
 final class Fetch {
   private static final int RETRY_TICKS = 4;
-  private static final int GIVE_UP_TICKS = 40;
+  private static final int SILENT_TICKS = 40;
 
   private final Channel channel;
   private final int node;
@@ -30,18 +34,31 @@ final class Fetch {
   }
 
   void request() {
+    ask(Channel.CHUNK_BYTES);
+  }
+
+  private void ask(int bytes) {
     channel.send(
         node,
         Channel.Kind.FETCH,
-        out -> out.int64(id).varint(known.index()).varint(known.term()).varint(received.size()));
+        out ->
+            out.int64(id)
+                .varint(known.index())
+                .varint(known.term())
+                .varint(received.size())
+                .varint(bytes));
   }
 
-  /** Asks again if need be, and returns false once the peer has been silent for too long. */
+  /** Probes if need be, and returns false while the peer has been silent for long. */
   boolean tick() {
     if (++idleTicks % RETRY_TICKS == 0) {
-      request();
+      ask(0);
     }
-    return idleTicks < GIVE_UP_TICKS;
+    return isHeard();
+  }
+
+  boolean isHeard() {
+    return idleTicks < SILENT_TICKS;
   }
 
   /** Takes a chunk, and returns the history once it is whole. */
@@ -50,11 +67,14 @@ final class Fetch {
     int wholeChecksum = chunk.int32();
     int wholeBytes = chunk.index();
     int offset = chunk.index();
-    if (chunkId != id || offset != received.size() || (offset > 0 && wholeChecksum != checksum)) {
+    if (chunkId != id || (received.size() > 0 && wholeChecksum != checksum)) {
+      return null;
+    }
+    idleTicks = 0;
+    if (offset != received.size()) {
       return null;
     }
     checksum = wholeChecksum;
-    idleTicks = 0;
     received.raw(chunk.raw(chunk.remaining()));
     if (received.size() < wholeBytes) {
       request();

@@ -37,6 +37,13 @@ final class Gate {
   private final int self;
   private int highestTerm;
   private @Nullable Fetch fetch;
+
+  /**
+   * A fetch whose peer is silent, which a chunk on a slow link also is, and the answers as of then.
+   */
+  private record Stalled(Fetch fetch, Map<Integer, GateAnswer> answers) {}
+
+  private @Nullable Stalled stalled;
   private boolean overridden;
   private boolean ended;
 
@@ -75,7 +82,11 @@ final class Gate {
   void tick() {
     askSelf();
     candidates.addAll(awaited());
+    if (stalled != null) {
+      stalled.fetch.tick();
+    }
     if (fetch != null && !fetch.tick()) {
+      stalled = new Stalled(fetch, Map.copyOf(answers));
       answers.remove(fetch.node());
       fetch = null;
     }
@@ -202,8 +213,16 @@ final class Gate {
   }
 
   private void onChunk(int node, ByteReader chunk) {
-    RaftHistory fetched =
-        ended || fetch == null || fetch.node() != node ? null : fetch.accept(chunk);
+    Fetch open = stalled == null ? fetch : stalled.fetch;
+    if (ended || open == null || open.node() != node) {
+      return;
+    }
+    RaftHistory fetched = open.accept(chunk);
+    if (stalled != null && open.isHeard()) {
+      answers.putAll(stalled.answers);
+      fetch = open;
+      stalled = null;
+    }
     if (fetched == null) {
       return;
     }
@@ -222,6 +241,7 @@ final class Gate {
     if (source == self) {
       pass(own);
     } else {
+      stalled = null;
       fetch = new Fetch(channel, source, random.nextLong(), own.snapshot());
       fetch.request();
     }

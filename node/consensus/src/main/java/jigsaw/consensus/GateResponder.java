@@ -22,6 +22,9 @@ final class GateResponder {
   private final Supplier<Standing> standing;
   private final Map<Integer, Offer> offers = new HashMap<>();
 
+  /** An offer lasts for as long as it is asked for. */
+  private final Map<Integer, Loop.Timer> expiries = new HashMap<>();
+
   GateResponder(
       Channel channel,
       Loop loop,
@@ -70,7 +73,12 @@ final class GateResponder {
             ? kept
             : offer(node, fetch, history, knownIndex, knownTerm);
     int offset = Math.min(request.index(), offer.bytes.length);
-    int length = Math.min(Channel.CHUNK_BYTES, offer.bytes.length - offset);
+    int length = Math.min(request.index(Channel.CHUNK_BYTES + 1), offer.bytes.length - offset);
+    Loop.Timer earlier =
+        expiries.put(node, loop.schedule(KEEP_OFFER_MICROS, () -> offers.remove(node)));
+    if (earlier != null) {
+      earlier.cancel();
+    }
     channel.send(
         node,
         Channel.Kind.HISTORY,
@@ -87,7 +95,6 @@ final class GateResponder {
     history.writeFor(knownIndex, knownTerm, out);
     Offer offer = new Offer(fetch, out.toBytes(), Checksums.of(out));
     offers.put(node, offer);
-    loop.schedule(KEEP_OFFER_MICROS, () -> offers.values().removeIf(old -> old.fetch == fetch));
     return offer;
   }
 }

@@ -22,6 +22,9 @@ final class Gossip {
   private static final int FORMAT = 3;
   private static final int CHUNK_BYTES = 1 << 20;
 
+  /** The first chunk answers every question, so it must not fill a slow link. */
+  private static final int FIRST_CHUNK_BYTES = 8 << 10;
+
   /** A node that is further behind gets all that has changed since the first configuration. */
   private static final int RECENT = 8;
 
@@ -35,7 +38,7 @@ final class Gossip {
 
   private record Transfer(ConfigurationId base, ConfigurationId result, int id, byte[] delta) {}
 
-  private record Arriving(int node, int id, ByteWriter bytes, long heardNanos) {}
+  private record Arriving(int id, ByteWriter bytes, long heardNanos) {}
 
   private final Peers peers;
   private final Loop loop;
@@ -45,8 +48,11 @@ final class Gossip {
   private final List<Configuration> known = new ArrayList<>();
 
   private final Map<Integer, Transfer> leaving = new HashMap<>();
+
+  /** By sender. One that seems stalled is kept, since its next chunk may only be slow. */
+  private final Map<Integer, Arriving> arriving = new HashMap<>();
+
   private @Nullable Transfer lastEncoded;
-  private @Nullable Arriving arriving;
 
   Gossip(
       Peers peers,
@@ -71,6 +77,7 @@ final class Gossip {
       known.remove(RECENT);
     }
     lastEncoded = null;
+    arriving.clear();
   }
 
   /** Has the node send what this one lacks, unless that is on its way. */
@@ -104,8 +111,10 @@ final class Gossip {
 
   private void onHave(int node, ConfigurationId theirs) {
     long revision = known.getFirst().revision();
-    leaving.remove(node);
-    if (theirs.revision() < revision) {
+    Transfer begun = leaving.remove(node);
+    if (begun != null && begun.base.equals(theirs)) {
+      send(node, begun, 0);
+    } else if (theirs.revision() < revision) {
       begin(
           node,
           known.stream()
@@ -134,7 +143,7 @@ final class Gossip {
   }
 
   private void send(int node, Transfer transfer, int offset) {
-    int length = Math.min(CHUNK_BYTES, transfer.delta.length - offset);
+    int length = Math.min(offset == 0 ? FIRST_CHUNK_BYTES : CHUNK_BYTES, transfer.delta.length - offset);
     boolean last = offset + length == transfer.delta.length;
     if (last) {
       leaving.remove(node);
@@ -153,34 +162,42 @@ final class Gossip {
     int id = in.int32();
     int offset = in.index();
     boolean last = in.bool();
-    Arriving begun = arriving;
-    ByteWriter bytes;
-    if (offset == 0 && !isReceiving()) {
-      bytes = new ByteWriter();
-    } else if (begun != null
-        && begun.node == node
-        && begun.id == id
-        && begun.bytes.size() == offset) {
-      bytes = begun.bytes;
-    } else {
+    Arriving begun = arriving.get(node);
+    boolean goesOn = begun != null && begun.id == id;
+    if (begun != null && goesOn && offset != begun.bytes.size()) {
+      // This answers a question that was asked after the stall, so the awaited chunk is lost.
+      if (isStalled(begun)) {
+        askForMore(node, id, begun.bytes);
+      } else {
+        arriving.put(node, new Arriving(id, begun.bytes, loop.monotonicNanos()));
+      }
       return;
     }
+    if (!goesOn && (offset > 0 || isReceiving())) {
+      return;
+    }
+    ByteWriter bytes = begun != null && goesOn ? begun.bytes : new ByteWriter();
     bytes.raw(in.raw(in.remaining()));
     if (last) {
-      arriving = null;
+      arriving.remove(node);
       ConfigurationDelta.read(known, new ByteReader(bytes.array(), 0, bytes.size()))
           .ifPresentOrElse(learn, () -> ask(node));
     } else {
-      arriving = new Arriving(node, id, bytes, loop.monotonicNanos());
-      peers.send(node, TOPIC, message(Kind.MORE).int32(id).varint(bytes.size()).toBytes());
+      askForMore(node, id, bytes);
     }
   }
 
+  private void askForMore(int node, int id, ByteWriter bytes) {
+    arriving.put(node, new Arriving(id, bytes, loop.monotonicNanos()));
+    peers.send(node, TOPIC, message(Kind.MORE).int32(id).varint(bytes.size()).toBytes());
+  }
+
   private boolean isReceiving() {
-    if (arriving != null && loop.monotonicNanos() - arriving.heardNanos > STALLED_NANOS) {
-      arriving = null;
-    }
-    return arriving != null;
+    return !arriving.values().stream().allMatch(this::isStalled);
+  }
+
+  private boolean isStalled(Arriving one) {
+    return loop.monotonicNanos() - one.heardNanos > STALLED_NANOS;
   }
 
   private static ByteWriter message(Kind kind) {

@@ -1,7 +1,9 @@
 package jigsaw.mission.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
@@ -24,6 +26,9 @@ public final class LedgerRepair {
   private static final int SLICE_BYTES = 1 << 20;
   private static final long RETRY_MICROS = 300_000;
 
+  /** No ledger reaches this far, so a request beyond it is a probe, and has an empty answer. */
+  private static final long PROBE_OFFSET = 1L << 60;
+
   /**
    * A start always reads this much of the end, which is what a crash or an old snapshot affects.
    */
@@ -40,6 +45,9 @@ public final class LedgerRepair {
   private final Supplier<List<Integer>> others;
   private final IntSupplier nodeCount;
   private volatile @Nullable Pass pass;
+
+  /** By node, the offset that it has been asked for and has yet to answer. On the worker. */
+  private final Map<Integer, Long> asked = new HashMap<>();
 
   /**
    * {@code others} gives the shard's other members, and {@code nodeCount} the cluster's size, on
@@ -126,13 +134,28 @@ public final class LedgerRepair {
     started.step();
   }
 
+  /**
+   * A node that owes an answer is only probed. It answers in order, so the probe's answer shows
+   * that the other is lost. Asking again on time alone would fill a slow link with copies.
+   */
+  private void ask(int node, long offset) {
+    Long owed = asked.putIfAbsent(node, offset);
+    Header request = new Header(true, owed == null ? offset : PROBE_OFFSET + owed);
+    if (!peers.send(node, topic, request.write().toBytes())) {
+      asked.remove(node);
+    }
+  }
+
   private void receive(int node, byte[] message) {
     ByteReader in = new ByteReader(message);
     Header header = Header.read(in);
     Pass now = pass;
     if (header.request) {
       peers.send(node, topic, answer(file, header.offset));
-    } else if (now != null) {
+      return;
+    }
+    asked.remove(node, header.offset % PROBE_OFFSET);
+    if (now != null) {
       boolean reachesThatFar = in.bool();
       now.onFetched(
           node,
@@ -228,15 +251,12 @@ public final class LedgerRepair {
     private void fetch() {
       List<Integer> nodes = others.get();
       if (!nodes.isEmpty()) {
-        peers.send(
-            nodes.get(source % nodes.size()),
-            topic,
-            new Header(true, checked.bytes()).write().toBytes());
+        ask(nodes.get(source % nodes.size()), checked.bytes());
       }
       // Once a member has failed to give, one more node in turn: a former member may have the only
       // copy.
       if (outsider >= 0 && outsider != peers.self() && !nodes.contains(outsider)) {
-        peers.send(outsider, topic, new Header(true, checked.bytes()).write().toBytes());
+        ask(outsider, checked.bytes());
       }
       retry =
           worker.schedule(

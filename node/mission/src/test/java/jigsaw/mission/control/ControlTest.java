@@ -103,6 +103,24 @@ class ControlTest {
   }
 
   @Test
+  void aLargeChangeReachesANodeOverASlowLink() {
+    world.machine(4).crash();
+    String large = "x".repeat(3 << 20);
+    var _ =
+        on(0)
+            .commit(
+                new Order("large", "ann", "note", "a test"),
+                (current, _) -> new Outcome(current.withSetting("s", large), List.of()));
+    world.runFor(3000);
+
+    world.network().throttle(4, 100_000);
+    world.machine(4).restart();
+    world.runFor(45_000);
+
+    assertThat(on(4).current().settings()).containsKey("s");
+  }
+
+  @Test
   void aLeaderThatIsCutOffDoesNotConfirmItsPlacement() {
     int cutOff = leader();
     List<Long> answers = new ArrayList<>();

@@ -145,6 +145,20 @@ class LedgerTest {
   }
 
   @Test
+  void aLongLedgerIsFetchedAtTheSpeedOfASlowLink() {
+    long first = archive(ledgers.get(0), 1);
+    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))));
+    world.network().throttle(1, 250_000);
+    CompletableFuture<Boolean> complete = new CompletableFuture<>();
+
+    repairs.get(1).complete(() -> complete.complete(true));
+
+    assertThat(world.runUntil(complete::isDone, 1500 * ledgers.get(0).sizeBytes() / 250_000))
+        .isTrue();
+    assertThat(ledgers.get(1).archived(first)).startsWith(1);
+  }
+
+  @Test
   void aCheckedLedgerThatHasBeenCutShortIsFetchedBeforeItServes() {
     archive(ledgers.get(0), 1);
     repairs.get(0).scrub();

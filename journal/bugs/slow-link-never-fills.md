@@ -11,9 +11,14 @@ all were late.
 is repeated when a later one is answered first (`FetchQueue`). An overdue gap is also asked of the other peer, so that one stalled peer
 holds nothing back.
 
-**Test.** `RepairTest.anEmptyDiskIsFilledHoweverSlowTheLink`, at 20 and 2 kB/s, and `aLostAnswerIsAskedForAgain`.
+The same mistake was in three more places: the gate's copy of a Raft log, which also started over after 1.2 s of silence and whose
+offer ended after 30 s; the repair of a ledger; and the spread of a configuration. Each now probes in place of asking again, and keeps
+what has come. MicroRaft's own transfer of a snapshot needed no change.
 
-**Cost.** When both links are slower than one answer a second, a range can come once from each peer. The messages are unchanged.
+**Test.** `SlowLinkTest`, `LedgerTest.aLongLedgerIsFetchedAtTheSpeedOfASlowLink`, `ControlTest.aLargeChangeReachesANodeOverASlowLink`,
+`RepairTest.anEmptyDiskIsFilledHoweverSlowTheLink`, at 20 and 2 kB/s, and `aLostAnswerIsAskedForAgain`.
+
+**Cost.** When both links are slower than one answer a second, a range can come once from each peer. The format of Raft's messages is now 5.
 
 **Options and wrong guesses.** Keeping late answers without stopping the repeats would still fill the link with copies. A patience that
 doubles would make the recovery from a lost message slow after every long fault.

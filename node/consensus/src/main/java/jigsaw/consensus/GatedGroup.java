@@ -95,6 +95,16 @@ final class GatedGroup implements Group {
   }
 
   @Override
+  public void handOver() {
+    loop.execute(
+        () -> {
+          if (member != null) {
+            member.handOver();
+          }
+        });
+  }
+
+  @Override
   public int leader() {
     return status.leader();
   }

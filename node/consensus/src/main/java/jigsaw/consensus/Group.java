@@ -64,6 +64,9 @@ public interface Group {
    */
   void read(Consumer<Boolean> current);
 
+  /** Offers the lead to a voter that is heard. It does nothing on a follower, and may fail. */
+  void handOver();
+
   /** The leader's node as far as this member knows, or {@link #NO_LEADER}. Any thread. */
   int leader();
 

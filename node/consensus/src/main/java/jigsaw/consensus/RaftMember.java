@@ -168,6 +168,14 @@ final class RaftMember {
     reads.read(current);
   }
 
+  void handOver() {
+    if (leading() && !changing) {
+      List<Integer> others = Endpoint.nodesOf(node.state().remoteVotingMembers());
+      Replacement.heardVoter(node.state(), others, transport, random)
+          .ifPresent(to -> whenDone(node.transferLeadership(to), tasks, _ -> {}, () -> {}));
+    }
+  }
+
   void tick(TargetMembers wanted) {
     clock.advance();
     parts.keepAlive.ticked(Endpoint.nodesOf(node.state().remoteMembers()), parts.store.isSyncing());

@@ -88,8 +88,14 @@ final class Replacement {
     if (goal.members().contains(Endpoint.nodeOf(state.localEndpoint()))) {
       return Optional.empty();
     }
+    return heardVoter(state, goal.members(), transport, random);
+  }
+
+  /** Any one of those nodes that votes and is heard. */
+  static Optional<Endpoint> heardVoter(
+      RaftState state, List<Integer> nodes, Transport transport, RandomGenerator random) {
     List<Endpoint> fit =
-        goal.members().stream()
+        nodes.stream()
             .map(Endpoint::new)
             .filter(node -> state.isVotingMember(node) && transport.isReachable(node))
             .toList();

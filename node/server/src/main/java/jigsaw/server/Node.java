@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.host.Forwarding;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -47,12 +48,13 @@ public final class Node {
    * @throws ForeignDataException if the host's data is another node's or another cluster's
    */
   public Node(
-      Host host,
+      Host machine,
       Peers peers,
       long clusterId,
       Configuration first,
       ControlSettings settings,
       StoreSettings storeSettings) {
+    Host host = Forwarding.withDisks(machine, SalvagingDisk::new);
     self = peers.self();
     List<Placement.Node> founders = first.placement().nodes();
     String name =

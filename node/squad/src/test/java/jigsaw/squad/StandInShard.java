@@ -136,6 +136,7 @@ final class StandInShard {
           peers.send(node, replyTopic, apply(node, report).toBytes());
         }
       }
+      case ToShard.Relayed _, ToShard.Returned _ -> {}
       case ToShard.Claim claim -> {
         StreamPosition claimed = claim.committed().position();
         if (!includes(claimed)) {

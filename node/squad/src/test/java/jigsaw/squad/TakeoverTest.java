@@ -206,6 +206,30 @@ class TakeoverTest {
   }
 
   @Test
+  void aStandbyThatIsBehindTakesOverFromAPrimaryThatIsCutOffFromItsShard() {
+    world.runFor(3000);
+    List<TestLink> links =
+        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 1 + agent % 2)).toList();
+    for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
+      world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
+      world.runFor(200);
+    }
+
+    for (int seq = 1; seq < 5 + 16; seq++) {
+      if (seq == 5) {
+        TestCluster.SHARD_MEMBERS.forEach(member -> world.network().cut(0, member));
+        TestCluster.SHARD_MEMBERS.forEach(member -> world.network().cut(member, 0));
+      }
+      for (int agent = 0; agent < links.size(); agent++) {
+        links.get(agent).send(cluster.emission(agent, seq, seq == 5 && agent == 0 ? 100 : 0));
+      }
+      world.runFor(300);
+    }
+
+    assertThat(shard.hasViolation(0)).isTrue();
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

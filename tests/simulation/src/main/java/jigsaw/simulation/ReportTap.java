@@ -32,6 +32,11 @@ final class ReportTap {
           .invariantChecker()
           .broken(Invariant.ACKNOWLEDGED_REPORT_IS_KEPT, "node %d says %s", from, lost);
     }
+    if (topic.startsWith("shard-in/")
+        && ToShard.read(message) instanceof ToShard.Relayed relayed
+        && relayed.node() == from) {
+      see(from, topic, relayed.toShard());
+    }
     if (topic.startsWith("shard-in/") && ToShard.read(message) instanceof ToShard.Numbered sent) {
       Report report = Report.read(stage.setup().rulebook(), new ByteReader(sent.report()));
       report.coverage().forEach(coverage -> check(from, coverage));

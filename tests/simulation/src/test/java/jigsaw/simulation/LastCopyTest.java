@@ -26,7 +26,7 @@ class LastCopyTest {
 
   private final World world = new World(1);
   private final Stage stage =
-      Stage.of(world, ChangeRun.lengthened(sixNodes(), new Random(1), 30_000));
+      Stage.of(world, ChangeRun.lengthened(sixNodes(List.of(3, 4, 5)), new Random(1), 30_000));
   private final SimNodes cluster = new SimNodes(stage);
 
   @Test
@@ -134,9 +134,9 @@ class LastCopyTest {
     stage.await(Invariant.REDUNDANCY_RETURNS, PATIENCE_MS, cluster::awaited);
   }
 
-  private static Setup sixNodes() {
+  /** The control group is on nodes 0 to 2, and the shard on 3 to 5. */
+  static Setup sixNodes(List<Integer> holders) {
     Setup four = FoundBugsTest.fourNodes();
-    List<Integer> holders = List.of(3, 4, 5);
     return new Setup(
         four.rulebook(),
         four.actions(),
@@ -147,7 +147,7 @@ class LastCopyTest {
                 .toList(),
             1,
             four.placement().squadReplicas().stream().map(_ -> holders).toList(),
-            List.of(holders),
+            List.of(List.of(3, 4, 5)),
             List.of(0, 1, 2),
             four.placement().shardOfPlace()),
         four.control(),

@@ -6,7 +6,8 @@ import jigsaw.core.bytes.ByteWriter;
 
 /**
  * What a stripe of a node sends to a shard's leader, on {@link #topic}. Any member may be tried:
- * one that does not lead answers with {@link FromShard.Leader}.
+ * one that does not lead answers with {@link FromShard.Leader}, and passes on what is {@link
+ * Relayed}.
  */
 public sealed interface ToShard {
   int FORMAT = 3;
@@ -76,6 +77,17 @@ public sealed interface ToShard {
    */
   record Claim(int stripe, Prerequisite committed) implements ToShard {}
 
+  /**
+   * A message of that node's stripe, which cannot reach the leader. A member passes it on, and the
+   * leader then answers through that member.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Relayed(int stripe, int node, byte[] toShard) implements ToShard {}
+
+  /** The leader's message to that node's stripe, for a member to pass back. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Returned(int stripe, int node, byte[] fromShard) implements ToShard {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
@@ -88,6 +100,8 @@ public sealed interface ToShard {
         }
         out.varint(m.number).varint(m.missionVersion).blob(m.report);
       }
+      case Relayed m -> out.u8(4).varint(m.node).blob(m.toShard);
+      case Returned m -> out.u8(5).varint(m.node).blob(m.fromShard);
       case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.eventResponse);
     }
@@ -98,7 +112,7 @@ public sealed interface ToShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message to a shard");
     int stripe = in.index();
-    int kind = in.index(4);
+    int kind = in.index(6);
     boolean plain = kind == 3;
     return switch (kind) {
       case 0, 3 ->
@@ -111,6 +125,8 @@ public sealed interface ToShard {
               in.index(),
               in.blob());
       case 1 -> new Answer(stripe, in.index(), in.blob());
+      case 4 -> new Relayed(stripe, in.index(), in.blob());
+      case 5 -> new Returned(stripe, in.index(), in.blob());
       default -> new Claim(stripe, Prerequisite.read(in));
     };
   }

@@ -143,7 +143,8 @@ final class Gossip {
   }
 
   private void send(int node, Transfer transfer, int offset) {
-    int length = Math.min(offset == 0 ? FIRST_CHUNK_BYTES : CHUNK_BYTES, transfer.delta.length - offset);
+    int length =
+        Math.min(offset == 0 ? FIRST_CHUNK_BYTES : CHUNK_BYTES, transfer.delta.length - offset);
     boolean last = offset + length == transfer.delta.length;
     if (last) {
       leaving.remove(node);

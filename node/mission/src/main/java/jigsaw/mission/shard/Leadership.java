@@ -2,6 +2,7 @@ package jigsaw.mission.shard;
 
 import java.util.List;
 import jigsaw.consensus.Group;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.TaskScope;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Report;
@@ -58,7 +59,7 @@ final class Leadership {
       ShardState state,
       WallClock clock,
       Stripes stripes,
-      Recalls.Reader archive,
+      ArchiveReader archive,
       Runnable onFailure) {
     this.group = group;
     this.loop = group.loop();
@@ -72,7 +73,7 @@ final class Leadership {
     this.lookahead = new Lookahead(state);
     this.routine = new RoutineQueue(state);
     this.eventRequester = new EventRequester(shard, state, stripes, loop);
-    this.recalls = new Recalls(state, loop, archive, this::considerSoon);
+    this.recalls = new Recalls(state, loop, archive, this::considerSoon, group::handOver);
     this.intake = new ReportSequencer(self.shard(), input, state, stripes, this::enqueue);
     this.notices = new LeaderNotices(self, state, stripes, lookahead, loop.monotonicNanos());
     loop.execute(this::wake);
@@ -86,7 +87,20 @@ final class Leadership {
     ended = true;
   }
 
-  void receive(int node, ToShard message) {
+  void receive(int from, ToShard message) {
+    if (message instanceof ToShard.Relayed(int stripe, int node, byte[] bytes)) {
+      ToShard inner = ToShard.read(bytes);
+      if (inner.stripe() != stripe || node >= stripes.placement().get().nodes().size()) {
+        throw new MalformedException("a relayed message is from no known stripe");
+      }
+      take(from, node, inner);
+    } else {
+      take(from, from, message);
+    }
+  }
+
+  private void take(int from, int node, ToShard message) {
+    stripes.heard(new Source(node, message.stripe()), from);
     if (message.missionVersion() > state.config().rules().mission().version()) {
       // The sender has heard of a change first, and will send again.
       return;
@@ -94,6 +108,8 @@ final class Leadership {
     switch (message) {
       case ToShard.Numbered sent -> intake.offer(new Source(node, sent.stripe()), sent);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
+      case ToShard.Relayed _, ToShard.Returned _ ->
+          throw new MalformedException("a relayed message is wrapped twice");
       case ToShard.Answer answer -> {
         eventRequester.accept(input.eventResponse(answer));
         considerSoon();

@@ -13,7 +13,6 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.host.Loop;
 import jigsaw.mission.ledger.DamagedLedgerException;
 import jigsaw.mission.ledger.Ledger;
-import jigsaw.mission.ledger.LedgerRepair;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +29,18 @@ final class Recalls {
   private static final int READ_AT_ONCE = 16;
   private static final long RETRY_MICROS = 300_000;
 
-  /** The archive, and the thread that may wait for its disk. */
-  record Reader(Ledger ledger, LedgerRepair repair, Loop worker) {}
-
   private final ShardState state;
   private final Loop loop;
-  private final Reader reader;
+  private final ArchiveReader reader;
+  private final Runnable handOver;
   private final Runnable onParts;
   private final Set<Recall.Id> underWay = new HashSet<>();
   private final Deque<Recall.Part> parts = new ArrayDeque<>();
   private long queuedBytes;
   private boolean reading;
 
-  Recalls(ShardState state, Loop loop, Reader reader, Runnable onParts) {
+  Recalls(ShardState state, Loop loop, ArchiveReader reader, Runnable onParts, Runnable handOver) {
+    this.handOver = handOver;
     this.state = state;
     this.loop = loop;
     this.reader = reader;
@@ -51,11 +49,16 @@ final class Recalls {
 
   /** Starts to read the next few. */
   void update() {
+    if (reading && reader.shouldHandOver(loop.monotonicNanos())) {
+      LOG.warn("the disk is slow to read the archive; offering the lead to another member");
+      handOver.run();
+    }
     if (reading || queuedBytes > MOST_QUEUED_BYTES) {
       return;
     }
     if (!state.decider().hasRecalls()) {
       underWay.clear();
+      reader.onIdle();
       return;
     }
     List<Recall> open = state.decider().recalls().limit(MOST_UNDER_WAY).toList();
@@ -92,7 +95,9 @@ final class Recalls {
     Ledger ledger = reader.ledger();
     Supplier<List<Verdict>> settled =
         ledger.settled(recall.id().rule(), recall.id().place(), recall.settledFromMs());
-    return () -> recall.read(ledger::archived, settled);
+    return () ->
+        recall.read(
+            address -> reader.timed(() -> ledger.archived(address)), () -> reader.timed(settled));
   }
 
   private void read(List<Recall> recalls, List<Supplier<List<Recall.Part>>> tasks) {

@@ -39,7 +39,7 @@ public final class ShardMember implements StateMachine {
   private final Stripes stripes;
   private final ShardState state;
   private final LedgerRepair repair;
-  private final Recalls.Reader archive;
+  private final ArchiveReader archive;
   private final WallClock clock;
   private final WindowStart windowStart;
   private final QueryServer queries;
@@ -75,7 +75,7 @@ public final class ShardMember implements StateMachine {
                 .toList();
     group = Group.open(host, peers, groupName(shard), founding.shardMembers().get(shard), settings);
     worker = host.newWorker("ledger-" + shard);
-    stripes = new Stripes(peers, placement);
+    stripes = new Stripes(shard, peers, placement, group.loop());
     Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
     state = new ShardState(shard, origin, known, ledger);
     configProposer = new ConfigProposer(group, state, known);
@@ -89,7 +89,7 @@ public final class ShardMember implements StateMachine {
     repair =
         new LedgerRepair(
             ledger, peers, shard, worker, holders, () -> placement.get().nodes().size());
-    archive = new Recalls.Reader(ledger, repair, host.newWorker("archive-" + shard));
+    archive = new ArchiveReader(ledger, repair, host.newWorker("archive-" + shard));
     clock = host.clock();
     windowStart = new WindowStart(group, state);
     queries =
@@ -222,6 +222,10 @@ public final class ShardMember implements StateMachine {
     if (message.stripe() >= placement.get().stripes()) {
       throw new MalformedException("there is no stripe " + message.stripe());
     }
+    if (message instanceof ToShard.Returned returned) {
+      stripes.passBack(returned);
+      return;
+    }
     if (leadership == null) {
       onRoleChange();
     }
@@ -231,6 +235,12 @@ public final class ShardMember implements StateMachine {
     }
     GroupStatus status = group.status();
     boolean known = status.leader() != Group.NO_LEADER && status.leader() != stripes.peers().self();
+    if (message instanceof ToShard.Relayed relayed) {
+      if (known) {
+        stripes.passOn(node, relayed, status.leader());
+      }
+      return;
+    }
     stripes.send(
         new Source(node, message.stripe()),
         new FromShard.Leader(

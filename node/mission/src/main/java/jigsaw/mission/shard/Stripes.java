@@ -1,22 +1,85 @@
 package jigsaw.mission.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
 
-/** Sends to the stripes that hold squads. */
-record Stripes(Peers peers, Supplier<Placement> placement) {
+/**
+ * Sends to the stripes that hold squads. One whose messages come through another member is answered
+ * through that member. The shard's loop owns it.
+ */
+final class Stripes {
+  /** A stripe that reports says something every second. */
+  private static final long RELAY_LIFE_NANOS = 3_000_000_000L;
+
+  private record Relay(int member, long heardNanos) {}
+
+  private final int shard;
+  private final Peers peers;
+  private final Supplier<Placement> placement;
+  private final Loop loop;
+  private final Map<Source, Relay> relays = new HashMap<>();
+
+  Stripes(int shard, Peers peers, Supplier<Placement> placement, Loop loop) {
+    this.shard = shard;
+    this.peers = peers;
+    this.placement = placement;
+    this.loop = loop;
+  }
+
+  Peers peers() {
+    return peers;
+  }
+
+  Supplier<Placement> placement() {
+    return placement;
+  }
+
+  /** A message of the stripe has come from that node, which may be its own. */
+  void heard(Source source, int from) {
+    if (from == source.node()) {
+      relays.remove(source);
+    } else {
+      relays.put(source, new Relay(from, loop.monotonicNanos()));
+    }
+  }
+
   void send(Source to, FromShard message) {
-    peers.send(to.node(), FromShard.topic(to.stripe()), message.toBytes());
+    send(to, message.toBytes());
   }
 
   void send(Set<Source> to, FromShard message) {
     byte[] bytes = message.toBytes();
-    to.forEach(each -> peers.send(each.node(), FromShard.topic(each.stripe()), bytes));
+    to.forEach(each -> send(each, bytes));
+  }
+
+  /** A follower's part: it goes only one step, so that no message can circle. */
+  void passOn(int from, ToShard.Relayed message, int leader) {
+    if (from == message.node()) {
+      peers.send(leader, ToShard.topic(shard), message.toBytes());
+    }
+  }
+
+  void passBack(ToShard.Returned message) {
+    peers.send(message.node(), FromShard.topic(message.stripe()), message.fromShard());
+  }
+
+  private void send(Source to, byte[] message) {
+    Relay relay = relays.get(to);
+    if (relay == null || loop.monotonicNanos() - relay.heardNanos > RELAY_LIFE_NANOS) {
+      peers.send(to.node(), FromShard.topic(to.stripe()), message);
+    } else {
+      ToShard returned = new ToShard.Returned(to.stripe(), to.node(), message);
+      peers.send(relay.member, ToShard.topic(shard), returned.toBytes());
+    }
   }
 
   /** The stripes that hold a replica of any of the squads. */

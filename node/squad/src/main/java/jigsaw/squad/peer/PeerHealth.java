@@ -100,7 +100,13 @@ public final class PeerHealth {
       if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
         stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
       }
-      if (trouble == null && stall.isThePeersAlone(nowMs, healthy ? stallAllowanceMs : 0)) {
+      // A busy shard still speaks, so its silence to the peer alone is no matter of load.
+      boolean cutOff =
+          status != null
+              && status.silentShards().contains(entry.getKey())
+              && nowMs > stall.overtakenMs;
+      if (trouble == null
+          && (cutOff || stall.isThePeersAlone(nowMs, healthy ? stallAllowanceMs : 0))) {
         trouble = "a shard does not answer it";
       }
     }

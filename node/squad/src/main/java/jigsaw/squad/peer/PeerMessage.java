@@ -37,6 +37,7 @@ public sealed interface PeerMessage {
               in.varint(),
               RangeSet.read(in),
               RangeSet.read(in),
+              RangeSet.read(in),
               RangeSet.read(in));
       case 11 -> new SnapshotPart(in.int64(), in.index(), in.bool(), in.blob());
       case 9 -> new NewBase(LogBase.read(in));
@@ -207,6 +208,7 @@ public sealed interface PeerMessage {
    * @param syncWaitMs the longest that its disk has lately kept it waiting. Huge if that is full
    * @param lagMs the furthest that it has lately been behind its agents
    * @param stalledShards those that have acknowledged none of its waiting reports for a while
+   * @param silentShards those of them of which it hears no member at all
    * @param active the squads that it folds and reports
    * @param incomplete the squads of which it may lack evidence
    */
@@ -215,12 +217,14 @@ public sealed interface PeerMessage {
       long syncWaitMs,
       long lagMs,
       RangeSet stalledShards,
+      RangeSet silentShards,
       RangeSet active,
       RangeSet incomplete)
       implements PeerMessage {
     @Override
     public void write(ByteWriter out) {
       stalledShards.write(out.u8(8).bool(hearsYou).varint(syncWaitMs).varint(lagMs));
+      silentShards.write(out);
       active.write(out);
       incomplete.write(out);
     }

@@ -37,6 +37,17 @@ public final class ReportStream {
 
   private static final long CLAIM_EVERY_MS = 1000;
 
+  /** Reports that make no progress for this long try another way to the leader. */
+  private static final long DETOUR_AFTER_MS = 500;
+
+  /** Then the direct way gets another chance. */
+  private static final long RELAY_FOR_MS = 30_000;
+
+  /** A leader says what is hot ten times a second. */
+  private static final long SILENCE_MS = 1000;
+
+  private static final int DIRECT = -1;
+
   /** Outboxes over their bound are given up once the shard has acknowledged nothing for so long. */
   private static final long STALLED_MS = 5000;
 
@@ -62,6 +73,13 @@ public final class ReportStream {
   private int leader;
   private long term;
   private long termHeardMs;
+
+  /** The member through which it reaches the leader, and when it last chose its way. */
+  private int relay = DIRECT;
+
+  private long routedMs = Long.MIN_VALUE / 2;
+  private long hotDueMs = Long.MAX_VALUE;
+  private long heardMs = Long.MIN_VALUE / 2;
   private long stream;
   private long replaces = ToShard.NO_STREAM;
   private long nextNumber = 1;
@@ -213,18 +231,46 @@ public final class ReportStream {
     transmit(leader, message);
   }
 
+  /** What is for the leader, or answers it, goes through the relay if there is one. */
   void transmit(int node, byte[] message) {
+    if (relay != DIRECT && (node == leader || node == relay)) {
+      int self = stripe.peers().self();
+      transmitDirectly(relay, new ToShard.Relayed(stripe.index(), self, message).toBytes());
+    } else {
+      transmitDirectly(node, message);
+    }
+  }
+
+  private void transmitDirectly(int node, byte[] message) {
     if (stripe.peers().send(node, topic, message)) {
       stripe.count(Counters.Name.BYTES_TO_MISSION_TIER, message.length);
     }
   }
 
-  private void transmitAgain(int node, Sent sent) {
+  private byte[] again(Sent sent) {
     stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
-    transmit(node, sent.message());
+    return sent.message();
   }
 
-  void onAck(FromShard.Ack ack) {
+  /** Any message of the shard has come. */
+  void onHeard() {
+    heardMs = stripe.nowMs();
+  }
+
+  void onHot() {
+    hotDueMs = stripe.nowMs() + SILENCE_MS;
+  }
+
+  /** Whether its reports wait and no member of the shard is heard, which no load explains. */
+  boolean isCutOff() {
+    return hasWaited(SILENCE_MS) && stripe.nowMs() - heardMs > SILENCE_MS;
+  }
+
+  void onAck(int from, FromShard.Ack ack) {
+    if (from == leader) {
+      // The leader answers by the way on which it last heard this stripe.
+      relay = DIRECT;
+    }
     if (ack.stream() != stream) {
       return;
     }
@@ -242,7 +288,7 @@ public final class ReportStream {
     send();
   }
 
-  void onLeader(FromShard.Leader news) {
+  void onLeader(int from, FromShard.Leader news) {
     long nowMs = stripe.nowMs();
     if (news.node() == FromShard.Leader.NOBODY
         || (news.term() < term && nowMs - termHeardMs < TERM_MEMORY_MS)) {
@@ -252,9 +298,21 @@ public final class ReportStream {
     if (news.term() != term || news.node() != leader) {
       term = news.term();
       leader = news.node();
-      patienceMs = FIRST_PATIENCE_MS;
-      resend();
+      route(DIRECT);
+    } else if (from != leader
+        && from != relay
+        && hasWaited(DETOUR_AFTER_MS)
+        && nowMs - routedMs > DETOUR_AFTER_MS) {
+      // That member hears both this stripe and the leader.
+      route(from);
     }
+  }
+
+  private void route(int via) {
+    relay = via;
+    routedMs = stripe.nowMs();
+    patienceMs = FIRST_PATIENCE_MS;
+    resend();
   }
 
   /** Opens a new stream if the shard has refused this one; then all coverage must be sent anew. */
@@ -344,6 +402,16 @@ public final class ReportStream {
     if (overflowed) {
       dropWaiting();
     }
+    if (stripe.nowMs() - routedMs > RELAY_FOR_MS) {
+      relay = DIRECT;
+    }
+    if (stripe.nowMs() > hotDueMs) {
+      // With nothing to report it would not notice a cut, and would miss the event requests.
+      hotDueMs = Long.MAX_VALUE;
+      if (unacknowledged.isEmpty() && !committed.equals(StreamPosition.NONE)) {
+        probe(stripe.nowMs());
+      }
+    }
     if (stripe.nowMs() >= claimAtMs) {
       claimAtMs = stripe.nowMs() + CLAIM_EVERY_MS;
       assumed().forEach(one -> transmit(leader, new ToShard.Claim(stripe.index(), one).toBytes()));
@@ -355,8 +423,8 @@ public final class ReportStream {
     resend();
     // A member that does not lead answers with the one that does.
     for (int member : members) {
-      if (member != leader) {
-        transmitAgain(member, unacknowledged.getFirst());
+      if (member != leader || relay != DIRECT) {
+        transmitDirectly(member, again(unacknowledged.getFirst()));
       }
     }
   }
@@ -373,7 +441,7 @@ public final class ReportStream {
       if (sent.number() > missedThrough || bytes >= RESEND_BYTES) {
         return;
       }
-      transmitAgain(leader, sent);
+      transmit(leader, again(sent));
       bytes += sent.message().length;
       resentThrough = sent.number();
     }

@@ -222,12 +222,19 @@ public final class Roles {
         incomplete.add(squad.index, squad.index);
       }
     }
+    RangeSet silentShards = new RangeSet();
+    for (int shard = 0; shard < reports.streams().size(); shard++) {
+      if (reports.streams().get(shard).isCutOff()) {
+        silentShards.add(shard, shard);
+      }
+    }
     for (Peer peer : healths.keySet()) {
       boolean heard = nowMs - peer.lastHeardMs < Timings.TAKEOVER_SILENCE_MS;
       channels.send(
           peer,
           Priority.LIVE,
-          new PeerMessage.Status(heard, syncWaitMs, lagMs, stalledShards, active, incomplete));
+          new PeerMessage.Status(
+              heard, syncWaitMs, lagMs, stalledShards, silentShards, active, incomplete));
     }
   }
 }

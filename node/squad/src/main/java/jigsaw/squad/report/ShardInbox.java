@@ -66,10 +66,11 @@ public final class ShardInbox implements Peers.Receiver {
       throw new MalformedException("node " + node + " speaks for no known shard");
     }
     ReportStream stream = reports.streams().get(message.shard());
+    stream.onHeard();
     int version = stripe.mission().version();
     switch (message) {
-      case FromShard.Ack ack -> stream.onAck(ack);
-      case FromShard.Leader news -> stream.onLeader(news);
+      case FromShard.Ack ack -> stream.onAck(node, ack);
+      case FromShard.Leader news -> stream.onLeader(node, news);
       case FromShard.UnknownStream refusal -> {
         if (stream.reopen(refusal)) {
           folds.reportAllCoverage();
@@ -86,6 +87,7 @@ public final class ShardInbox implements Peers.Receiver {
         }
       }
       case FromShard.Hot hot -> {
+        stream.onHot();
         if (hot.missionVersion() <= version) {
           becameHot.accept(reports.setHotPlaces(hot.shard(), placesIn(hot.places())));
           becameHot.accept(reports.setFullPlaces(hot.shard(), placesIn(hot.full())));

@@ -1,8 +1,11 @@
 package jigsaw.host.sim;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -16,15 +19,18 @@ public final class Drive {
     private Image() {}
   }
 
+  private static final int SECTOR_BYTES = 4096;
   private static final long ROOMY_BYTES = 1L << 40;
 
   private final World world;
   private final Machine machine;
   private final SplittableRandom random;
   private final Map<String, SimFolder> folders = new TreeMap<>();
+  private final Set<Inode> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
   private long capacityBytes = ROOMY_BYTES;
   private int minSyncMicros = 200;
   private int maxSyncMicros = 400;
+  private long readMicros;
   private long heldUntilMicros;
   private long changesUntilCrash;
   private boolean failNextSync;
@@ -39,6 +45,11 @@ public final class Drive {
   public void syncTime(int minMicros, int maxMicros) {
     minSyncMicros = minMicros;
     maxSyncMicros = maxMicros;
+  }
+
+  /** Each read keeps its thread waiting for this long. */
+  public void readTime(long micros) {
+    readMicros = micros;
   }
 
   /** Syncs that begin in the next {@code forMs} return only once that time is over. */
@@ -82,6 +93,11 @@ public final class Drive {
 
   public void flipBit(String folder, String name, long offset) {
     Objects.requireNonNull(folder(folder).files().get(name), name).flipBit(offset, 0);
+  }
+
+  /** The first sector of each of the folder's files fails to read, until it is written again. */
+  public void spoilFirstSectors(String folder) {
+    unreadable.addAll(folder(folder).files().values());
   }
 
   /** All files as they are now, synced or not. */
@@ -142,6 +158,21 @@ public final class Drive {
     }
     if (!host.alive()) {
       throw new DiskFault("the machine has stopped");
+    }
+  }
+
+  void written(Inode file, long offset) {
+    if (offset == 0) {
+      unreadable.remove(file);
+    }
+  }
+
+  void read(Inode file, long offset) {
+    if (offset < SECTOR_BYTES && unreadable.contains(file)) {
+      throw new DiskFault("Input/output error");
+    }
+    if (readMicros > 0) {
+      world.blockUntil(world.nowMicros() + readMicros);
     }
   }
 

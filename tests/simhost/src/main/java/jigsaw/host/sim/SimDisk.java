@@ -61,11 +61,13 @@ record SimDisk(SimHost host, Drive drive, SimFolder folder) implements Disk {
     public void write(long offset, ByteBuffer bytes) {
       drive.operate(host);
       drive.reserve(offset + bytes.remaining() - size());
+      drive.written(inode, offset);
       file().write(offset, bytes);
     }
 
     @Override
     public int read(long offset, ByteBuffer into) {
+      drive.read(inode, offset);
       return file().content().read(offset, into);
     }
 

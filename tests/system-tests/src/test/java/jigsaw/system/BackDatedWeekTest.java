@@ -238,7 +238,7 @@ class BackDatedWeekTest {
     assertThat(prove("radio", "field", nightMs + 4 * Week.HOUR_MS).status()).isZero();
     assertThat(prove("crowding", "quay", nightMs + 3 * Week.HOUR_MS + 600_000).status()).isZero();
     assertThat(prove("radio", "field", week.dayMs(Week.DAYS) - Week.HOUR_MS).out())
-        .contains("Proved by", "is not signed");
+        .contains("Proved by", "is signed by the cluster");
     assertThat(prove("radio", "field", nightMs + 12 * Week.HOUR_MS).err()).contains("has expired");
     assertThat(
             Jigsaw.succeed(

@@ -25,6 +25,7 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.trace.LogLines;
 import jigsaw.operator.explain.Explainer;
+import jigsaw.operator.proof.ProofTerms;
 import jigsaw.operator.proof.Prover;
 import jigsaw.operator.proof.Verifier;
 import org.junit.jupiter.api.AfterAll;
@@ -116,10 +117,13 @@ class OperatorTest {
     Jigsaw.succeed(
         "prove", "jigsaw", SCRIPT, STARTS_MS + 15_000, "--cluster", cluster.dir(), "--out", file);
     assertThat(Jigsaw.succeed("verify", file)).contains("VIOLATION");
+    assertThat(Jigsaw.run("verify", file, "--fingerprint", "").status()).isEqualTo(2);
     for (long atMs : List.of(5000L, 15_000L)) {
       Verdict verdict = Explainer.verdictAt(client, "jigsaw", SCRIPT, STARTS_MS + atMs);
       List<String> whole = new ArrayList<>();
-      Prover.write(client, List.of(verdict), whole::add);
+      ProofTerms terms =
+          ProofTerms.of(client, ClusterFolder.open(cluster.dir()).trust().certificate());
+      Prover.write(terms, client::signedLog, List.of(verdict), whole::add);
       assertThat(Verifier.verify(whole.iterator()).verdicts().getFirst().answer())
           .isEqualTo(atMs == 5000 ? Answer.CLEAR : Answer.VIOLATION);
       assertRejected(whole, line -> line.startsWith("{\"agent\":0,") ? "" : line);

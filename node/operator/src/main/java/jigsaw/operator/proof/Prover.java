@@ -1,24 +1,21 @@
 package jigsaw.operator.proof;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.core.decide.Decider;
-import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
-import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.files.verdict.VerdictText;
 import tools.jackson.databind.node.ArrayNode;
@@ -34,10 +31,19 @@ public final class Prover {
 
   static final int PERIOD = 2;
 
+  /** A bundle of a cluster whose evidence may expire. */
+  static final int WITNESSED = 3;
+
+  /** Gives an agent's stored log, through its first marker from a window on. */
+  public interface Logs {
+    List<String> signedLog(int agent, long window);
+  }
+
   private Prover() {}
 
-  public static void write(ClusterClient cluster, List<Verdict> runs, Consumer<String> lines) {
-    Mission mission = cluster.mission();
+  public static void write(
+      ProofTerms terms, Logs logs, List<Verdict> runs, Consumer<String> lines) {
+    Mission mission = terms.mission();
     for (Verdict run : runs) {
       if (run.answer() == Answer.UNKNOWN
           || (run.answer() == Answer.CLEAR && !run.isAllClear())
@@ -50,14 +56,16 @@ public final class Prover {
     Claims claims = new Claims(runs);
     VerdictJson json = new VerdictJson(mission);
     ObjectNode header = Json.MAPPER.createObjectNode();
-    if (claims.toMs() - runs.getFirst().fromMs() == mission.windowMs()) {
+    if (terms.witnesses() == null
+        && claims.toMs() - runs.getFirst().fromMs() == mission.windowMs()) {
       header.put("jigsaw_proof", ONE_WINDOW).set("verdict", json.toJson(runs.getFirst(), null));
     } else {
-      ArrayNode listed = header.put("jigsaw_proof", PERIOD).putArray("verdicts");
+      header.put("jigsaw_proof", terms.witnesses() == null ? PERIOD : WITNESSED);
+      ArrayNode listed = header.putArray("verdicts");
       runs.forEach(run -> listed.add(json.toJson(run, null)));
     }
-    header.put("keys", cluster.allKeys().encode());
-    lines.accept(header.put("mission", MissionCodec.encode(mission)).toString());
+    terms.addTo(header);
+    lines.accept(header.toString());
     Rulebook rulebook = new Rulebook(mission);
     Map<Integer, Long> needed = new TreeMap<>();
     Stream.concat(
@@ -66,9 +74,41 @@ public final class Prover {
             run ->
                 neededSeqs(rulebook, run)
                     .forEach((agent, seq) -> needed.merge(agent, seq, Math::max)));
+    leaversDuringClears(mission, runs).forEach(agent -> needed.putIfAbsent(agent, 0L));
     long window = mission.windowOf(claims.toMs() - 1);
+    boolean anyViolation = runs.stream().anyMatch(run -> run.answer() == Answer.VIOLATION);
+    Predicate<Marker> signed = terms.signatureCheck();
     needed.forEach(
-        (agent, seq) -> logThrough(cluster, agent, window, seq, claims.anyClear()).forEach(lines));
+        (agent, seq) -> {
+          // The event that proves a stay may lie in a later window, and a marker may seal nothing.
+          for (long ahead = 0; ; ahead = 2 * ahead + 1) {
+            ProvableLog log =
+                new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, window + ahead));
+            if (log.isEnough(window, seq, window + ahead)) {
+              log.linesFor(claims.anyClear(), anyViolation).forEach(lines);
+              return;
+            }
+          }
+        });
+  }
+
+  /** The last window no longer needs such an agent, but the earlier ones may. */
+  private static IntStream leaversDuringClears(Mission mission, List<Verdict> runs) {
+    List<Verdict> clears =
+        runs.stream()
+            .filter(run -> run.answer() == Answer.CLEAR && run.rule() != Verdict.LIMITS)
+            .toList();
+    return IntStream.range(0, mission.agents().size())
+        .filter(
+            agent -> {
+              long leavesMs = mission.service(agent).leavesMs();
+              return clears.stream()
+                  .anyMatch(
+                      run ->
+                          leavesMs + mission.rules().get(run.rule()).withinMs() + mission.windowMs()
+                                  > run.fromMs()
+                              && leavesMs < runs.getLast().toMs());
+            });
   }
 
   /**
@@ -89,30 +129,5 @@ public final class Prover {
           .forEach(missing -> needed.put(missing.agent(), 0L));
     }
     return needed;
-  }
-
-  /** The event that proves a stay may lie in a later window, and then needs a later marker. */
-  private static List<String> logThrough(
-      ClusterClient cluster, int agent, long window, long seq, boolean forClear) {
-    for (long ahead = 0; ; ahead = 2 * ahead + 1) {
-      List<String> lines = cluster.signedLog(agent, window + ahead);
-      List<Marker> markers = new ArrayList<>();
-      int sealedLines = 0;
-      int firstLine = 0;
-      for (int i = 0; i < lines.size(); i++) {
-        int before = markers.size();
-        List<LogBase> bases = new ArrayList<>();
-        LogLines.read(lines.get(i), agent + 1, _ -> {}, markers::add, bases::add);
-        bases.forEach(base -> markers.add(base.marker()));
-        // A Clear rests on one unbroken run of each log.
-        firstLine = bases.isEmpty() || !forClear ? firstLine : i;
-        sealedLines = markers.size() > before ? i + 1 : sealedLines;
-      }
-      if (markers.isEmpty()
-          || markers.getLast().lastSeq() >= seq
-          || markers.getLast().window() < window + ahead) {
-        return lines.subList(firstLine, sealedLines);
-      }
-    }
   }
 }

@@ -1,70 +1,48 @@
 package jigsaw.operator.proof;
 
-import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.bytes.Sha256;
-import jigsaw.core.decide.Decider;
-import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
-import jigsaw.core.log.EventSource;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
-import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.Coverage;
-import jigsaw.core.report.EventRequest;
-import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Answer;
-import jigsaw.core.verdict.EventRange;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
-import jigsaw.files.text.Times;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.verdict.VerdictJson;
-import jigsaw.files.verdict.VerdictText;
-import jigsaw.wire.keys.KeyRing;
-import jigsaw.wire.keys.VerifyingKey;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Checks a bundle with no cluster: every signature and digest, and then the verdict, by folding the
- * logs with the engine that the cluster runs.
+ * Checks a bundle with no cluster: every signature and digest, and then the verdicts. Violations
+ * and Clears are judged apart, since only a Clear may rest on a base that the cluster has signed.
  */
-public final class Verifier implements EventSource {
+public final class Verifier {
+  private final ProofTerms terms;
   private final Rulebook rulebook;
-  private final Mission mission;
   private final Claims claims;
-  private final boolean anyClear;
+  private final Predicate<Marker> signed;
+  private final @Nullable Retrial violations;
+  private final @Nullable Retrial clears;
 
-  /** The milliseconds whose events an event request may ask for. */
-  private final RangeSet requested = new RangeSet();
+  /** By agent, the marker of the signed base from which its log counts for the Clears. */
+  private final Map<Integer, Marker> starts = new HashMap<>();
 
-  private final ReportOutbox outbox = new ReportOutbox();
-  private final Map<Integer, SquadFold> folds = new HashMap<>();
-  private final KeyRing ring;
-  private final Map<String, Optional<VerifyingKey>> keys = new HashMap<>();
-  private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
-  private final Set<Integer> agents = new TreeSet<>();
-  private final Decider decider;
+  private final Set<Integer> agents = new HashSet<>();
   private long events;
-  private int statedStarts;
 
   /** The bundle does not prove its claim. */
   public static class RejectedException extends RuntimeException {
@@ -86,8 +64,8 @@ public final class Verifier implements EventSource {
    * @param verdicts in order of time
    * @param orders the operators' orders that it rests on
    * @param fingerprint of the mission that it rests on, with the keys and limits
-   * @param statedStarts how many logs begin from a position, and a freedom from blindness, that
-   *     nobody has signed
+   * @param statedStarts how many logs begin from a position, and a freedom from blindness, that the
+   *     cluster has signed and the agent has not
    */
   public record Proved(
       Mission mission,
@@ -100,28 +78,25 @@ public final class Verifier implements EventSource {
 
   private Verifier(JsonNode header) {
     int version = header.path("jigsaw_proof").asInt(0);
-    if (version != Prover.ONE_WINDOW && version != Prover.PERIOD) {
-      throw new MalformedException("it is not a proof of version 1 or 2");
+    if (version < Prover.ONE_WINDOW || version > Prover.WITNESSED) {
+      throw new MalformedException("it is not a proof of version 1, 2 or 3");
     }
-    mission = MissionCodec.decode(header.required("mission").binaryValue());
-    rulebook = new Rulebook(mission);
-    ring = KeyRing.decode(header.required("keys").binaryValue());
-    VerdictJson json = new VerdictJson(mission);
+    terms = ProofTerms.read(header);
+    rulebook = new Rulebook(terms.mission());
+    signed = terms.signatureCheck();
+    VerdictJson json = new VerdictJson(terms.mission());
     Stream<JsonNode> stated =
-        version == Prover.PERIOD
-            ? header.required("verdicts").valueStream()
-            : Stream.of(header.required("verdict"));
-    claims = Claims.of(mission, stated.map(run -> json.read(run).verdict()).toList());
-    anyClear = claims.anyClear();
-    for (Verdict run : claims.runs()) {
-      if (run.answer() == Answer.VIOLATION
-          && run.rule() != Verdict.LIMITS
-          && rulebook.rules().get(run.rule()).raisesEventRequests()) {
-        requested.add(
-            Math.max(0, run.fromMs() - mission.rules().get(run.rule()).withinMs()), run.toMs());
-      }
-    }
-    decider = new Decider(rulebook, claims::isAbout);
+        version == Prover.ONE_WINDOW
+            ? Stream.of(header.required("verdict"))
+            : header.required("verdicts").valueStream();
+    claims = Claims.of(terms.mission(), stated.map(run -> json.read(run).verdict()).toList());
+    violations = retrialOf(Answer.VIOLATION);
+    clears = retrialOf(Answer.CLEAR);
+  }
+
+  private @Nullable Retrial retrialOf(Answer answer) {
+    List<Verdict> runs = claims.runs().stream().filter(run -> run.answer() == answer).toList();
+    return runs.isEmpty() ? null : new Retrial(rulebook, runs);
   }
 
   public static Proved verify(Iterator<String> lines) {
@@ -130,193 +105,94 @@ public final class Verifier implements EventSource {
     try {
       verifier = new Verifier(Json.MAPPER.readTree(lines.hasNext() ? lines.next() : "{}"));
       for (number = 2; lines.hasNext(); number++) {
-        LogLines.read(
-            lines.next(),
-            verifier.mission.agents().size(),
-            verifier::accept,
-            verifier::accept,
-            verifier::accept);
+        verifier.read(lines.next());
       }
     } catch (MalformedException | JacksonException | IllegalArgumentException e) {
       throw new RejectedException("line " + number + ": " + e.getMessage());
     }
-    verifier.requireSealed();
-    List<Verdict> reached = verifier.decide();
-    return new Proved(
-        verifier.mission,
-        reached,
-        ProofOrders.behind(verifier.rulebook, verifier.claims, verifier::coverageOf),
-        fingerprint(verifier.mission, verifier.ring),
-        verifier.agents.size(),
-        verifier.events,
-        verifier.statedStarts);
+    return verifier.judge();
   }
 
-  public static String fingerprint(Mission mission, KeyRing ring) {
-    MessageDigest digest = Sha256.newDigest();
-    digest.update(MissionCodec.encode(mission));
-    if (!ring.changed().isEmpty()) {
-      digest.update(ring.encode());
-    }
-    return HexFormat.of().formatHex(digest.digest());
+  private Proved judge() {
+    List<Verdict> reached =
+        Stream.concat(Stream.ofNullable(violations), Stream.ofNullable(clears))
+            .flatMap(retrial -> retrial.confirm().stream())
+            .sorted(Comparator.comparingLong(Verdict::fromMs))
+            .toList();
+    return new Proved(
+        terms.mission(),
+        reached,
+        ProofOrders.behind(
+            rulebook, claims, agent -> Objects.requireNonNull(clears).coverageOf(agent)),
+        terms.fingerprint(),
+        agents.size(),
+        events,
+        starts.size());
+  }
+
+  private void read(String line) {
+    LogLines.read(
+        line,
+        terms.mission().agents().size(),
+        this::accept,
+        this::accept,
+        base -> accept(base, line));
   }
 
   private void accept(EventBatch batch) {
-    SquadFold fold = foldOf(batch.agent());
-    if (batch.firstSeq() != fold.foldedEvents(batch.agent()).max() + 1) {
-      throw new MalformedException(
-          nameOf(batch.agent()) + " has a gap or a repeat before event " + batch.firstSeq());
-    }
-    fold.fold(batch);
+    agents.add(batch.agent());
+    Marker start = starts.get(batch.agent());
+    boolean forClears = start == null || batch.lastSeq() > start.lastSeq();
+    give(forClears, retrial -> retrial.add(batch));
     events += batch.events().size();
-    if (batch.events().stream().anyMatch(event -> requested.contains(event.timeMs()))) {
-      recent.computeIfAbsent(batch.agent(), _ -> new ArrayList<>()).add(batch);
-    }
-  }
-
-  /**
-   * Carried events are not signed. A Violation does without them, and a Clear says that it rests on
-   * them.
-   */
-  private void accept(LogBase base) {
-    if (base.agent() >= mission.agents().size()) {
-      throw new MalformedException("its base is of no agent of the mission");
-    }
-    requireSigned(base.marker());
-    boolean first = !agents.contains(base.agent());
-    SquadFold fold = foldOf(base.agent());
-    Coverage before = fold.coverage(base.agent());
-    if (!before.received().isEmpty()
-        || base.lastSeq() < before.sealedSeq()
-        || mission.endOf(base.marker().window()) < before.markedEndMs()
-        || (anyClear && !first)) {
-      throw new MalformedException("the log of " + nameOf(base.agent()) + " cannot skip to here");
-    }
-    if (anyClear) {
-      statedStarts++;
-      fold.skipTo(base);
-    } else if (!fold.hasPassed(base)) {
-      fold.skipTo(LogBase.bare(base.marker()));
-    }
-    decider.accept(0, outbox.take(Integer.MAX_VALUE));
-  }
-
-  private void requireSigned(Marker marker) {
-    if (!ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable))) {
-      throw new MalformedException(nameOf(marker.agent()) + " did not sign this marker");
-    }
   }
 
   private void accept(Marker marker) {
     requireSigned(marker);
-    SquadFold fold = foldOf(marker.agent());
-    fold.fold(marker);
-    fold.catchUp(Integer.MAX_VALUE);
-    if (fold.coverage(marker.agent()).markedEndMs() != mission.endOf(marker.window())) {
+    agents.add(marker.agent());
+    give(followsStart(marker), retrial -> retrial.add(marker));
+  }
+
+  private void accept(LogBase base, String line) {
+    if (base.agent() >= terms.mission().agents().size()) {
+      throw new MalformedException("its base is of no agent of the mission");
+    }
+    requireSigned(base.marker());
+    boolean first = agents.add(base.agent());
+    Witnesses witnesses = terms.witnesses();
+    if (clears != null && first && witnesses != null && Witnesses.hasSignature(line)) {
+      witnesses.requireSigned(base, line);
+      starts.put(base.agent(), base.marker());
+      clears.skipTo(base);
+    } else if (clears != null && followsStart(base.marker())) {
       throw new MalformedException(
-          "the events of " + nameOf(marker.agent()) + " do not match this marker");
-    }
-    decider.accept(0, outbox.take(Integer.MAX_VALUE));
-  }
-
-  private void requireSealed() {
-    for (int agent : List.copyOf(agents)) {
-      if (!foldOf(agent).coverage(agent).received().isEmpty()) {
-        throw new RejectedException("no marker seals the last events of " + nameOf(agent));
-      }
-    }
-    for (EventRange range : claims.runs().stream().flatMap(run -> run.events().stream()).toList()) {
-      if (foldOf(range.agent()).coverage(range.agent()).sealedSeq() < range.last()) {
-        throw new RejectedException(
-            "no marker seals event " + range.last() + " of " + nameOf(range.agent()));
-      }
+          "a Clear cannot rest on a base that the cluster has not signed; make the proof again");
+    } else {
+      give(false, retrial -> retrial.skipTo(LogBase.bare(base.marker())));
     }
   }
 
-  private List<Verdict> decide() {
-    List<Verdict> records = new ArrayList<>(decider.decide(claims.toMs()));
-    // Each proof of a total may bring the next event request.
-    for (int before = -1; before < records.size(); ) {
-      before = records.size();
-      for (EventRequest eventRequest : decider.eventRequests()) {
-        eventRequest
-            .squads()
-            .forEach(
-                squad ->
-                    decider.accept(
-                        Objects.requireNonNull(folds.get(squad)).respondTo(eventRequest)));
-      }
-      records.addAll(decider.decide(claims.toMs()));
+  /** What comes before an agent's start is there only for the Violations. */
+  private void give(boolean forClears, Consumer<Retrial> line) {
+    if (violations != null) {
+      line.accept(violations);
+    } else if (!forClears) {
+      throw new MalformedException("it lies before the base of its log");
     }
-    return claims.runs().stream().map(claim -> confirm(claim, records)).toList();
-  }
-
-  /** The claim with the events that the logs give it, if they give each window its answer. */
-  private Verdict confirm(Verdict claim, List<Verdict> decided) {
-    List<Verdict> records = new ArrayList<>(decided);
-    if (claim.rule() != Verdict.LIMITS) {
-      records.addAll(decider.view().open(claim.rule(), claim.place(), claim.toMs()));
+    if (clears != null && forClears) {
+      line.accept(clears);
     }
-    RangeSet unconfirmed = RangeSet.of(claim.fromMs(), claim.toMs() - 1);
-    List<EventRange> events = new ArrayList<>();
-    Verdict reached = claim;
-    for (Verdict record : records.reversed()) {
-      if (record.rule() == claim.rule()
-          && record.place() == claim.place()
-          && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
-        requireAnswer(claim, record);
-        unconfirmed.remove(record.fromMs(), record.toMs() - 1);
-        events.addAll(record.events());
-        reached = record;
-      }
+  }
+
+  private boolean followsStart(Marker marker) {
+    Marker start = starts.get(marker.agent());
+    return start == null || marker.window() > start.window();
+  }
+
+  private void requireSigned(Marker marker) {
+    if (!signed.test(marker)) {
+      throw new MalformedException(
+          terms.mission().agents().get(marker.agent()).name() + " did not sign this marker");
     }
-    if (!unconfirmed.isEmpty()) {
-      throw new RejectedException(
-          "its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
-    }
-    return reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
-  }
-
-  private void requireAnswer(Verdict claim, Verdict reached) {
-    if (reached.answer() == claim.answer() && !reached.contradicted()) {
-      return;
-    }
-    if (reached.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)) {
-      throw new ExpiredException();
-    }
-    Verdict part =
-        reached.over(
-            Math.max(claim.fromMs(), reached.fromMs()),
-            Math.min(claim.toMs(), reached.toMs()),
-            reached.events());
-    throw new RejectedException(
-        "its logs give another answer: " + new VerdictText(mission).describe(part));
-  }
-
-  private Coverage coverageOf(int agent) {
-    return agents.contains(agent)
-        ? foldOf(agent).coverage(agent)
-        : Coverage.initial(mission, agent);
-  }
-
-  private SquadFold foldOf(int agent) {
-    agents.add(agent);
-    return folds.computeIfAbsent(
-        rulebook.roster().squadOf(agent), squad -> new SquadFold(rulebook, squad, this, outbox));
-  }
-
-  private String nameOf(int agent) {
-    return mission.agents().get(agent).name();
-  }
-
-  /** Events are folded in order, so none is read back by number. */
-  @Override
-  public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
-    return null;
-  }
-
-  @Override
-  public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
-    recent.getOrDefault(agent, List.of()).forEach(batches);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
@@ -19,6 +20,8 @@ import jigsaw.files.text.Json;
 import jigsaw.files.trace.ExpiredLine;
 import jigsaw.files.trace.LogLines;
 import jigsaw.files.trace.TraceWriter;
+import jigsaw.net.NodeIdentity;
+import jigsaw.operator.proof.Witnesses;
 import jigsaw.squad.query.EvidencePage;
 
 /** One agent's durable events, as trace lines. */
@@ -26,6 +29,7 @@ final class EvidenceEndpoint {
   private static final EvidencePage NO_MORE = new EvidencePage.Events(List.of());
 
   private final Mission mission;
+  private final Supplier<NodeIdentity> identity;
   private final Selections selections;
   private final NodeServices.TimeIndex times;
   private final LongSupplier expiredThroughMs;
@@ -33,7 +37,12 @@ final class EvidenceEndpoint {
   private final NodeServices.MarkerPages markerPages;
   private final IntFunction<CompletableFuture<Optional<LogBase>>> bases;
 
-  EvidenceEndpoint(Mission mission, Selections selections, NodeServices services) {
+  EvidenceEndpoint(
+      Mission mission,
+      Selections selections,
+      NodeServices services,
+      Supplier<NodeIdentity> identity) {
+    this.identity = identity;
     this.mission = mission;
     this.selections = selections;
     this.times = services.times();
@@ -135,12 +144,17 @@ final class EvidenceEndpoint {
         records++;
       }
       if (skipped || here.isPresent()) {
-        reply.line(LogLines.of(here.orElse(LogBase.bare(marker))));
+        reply.line(here.map(this::signed).orElseGet(() -> LogLines.of(LogBase.bare(marker))));
         records++;
       }
       nextWindow = marker.window() + 1;
     }
     reply.end(Json.MAPPER.createObjectNode().put("records", records));
+  }
+
+  private String signed(LogBase base) {
+    NodeIdentity own = identity.get();
+    return Witnesses.signedLine(base, own.certificate(), own.key());
   }
 
   /** An agent that was enrolled again has several logs. Its latest is meant unless one is named. */

@@ -4,7 +4,8 @@ import java.util.concurrent.Callable;
 import jigsaw.cli.io.ClusterOption;
 import jigsaw.cli.io.Output;
 import jigsaw.client.ClusterClient;
-import jigsaw.operator.proof.Verifier;
+import jigsaw.client.ClusterFolder;
+import jigsaw.operator.proof.ProofTerms;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -16,9 +17,10 @@ final class MissionFingerprintCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterClient client = ClusterClient.connect(cluster.folder()).requireConfirmed();
+    ClusterFolder folder = cluster.folder();
+    ClusterClient client = ClusterClient.connect(folder).requireConfirmed();
     try (Output out = new Output()) {
-      out.data(Verifier.fingerprint(client.mission(), client.allKeys()));
+      out.data(ProofTerms.of(client, folder.trust().certificate()).fingerprint());
     }
     return 0;
   }

@@ -20,6 +20,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
 import jigsaw.operator.explain.Explainer;
+import jigsaw.operator.proof.ProofTerms;
 import jigsaw.operator.proof.Prover;
 import jigsaw.operator.proof.Verifier;
 import jigsaw.operator.status.LatestWindow;
@@ -50,6 +51,7 @@ public final class ProveCommand implements Callable<Integer> {
   public Integer call() {
     ClusterClient client = ClusterClient.connect(cluster.folder());
     List<Verdict> verdicts = verdicts(client);
+    ProofTerms terms = ProofTerms.of(client, cluster.folder().trust().certificate());
     Path draft = bundle.resolveSibling(bundle.getFileName() + ".draft");
     draft.toFile().deleteOnExit();
     try {
@@ -59,7 +61,7 @@ public final class ProveCommand implements Callable<Integer> {
                   new OutputStreamWriter(
                       new GZIPOutputStream(Files.newOutputStream(draft)),
                       StandardCharsets.UTF_8)))) {
-        Prover.write(client, verdicts, out::println);
+        Prover.write(terms, client::signedLog, verdicts, out::println);
       }
       Verifier.Proved proved = VerifyCommand.verify(draft);
       Files.move(draft, bundle, StandardCopyOption.REPLACE_EXISTING);

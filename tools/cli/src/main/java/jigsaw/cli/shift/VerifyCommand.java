@@ -17,6 +17,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.InputException;
 import jigsaw.files.verdict.VerdictText;
 import jigsaw.operator.proof.Verifier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,13 +33,17 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--fingerprint",
       paramLabel = "SHA256",
       description = "The mission that the bundle must rest on.")
-  private String fingerprint = "";
+  private @Nullable String fingerprint;
 
   @Override
   public Integer call() {
+    if (fingerprint != null && fingerprint.isBlank()) {
+      throw new InputException(
+          "--fingerprint", 0, "it is empty; give what 'jigsaw mission fingerprint' prints");
+    }
     try {
       Verifier.Proved proved = verify(bundle);
-      if (fingerprint.isEmpty() || fingerprint.equalsIgnoreCase(proved.fingerprint())) {
+      if (fingerprint == null || fingerprint.equalsIgnoreCase(proved.fingerprint())) {
         print(proved);
         return 0;
       }
@@ -83,7 +88,7 @@ public final class VerifyCommand implements Callable<Integer> {
       proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
       if (proved.statedStarts() > 0) {
         out.text(
-            "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is not signed."
+            "%,d logs begin after expired evidence. Where those agents then were, and that they were not blind, is signed by the cluster, and not by them."
                 .formatted(proved.statedStarts()));
       }
       out.text("That mission's fingerprint is " + proved.fingerprint());

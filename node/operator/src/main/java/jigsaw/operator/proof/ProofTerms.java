@@ -1,0 +1,64 @@
+package jigsaw.operator.proof;
+
+import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.bytes.Sha256;
+import jigsaw.core.log.Marker;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.wire.keys.KeyRing;
+import jigsaw.wire.keys.VerifyingKey;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * All that a proof takes on trust, and so all that its fingerprint covers.
+ *
+ * @param witnesses null if nobody may sign a base
+ */
+public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witnesses) {
+  /** {@code authority} is the cluster's CA certificate. */
+  public static ProofTerms of(ClusterClient cluster, X509Certificate authority) {
+    return new ProofTerms(cluster.mission(), cluster.allKeys(), Witnesses.of(cluster, authority));
+  }
+
+  static ProofTerms read(JsonNode header) {
+    return new ProofTerms(
+        MissionCodec.decode(header.required("mission").binaryValue()),
+        KeyRing.decode(header.required("keys").binaryValue()),
+        header.has("cluster") ? Witnesses.decode(header.get("cluster").binaryValue()) : null);
+  }
+
+  void addTo(ObjectNode header) {
+    header.put("keys", ring.encode()).put("mission", MissionCodec.encode(mission));
+    if (witnesses != null) {
+      header.put("cluster", witnesses.encode());
+    }
+  }
+
+  public String fingerprint() {
+    MessageDigest digest = Sha256.newDigest();
+    digest.update(MissionCodec.encode(mission));
+    if (!ring.changed().isEmpty()) {
+      digest.update(ring.encode());
+    }
+    if (witnesses != null) {
+      digest.update(witnesses.encode());
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  /** Says whether a key that is good for a marker's window signed it. For one thread. */
+  Predicate<Marker> signatureCheck() {
+    Map<String, Optional<VerifyingKey>> keys = new HashMap<>();
+    return marker ->
+        ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable));
+  }
+}

@@ -1,0 +1,118 @@
+package jigsaw.operator.proof;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import jigsaw.client.ClusterClient;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.LogBase;
+import jigsaw.files.text.Json;
+import jigsaw.files.trace.LogLines;
+import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The nodes whose signature counts for a log's base, which no agent has signed: those that the
+ * cluster's authority has certified, unless they have been revoked. The fingerprint covers this.
+ */
+public record Witnesses(PublicKey authority, List<String> revoked) {
+  private static final String ALGORITHM = "SHA256withECDSA";
+
+  /** A node's key signs handshakes too, and none of those begins with this. */
+  private static final String PURPOSE = "jigsaw base 1";
+
+  /** Null for a cluster that has never had retention: none of its logs can have a base. */
+  public static @Nullable Witnesses of(ClusterClient cluster, X509Certificate authority) {
+    boolean expires =
+        cluster.audit().stream()
+            .map(Json.MAPPER::readTree)
+            .anyMatch(entry -> entry.path("action").asString().equals("retention-set"));
+    List<String> revoked =
+        cluster.placement().nodes().stream()
+            .filter(Placement.Node::isRevoked)
+            .map(Placement.Node::name)
+            .toList();
+    return expires ? new Witnesses(authority.getPublicKey(), revoked) : null;
+  }
+
+  /** The base's line, with a node's signature. */
+  public static String signedLine(LogBase base, X509Certificate node, PrivateKey key) {
+    ObjectNode line = (ObjectNode) Json.MAPPER.readTree(LogLines.of(base));
+    try {
+      Signature signature = Signature.getInstance(ALGORITHM);
+      signature.initSign(key);
+      signature.update(statement(base));
+      return line.put("node", node.getEncoded()).put("signature", signature.sign()).toString();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JVM cannot use the node's key", e);
+    }
+  }
+
+  static boolean hasSignature(String baseLine) {
+    return Json.MAPPER.readTree(baseLine).has("signature");
+  }
+
+  /** A proof outlives certificates, so their dates are not checked. */
+  void requireSigned(LogBase base, String baseLine) {
+    JsonNode line = Json.MAPPER.readTree(baseLine);
+    try {
+      X509Certificate node =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(
+                      new ByteArrayInputStream(line.required("node").binaryValue()));
+      node.verify(authority);
+      X500Principal signer = node.getSubjectX500Principal();
+      if (revoked.stream().anyMatch(name -> signer.equals(new X500Principal("CN=" + name)))) {
+        throw new MalformedException("a node that has been revoked signed this base");
+      }
+      Signature signature = Signature.getInstance(ALGORITHM);
+      signature.initVerify(node.getPublicKey());
+      signature.update(statement(base));
+      if (!signature.verify(line.required("signature").binaryValue())) {
+        throw new MalformedException("this base is not as the cluster signed it");
+      }
+    } catch (GeneralSecurityException e) {
+      throw new MalformedException("no node of the cluster signed this base");
+    }
+  }
+
+  private static byte[] statement(LogBase base) {
+    return (PURPOSE + LogLines.of(base)).getBytes(StandardCharsets.UTF_8);
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .text(PURPOSE)
+        .list(revoked, (name, to) -> to.text(name))
+        .raw(authority.getEncoded())
+        .toBytes();
+  }
+
+  static Witnesses decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (!in.text().equals(PURPOSE)) {
+      throw new MalformedException("its cluster is not stated in a known form");
+    }
+    List<String> revoked = in.list(ByteReader::text);
+    try {
+      X509EncodedKeySpec key = new X509EncodedKeySpec(in.raw(in.remaining()));
+      return new Witnesses(KeyFactory.getInstance("EC").generatePublic(key), revoked);
+    } catch (GeneralSecurityException e) {
+      throw new MalformedException("its cluster's key cannot be read");
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package jigsaw.operator.proof;
+
+import static jigsaw.operator.proof.SignedFlight.AGENTS;
+import static jigsaw.operator.proof.SignedFlight.END;
+import static jigsaw.operator.proof.SignedFlight.FIRST;
+import static jigsaw.operator.proof.SignedFlight.MISSION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventBatch;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Json;
+import jigsaw.files.trace.LogLines;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.wire.keys.KeyRing;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Somebody with no key alters a real proof at random. What still verifies must be true. */
+class ProofForgeryTest {
+  @Test
+  void whatStillVerifiesIsTrue() {
+    int altered = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      SignedFlight flight = new SignedFlight(random);
+      for (int attempt = 0; attempt < 30; attempt++) {
+        int from = random.nextInt(FIRST, END);
+        List<Verdict> claims =
+            new ArrayList<>(
+                IntStream.range(from, Math.min(END, from + random.nextInt(1, 4)))
+                    .mapToObj(flight::truth)
+                    .toList());
+        List<List<String>> logs = new ArrayList<>();
+        IntStream.range(0, AGENTS).forEach(agent -> logs.add(flight.lines(agent, FIRST)));
+        if (attempt == 0) {
+          assertThat(verify(claims, logs)).hasSameSizeAs(claims);
+        }
+        if (random.nextInt(4) > 0) {
+          claims.set(0, opposite(claims.getFirst()));
+        }
+        for (int left = random.nextInt(1, 3); left > 0; left--) {
+          int agent = random.nextInt(AGENTS);
+          alter(flight, agent, logs.get(agent), from, random);
+        }
+        for (Verdict proved : verify(claims, logs)) {
+          altered++;
+          assertThat(proved.answer())
+              .as("seed %d, attempt %d", seed, attempt)
+              .isEqualTo(flight.truth(MISSION.windowOf(proved.fromMs())).answer());
+        }
+      }
+    }
+    assertThat(altered).as("harmless changes that still verify").isGreaterThan(50);
+  }
+
+  private static void alter(
+      SignedFlight flight, int agent, List<String> log, int claimed, Random random) {
+    if (log.isEmpty()) {
+      return;
+    }
+    int at = random.nextInt(log.size());
+    int window = random.nextBoolean() ? random.nextInt(FIRST, END) : Math.max(FIRST, claimed - 1);
+    SignedFlight.Leg leg = flight.leg(agent, window);
+    Event madeUp = madeUp(leg.events().events().getLast(), random);
+    switch (random.nextInt(10)) {
+      case 0 -> log.remove(at);
+      case 1 -> log.subList(at, log.size()).clear();
+      case 2 -> log.add(random.nextInt(log.size()), log.get(at));
+      case 3 -> Collections.swap(log, at, random.nextInt(log.size()));
+      case 4 -> log.set(at, withAnotherCharacter(log.get(at), random));
+      case 5 ->
+          Collections.replaceAll(
+              log,
+              LogLines.of(leg.events()),
+              LogLines.of(new EventBatch(agent, List.of(leg.events().first(), madeUp))));
+      default -> {
+        int kept =
+            random.nextBoolean() ? 0 : Math.min(log.size(), 2 * random.nextInt(window - FIRST + 1));
+        log.subList(kept, log.size()).clear();
+        log.add(LogLines.of(leg.base(madeUp)));
+        log.addAll(random.nextBoolean() ? flight.lines(agent, window + 1) : List.of());
+      }
+    }
+  }
+
+  private static Event madeUp(Event real, Random random) {
+    int latE7 = random.nextBoolean() ? SignedFlight.INSIDE : SignedFlight.OUTSIDE;
+    return random.nextBoolean()
+        ? SignedFlight.fix(real.seq(), real.timeMs(), latE7)
+        : Event.off(real.timeMs(), latE7, SignedFlight.LON, real.timeMs() + 1_000_000)
+            .stamped(real.seq(), real.timeMs());
+  }
+
+  private static String withAnotherCharacter(String line, Random random) {
+    char[] text = line.toCharArray();
+    text[random.nextInt(text.length)] = "ABgz019+".charAt(random.nextInt(8));
+    return new String(text);
+  }
+
+  private static Verdict opposite(Verdict claim) {
+    return claim.answer() == Answer.CLEAR
+        ? Verdict.violation(claim.subject(), Evidence.COMPLETE, List.of(), List.of())
+        : Verdict.clear(claim.subject(), false);
+  }
+
+  /** Nothing if it is rejected. */
+  private static List<Verdict> verify(List<Verdict> claims, List<List<String>> logs) {
+    ObjectNode header = Json.MAPPER.createObjectNode().put("jigsaw_proof", 2);
+    ArrayNode listed = header.putArray("verdicts");
+    claims.forEach(claim -> listed.add(new VerdictJson(MISSION).toJson(claim, null)));
+    header.put("keys", KeyRing.NONE.encode()).put("mission", MissionCodec.encode(MISSION));
+    List<String> lines = new ArrayList<>(List.of(header.toString()));
+    logs.forEach(lines::addAll);
+    try {
+      return Verifier.verify(lines.iterator()).verdicts();
+    } catch (Verifier.RejectedException e) {
+      return List.of();
+    }
+  }
+}

@@ -223,6 +223,7 @@ paths:
       parameters:
         - {name: id, in: query, description: An incident's or an alert's, schema: {type: string}}
         - {name: open, in: query, schema: {type: boolean}, example: true}
+        - {name: pending, in: query, description: "Open, or a breach that ended unacknowledged", schema: {type: boolean}, example: true}
         - {name: rule, in: query, schema: {type: string}}
         - {name: place, in: query, description: "A place, an agent or a squad", schema: {type: string}}
         - {name: agent, in: query, description: One that it names, schema: {type: string}}
@@ -265,7 +266,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [routes, delivered, delivered_ms, through, more]
+                required: [routes, served, delivered, delivered_ms, delivered_last_ms, delivered_region, through, more]
                 properties:
                   routes: {type: array, items: {type: object, required: [name, format, host, rules, regions, failure, able]}}
         default: {$ref: "#/components/responses/Error"}
@@ -406,6 +407,7 @@ components:
           type: array
           items: {type: object, required: [rule, place]}
         part_in_total: {type: integer}
+        part_in_times: {type: array, description: When those Violations were, items: {type: object, required: [from, to]}}
         cursor: {type: string}
     Missing:
       type: object
@@ -444,7 +446,7 @@ components:
         clock_offset_ms: {type: [integer, "null"]}
     Overview:
       type: object
-      required: [now_ms, region, phase, from, to, answer, rules, open, chase, lost]
+      required: [now_ms, region, phase, from, to, answer, all_clear, rules, open, ended_unacknowledged, chase, lost]
       properties:
         phase: {enum: [not_begun, running, ended]}
         answer: {$ref: "#/components/schemas/Answer"}
@@ -453,11 +455,13 @@ components:
           description: Counts are of places, and for limits of agents
           items: {type: object, required: [rule, answer, violation, contradicted, unavailable, unknown, lost, clear, open_incidents]}
         open: {type: [object, "null"], description: "Open incidents by kind, or null while they are not known"}
+        ended_unacknowledged: {type: [integer, "null"], description: Breaches that have ended with no note}
+        all_clear: {type: boolean, description: "The answer is clear, no incident is pending, and nobody is to be chased"}
         chase: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}
         lost: {type: array, items: {type: object, required: [agent, squad, region, places, since, cause]}}
     Incident:
       type: object
-      required: [id, kind, regions, agents, missing, from, to, found, resolved, summary, open, episode, notes]
+      required: [id, kind, regions, agents, missing, from, to, found, resolved, summary, open, pending, episode, notes]
       properties:
         kind: {enum: [breach, limits, contradiction, blocked, lost, too_close]}
         found: {type: string, format: date-time}

@@ -31,6 +31,8 @@ public final class FeedSubscription implements AutoCloseable {
   private final int readers;
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
   private final BitSet troubled = new BitSet();
+  private final BitSet admittedBy = new BitSet();
+  private final BitSet refused = new BitSet();
   private volatile Cursor delivered;
 
   FeedSubscription(
@@ -75,6 +77,8 @@ public final class FeedSubscription implements AutoCloseable {
         read(reader, node);
       } catch (IOException e) {
         noteHealth(reader, requests.describe(node, e));
+      } catch (RefusedException e) {
+        noteRefusal(reader, node, e);
       } catch (RuntimeException e) {
         ended.completeExceptionally(e);
       }
@@ -100,6 +104,7 @@ public final class FeedSubscription implements AutoCloseable {
   private void read(int reader, int node) throws IOException {
     String target = NodeRequests.target("feed", "cursor", delivered.text(), "format", "packed");
     try (BufferedReader lines = requests.open(node, target)) {
+      noteAdmitted(reader, node);
       while (!ended.isDone()) {
         String line = NodeRequests.nextLine(lines);
         if (ControlLine.HEARTBEAT.matches(line)) {
@@ -162,6 +167,23 @@ public final class FeedSubscription implements AutoCloseable {
           new FeedRecord(verdict, after, json, position < packed.first() + packed.count()));
       delivered = after;
     }
+  }
+
+  /**
+   * A node that is cut off has not heard of new tokens, so a refusal is final only from most nodes,
+   * or from one that had accepted the token.
+   */
+  private synchronized void noteRefusal(int reader, int node, RefusedException refusal) {
+    refused.set(reader);
+    if (!refusal.isOfToken() || admittedBy.get(node) || 2 * refused.cardinality() > readers) {
+      ended.completeExceptionally(refusal);
+    }
+    noteHealth(reader, requests.nodes().get(node).name() + ": " + refusal.getMessage());
+  }
+
+  private synchronized void noteAdmitted(int reader, int node) {
+    admittedBy.set(node);
+    refused.clear(reader);
   }
 
   /** Says so when no reader has the whole feed, since silence would pass for calm. */

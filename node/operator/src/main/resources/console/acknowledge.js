@@ -1,6 +1,6 @@
 // The form that acknowledges an incident. A draft outlives the page, and a note is recorded once.
 
-import { ask } from "./api.js";
+import { ask, session } from "./api.js";
 import { askAgain } from "./poll.js";
 import { h } from "./preact.js";
 import { redraw } from "./redraw.js";
@@ -12,7 +12,10 @@ import { sentence } from "./words.js";
 const WHO = "jigsaw-who";
 const LONGEST = 500;
 
-/** @type {Map<string, {sending?: boolean, failure?: string, recorded?: boolean}>} by incident */
+/**
+ * By incident. What an attempt says holds only for its episode and its token.
+ * @type {Map<string, {of: string, sending?: boolean, failure?: string, recorded?: boolean}>}
+ */
 const attempts = new Map();
 
 /**
@@ -30,11 +33,16 @@ function keepDraft(incident, note) {
   sessionStorage.setItem(`draft ${incident}`, JSON.stringify({ note, id: crypto.randomUUID() }));
 }
 
-/** @param {string} incident */
-async function send(incident) {
+/** @param {string} incident @param {string} of */
+async function send(incident, of) {
   const { note, id } = draftOf(incident);
   if (attempts.get(incident)?.sending || !note) return;
-  attempts.set(incident, { sending: true });
+  if (note.length > LONGEST) {
+    const failure = `It was not recorded: a note has at most ${LONGEST} characters, not ${note.length}`;
+    attempts.set(incident, { of, failure });
+    return redraw();
+  }
+  attempts.set(incident, { of, sending: true });
   redraw();
   try {
     await ask(
@@ -43,7 +51,7 @@ async function send(incident) {
       { incident, id, who: localStorage.getItem(WHO), reason: note },
     );
     sessionStorage.removeItem(`draft ${incident}`);
-    attempts.set(incident, { recorded: true });
+    attempts.set(incident, { of, recorded: true });
     askAgain();
   } catch (thrown) {
     const { status, message } = /** @type {Failure} */ (thrown);
@@ -51,14 +59,16 @@ async function send(incident) {
     if (status === 403)
       failure = "This token is read-only. Sign in with admin.token; your note is kept";
     else if (status >= 400 && status < 500) failure = `It was not recorded: ${message}`;
-    attempts.set(incident, { failure });
+    attempts.set(incident, { of, failure });
   }
   redraw();
 }
 
 /** @param {Incident} incident */
-export function acknowledgement({ id: incident, acknowledged }) {
-  const { sending, failure, recorded } = attempts.get(incident) ?? {};
+export function acknowledgement({ id: incident, acknowledged, episode }) {
+  const of = `${episode} ${session.token}`;
+  const attempt = attempts.get(incident);
+  const { sending, failure, recorded } = attempt?.sending || attempt?.of === of ? attempt : {};
   const { note } = draftOf(incident);
   /** @param {string} label @param {string} value @param {(typed: string) => void} keep */
   const box = (label, value, keep) =>
@@ -68,7 +78,6 @@ export function acknowledgement({ id: incident, acknowledged }) {
       value,
       required: !recorded,
       readOnly: sending,
-      maxLength: LONGEST,
       onInput: ({ target }) => {
         keep(/** @type {HTMLInputElement} */ (target).value);
         if (recorded) attempts.delete(incident);
@@ -76,7 +85,7 @@ export function acknowledgement({ id: incident, acknowledged }) {
     });
   const onSubmit = (/** @type {Event} */ submitted) => {
     submitted.preventDefault();
-    send(incident);
+    send(incident, of);
   };
   const action = failure ? "Send again" : acknowledged ? "Add note" : "Acknowledge";
   return h(

@@ -1,5 +1,7 @@
 // What the page shows is all in its address, so Back, reloading and sharing a link work.
 
+import { parseTime } from "./time.js";
+
 /** The fields that name what the panel shows. The others belong to the list. */
 const PANEL = [
   "incident",
@@ -56,9 +58,15 @@ export function timeField(ms) {
   return new Date(ms).toISOString().replace(".000", "");
 }
 
-/** The time that the operator chose, if any. */
+/** A time such as `-4m` is read once, so that the page does not drift. */
+let chosen = { text: "", ms: NaN };
+
+/** The time that the operator chose, if any; NaN if it cannot be read. */
 export function chosenMs() {
-  return Date.parse(field("at")) || undefined;
+  // In an address, an offset's plus stands for a space.
+  const text = field("at").replace(/(?<=\d\d:[\d:.]+) (?=\d\d:\d\d$)/, "+");
+  if (text !== chosen.text) chosen = { text, ms: parseTime(text) };
+  return text && text !== "now" ? chosen.ms : undefined;
 }
 
 /** Counted from 0. @param {string} name */

@@ -6,8 +6,12 @@ const TOKEN = "jigsaw-token";
 const SILENCE_MS = 5000;
 const CUT_SHORT = "the answer was cut short";
 
+export function storedToken() {
+  return localStorage.getItem(TOKEN) ?? "";
+}
+
 export const session = {
-  token: localStorage.getItem(TOKEN) ?? "",
+  token: storedToken(),
   /** Whether the cluster refused the token. */
   refused: false,
 };

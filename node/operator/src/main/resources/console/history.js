@@ -52,7 +52,9 @@ export function history(now, subject, atMs) {
       from,
       dueMs: now.board.dueMs,
       /** @type {Verdict[]} */
-      runs: await records("verdicts", { ...subject, from, to, missing: false }),
+      runs: (await records("verdicts", { ...subject, from, to, missing: false })).flatMap(
+        withParts,
+      ),
     }),
     pauseMs: (last) =>
       (last.from !== from || (last.dueMs < to && last.dueMs !== now.board.dueMs)
@@ -100,6 +102,12 @@ export function history(now, subject, atMs) {
       field("at") && h("a", { href: changed({ at: "" }) }, field("incident") ? "Its start" : "Now"),
     ),
   );
+}
+
+/** A roll-up of agents answers only for their limits. @param {Verdict} run @returns {Verdict[]} */
+function withParts(run) {
+  const parts = run.part_in_times?.map((times) => ({ ...run, ...times, answer: "violation" }));
+  return [run, ...(parts ?? [])];
 }
 
 /** @param {Event} event */

@@ -88,15 +88,15 @@ function summary(now, incident) {
 }
 
 /** @param {Incident} incident */
-function missingSection({ kind, missing = [], open, to }) {
+function missingSection({ kind, missing = [], open }) {
   const lost = kind === "lost";
   return section(
     lost ? "Whose evidence is lost" : open ? "Whom to chase" : "Who was awaited",
-    pagedRows("missing", missing, ({ agent, cause, since }, i) => ({
+    pagedRows("missing", missing, ({ agent, cause, since, until }, i) => ({
       key: `${agent} ${since} ${i}`,
       title: [h("b", null, agent), `, ${causeWords(cause)}`],
       text: lost
-        ? `from ${clock(since)}; in doubt through ${clock(to)}`
+        ? `from ${clock(since)}${until ? `; in doubt until ${clock(until)}` : ""}`
         : `sealed through ${ago(since)}`,
       subject: { agent, at: since },
     })),

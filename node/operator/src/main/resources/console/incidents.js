@@ -31,9 +31,9 @@ const LOOKS = {
 };
 
 /** @param {Incident} incident */
-export function incidentBadge({ kind, open }) {
+export function incidentBadge({ kind, pending }) {
   const [state, word] = LOOKS[kind] ?? ["risk", kind];
-  return badge(open ? state : "over", word);
+  return badge(pending ? state : "over", word);
 }
 
 /** @param {Incident} incident */
@@ -47,7 +47,9 @@ export function incidentRow(incident) {
   const when = open
     ? `from ${clock(from)}`
     : `${resolved ? "over" : "closed"}, ${period(from, to)}`;
-  const again = episode > 1 && !acknowledged ? ", has happened again" : "";
+  const again =
+    (episode > 1 ? ", has happened again" : "") +
+    (incident.pending && !open ? ", not acknowledged" : "");
   return {
     key: id,
     title: [incidentBadge(incident), incidentTitle(incident)],

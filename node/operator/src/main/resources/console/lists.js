@@ -58,7 +58,12 @@ function served(route, query) {
 
 /** @param {Wanted} wanted @returns {Sheet} */
 function incidents({ now, first, only }) {
-  const filters = { "": "Open", new: "Open, not acknowledged", ...KINDS, all: "All, also closed" };
+  const filters = {
+    "": "To attend to",
+    new: "Not acknowledged",
+    ...KINDS,
+    all: "All, also closed",
+  };
   if (only === "all") {
     const all = served("incidents", { offset: first });
     const rows = all.value?.incidents.map(incidentRow) ?? [];
@@ -67,7 +72,7 @@ function incidents({ now, first, only }) {
   const chosen = now.open.value?.filter(({ kind, acknowledged }) =>
     only === "new" ? !acknowledged : !only || kind === only,
   );
-  const empty = only ? "None of these is open." : "None is open.";
+  const empty = only ? "None of these needs attention." : "None needs attention.";
   return { ...slice(chosen, first, incidentRow), empty, problem: problemOf(now.open), filters };
 }
 
@@ -113,7 +118,7 @@ function warnings({ now, first }) {
 }
 
 /** @param {Wanted} wanted @returns {Sheet} */
-function rollCall({ first, only }) {
+function rollCall({ now, first, only }) {
   const state = only === "all" ? Object.keys(AGENT_STATES).join() : only || "never_heard,late";
   const roll = served("agents", { state, offset: first });
   const states = Object.entries(AGENT_STATES).map(([name, word]) => [
@@ -124,7 +129,7 @@ function rollCall({ first, only }) {
     rows: roll.value?.agents.map(agentRow) ?? [],
     total: roll.value?.total,
     empty: only ? "None." : "Every agent has been heard, and none is late.",
-    problem: problemOf(roll),
+    problem: problemOf({ ...roll, problem: roll.problem || now.board.problem }),
     filters: { "": "Never heard or late", ...Object.fromEntries(states), all: "All agents" },
   };
 }
@@ -135,7 +140,7 @@ function nodes({ now, first, cluster }) {
   return {
     ...slice(value && nodeRows(value, cluster?.node), first, (row) => row),
     empty: "",
-    problem: problemOf(now.health),
+    problem: problemOf({ ...now.health, problem: now.health.problem || now.board.problem }),
     note: cluster?.nodes.filter(({ node }) => node !== cluster.node).map((one) => nodeLink(one)),
   };
 }
@@ -165,7 +170,8 @@ const LISTS = {
   nodes: {
     title: "Node faults",
     sheet: nodes,
-    count: (now) => now.health.fresh && faultyNodes(now.health.fresh).length,
+    count: (now) =>
+      now.board.live && now.health.fresh ? faultyNodes(now.health.fresh).length : undefined,
   },
 };
 

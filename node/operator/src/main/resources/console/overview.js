@@ -34,6 +34,11 @@ function headline(now) {
   if (unknown.length)
     return [that("risk").length ? "risk" : "unknown", "Evidence is missing", someOf(unknown)];
   const latest = "The latest window is Clear.";
+  const unseen = open.fresh.filter((incident) => !incident.open).length;
+  if (unseen) {
+    const title = unseen === 1 ? "1 breach" : `${figure(unseen)} breaches`;
+    return ["risk", `${title} not acknowledged`, latest];
+  }
   if (open.fresh.length) return ["risk", `${counted(open.fresh.length, "incident")} open`, latest];
   if (status.fresh.blockers.length) return ["unknown", "Evidence is missing", latest];
   const down = faultyNodes(status.fresh).length;

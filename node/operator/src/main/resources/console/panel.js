@@ -17,6 +17,10 @@ import { squadPage } from "./squad.js";
 /** @param {Present} now @returns {Page | undefined} */
 function pageOf(now) {
   const [rule, place] = [field("rule"), field("place")];
+  if (Number.isNaN(chosenMs())) {
+    const text = `"${field("at")}" is not a time. Write 14:05, -1h or 2027-01-05 14:05, in UTC.`;
+    return { content: h("p", { class: "problem", role: "alert" }, text) };
+  }
   if (field("incident")) return incidentPage(now, field("incident"), chosenMs());
   if (field("agent")) return agentPage(now, field("agent"), chosenMs());
   if (field("squad")) return squadPage(now, field("squad"), chosenMs());

@@ -13,14 +13,14 @@ const LARGEST_PAGE = 20_000;
 /** The last status that had every shard. One without reads as if nothing had happened. */
 const whole = { value: /** @type {Status | undefined} */ (undefined), answeredAt: 0 };
 
-/** All of them, those that nobody has acknowledged first. */
+/** With the breaches that have ended unacknowledged. Those that nobody has acknowledged come first. */
 export function openIncidents() {
   return poll(["open incidents"], {
     async load() {
       /** @type {Map<string, Incident>} */
       const open = new Map();
       for (let offset = 0; offset !== null; ) {
-        const page = await ask("incidents", { open: true, offset, limit: LARGEST_PAGE });
+        const page = await ask("incidents", { pending: true, offset, limit: LARGEST_PAGE });
         for (const incident of page.incidents) open.set(incident.id, incident);
         offset = page.next_offset;
       }
@@ -127,7 +127,9 @@ export class Present {
       const isBroken = (/** @type {Agent} */ { agent }) => this.states.has(keyOf(LIMITS, agent));
       const late = fleet.late.filter((agent) => !isBroken(agent)).length;
       counts.set("unknown", late);
-      counts.set("clear", Math.max(0, fleet.agents.size - late - (counts.get("violation") ?? 0)));
+      // An agent that has left the fleet may still break its limits.
+      const kept = [...fleet.agents.values()].filter((agent) => !isBroken(agent)).length;
+      counts.set("clear", kept - late);
     }
     return new Map([...counts].filter(([, count]) => count));
   }

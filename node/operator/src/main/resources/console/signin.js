@@ -1,7 +1,7 @@
 // How a token gets into the page: typed, in a link, or from another node's console.
 
 import { changed, field } from "./address.js";
-import { session, useToken } from "./api.js";
+import { session, storedToken, useToken } from "./api.js";
 import { h } from "./preact.js";
 import { redraw } from "./redraw.js";
 
@@ -17,6 +17,12 @@ addEventListener("message", ({ data, origin, source }) => {
     if (!session.token || session.refused) useToken(data.token);
     redraw();
   }
+});
+
+// The node's other tabs share the token, so they sign in and out together.
+addEventListener("storage", () => {
+  if (storedToken() !== session.token) useToken(storedToken());
+  redraw();
 });
 
 export function takeToken() {

@@ -80,6 +80,8 @@ function windowOf(/** @type {string} */ squad, /** @type {number} */ atMs) {
       ]);
       return [
         h("p", { id: "verdict" }, badge(stateOf(verdict)), period(verdict.from, verdict.to)),
+        Boolean(verdict.part_in_times?.length) &&
+          h("p", { class: "problem" }, "Its agents had a part in a joint Violation then."),
         pagedRows(
           "named",
           [...named],

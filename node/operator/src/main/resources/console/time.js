@@ -52,11 +52,12 @@ export function ago(time) {
 }
 
 /**
- * Reads `-90m`, the latest `14:05`, or a date and time, in UTC unless it has an offset.
+ * Reads `-90m`, the latest `14:05`, epoch milliseconds, or a date and time, in UTC unless it has an offset.
  * @param {string} text
  * @returns {number} NaN if it is none of these
  */
 export function parseTime(text) {
+  if (/^\d{12,14}$/.test(text)) return Number(text);
   const [, count, unit] = /^-(\d{1,4}) ?([smhd])$/.exec(text) ?? [];
   if (unit) return nowMs() - Number(count) * UNIT_MS[/** @type {keyof UNIT_MS} */ (unit)];
   if (/^\d\d?:\d\d(:\d\d)?$/.test(text)) {

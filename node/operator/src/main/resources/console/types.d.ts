@@ -8,6 +8,7 @@ export interface Missing {
   last: number | null;
   since: string;
   cause: string;
+  until?: string;
 }
 export interface Verdict {
   rule: string;
@@ -19,6 +20,8 @@ export interface Verdict {
   at_risk?: boolean;
   contradicted?: boolean;
   broke?: string;
+  /** In a roll-up of agents: when they had a part in a joint Violation. */
+  part_in_times?: { from: string; to: string }[];
   missing: Missing[];
   events: { agent: string; first: number; last: number }[];
 }
@@ -141,6 +144,8 @@ export interface Incident {
   summary: string;
   regions: string[];
   open: boolean;
+  /** Open, or a breach that has ended and that nobody has acknowledged. */
+  pending: boolean;
   episode: number;
   notes: Note[];
   acknowledged?: Note;

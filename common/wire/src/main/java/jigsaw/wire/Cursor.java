@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.Checksums;
 import jigsaw.core.bytes.MalformedException;
 
 /**
@@ -14,7 +15,10 @@ import jigsaw.core.bytes.MalformedException;
  * record whose cursor that one {@link #covers}.
  */
 public record Cursor(long clusterId, List<Long> positions) {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** Releases up to 0.4.0 wrote no checksum. */
+  private static final int UNSEALED_FORMAT = 1;
 
   public static Cursor start(long clusterId, int shardCount) {
     return new Cursor(clusterId, Collections.nCopies(shardCount, 0L));
@@ -27,8 +31,13 @@ public record Cursor(long clusterId, List<Long> positions) {
    */
   public static Cursor parse(String text) {
     try {
-      ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text));
-      in.version(FORMAT, "it");
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      boolean unsealed = bytes.length > 0 && bytes[0] == UNSEALED_FORMAT;
+      ByteReader in = unsealed ? new ByteReader(bytes) : Checksums.open(bytes);
+      if (in == null) {
+        throw new MalformedException("it is damaged");
+      }
+      in.versionUpTo(FORMAT, "it");
       Cursor cursor = new Cursor(in.int64(), in.list(ByteReader::varint));
       if (in.remaining() > 0 || cursor.positions.stream().anyMatch(position -> position < 0)) {
         throw new MalformedException("its positions are damaged");
@@ -43,7 +52,7 @@ public record Cursor(long clusterId, List<Long> positions) {
   public String text() {
     ByteWriter out = new ByteWriter().u8(FORMAT).int64(clusterId);
     out.list(positions, (position, to) -> to.varint(position));
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(Checksums.seal(out, 0).toBytes());
   }
 
   public Cursor with(int shard, long position) {

@@ -56,6 +56,7 @@ public final class ScriptedShift {
 
   private final List<AuditEntry> audit = new ArrayList<>();
   private IncidentBook book = new IncidentBook();
+  public Mission mission = MISSION;
   public long nowMs = 1_000_000_000;
 
   /** Restarts the book after every record, so that each test also covers its saved form. */
@@ -66,10 +67,10 @@ public final class ScriptedShift {
   }
 
   public void hear(int shard, Verdict record, long decidedMs) {
-    book.accept(MISSION, new Names(MISSION), shard, record, decidedMs);
+    book.accept(mission, new Names(mission), shard, record, decidedMs);
     ByteWriter saved = new ByteWriter();
     book.write(saved);
-    book = IncidentBook.read(new ByteReader(saved.toBytes()));
+    book = IncidentBook.read(new ByteReader(saved.toBytes())).orElseThrow();
   }
 
   public void acknowledge(String id, String who) {

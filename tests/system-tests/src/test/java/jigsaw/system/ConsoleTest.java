@@ -119,6 +119,12 @@ class ConsoleTest {
   @Order(4)
   void lostEvidenceIsListedAndHoldsBackTheAllClearUntilItIsAcknowledged() {
     Page page = open("");
+    assertThat(page.locator("#headline h2")).hasText("1 breach not acknowledged");
+    page.click("#list .row:has-text('jigsaw at post-1')");
+    write(page, "Long over");
+    page.click("#acknowledge button");
+    assertThat(page.locator("#acknowledge")).containsText("Recorded");
+    page.goBack();
     assertThat(page.locator("#headline h2")).hasText("1 incident open");
     page.click("#list .row:has-text('Evidence lost')");
     assertThat(page.locator("#detail")).containsText("a3, blind");

@@ -22,6 +22,8 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   /** Of two ends that are both ahead of its own clock, Alertmanager keeps the later. */
   private static final long CLOCK_MARGIN_MS = Duration.ofMinutes(5).toMillis();
 
+  static final String HEARTBEAT = "heartbeat-";
+
   private static final int MISSED_HEARTBEATS = 3;
 
   /** Only for Alertmanager: an incident gains regions, but a label must not change. */
@@ -39,7 +41,21 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   }
 
   static Alert ended(Incident incident, int episode, long endsMs) {
-    return new Alert(contentOf(incident, episode), false, incident.foundMs(), endsMs);
+    ObjectNode content = contentOf(incident, episode);
+    if (incident.kind().resolves()) {
+      content.put("resolved", Times.format(endsMs));
+    }
+    return new Alert(content, false, incident.foundMs(), endsMs);
+  }
+
+  /** The incident's id in that of one of its episodes. */
+  static String incidentOf(String id) {
+    return id.replaceFirst("-\\d+$", "");
+  }
+
+  static int episodeOf(String id) {
+    int dash = id.lastIndexOf('-');
+    return dash < 0 ? 1 : Integer.parseInt(id.substring(dash + 1));
   }
 
   private static ObjectNode contentOf(Incident incident, int episode) {
@@ -68,7 +84,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
 
   static Alert heartbeat(AlertRoute route, long nowMs) {
     ObjectNode content =
-        Json.MAPPER.createObjectNode().put("id", "heartbeat-" + nowMs / route.heartbeatMs());
+        Json.MAPPER.createObjectNode().put("id", HEARTBEAT + nowMs / route.heartbeatMs());
     content
         .put("kind", "heartbeat")
         .put("summary", "The monitor is judging and can reach this route");
@@ -79,6 +95,19 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   /** For one that 0.3.0 fired. With a new label it would be another alert, and never end. */
   Alert unrated() {
     return new Alert(content.deepCopy().without(SEVERITY), firing, startsMs, endsMs);
+  }
+
+  /** The one label that can differ between nodes, or empty. */
+  String region() {
+    return content.path(REGION_LABEL).asString("");
+  }
+
+  Alert inRegion(String region) {
+    return new Alert(content.deepCopy().put(REGION_LABEL, region), firing, startsMs, endsMs);
+  }
+
+  boolean isPage() {
+    return firing && content.path(SEVERITY).asString("").equals("critical");
   }
 
   String id() {

@@ -1,6 +1,7 @@
 package jigsaw.operator.alert;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -23,9 +24,12 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param rules empty for all. A squad's alert has no rule, and goes to every route of its region
  * @param regions empty for all
- * @param addedMs incidents that were over before then are not sent
+ * @param addedMs when it got these terms. What was over by then is sent only if earlier terms owed
+ *     it
  * @param holdMs how long an alert fires at least
  * @param serial tells this receiver's deliveries from those of an earlier one under the same name
+ * @param endedMs when it was edited or removed, or 0
+ * @param earlier what had this name before
  */
 public record AlertRoute(
     String name,
@@ -37,7 +41,9 @@ public record AlertRoute(
     long heartbeatMs,
     long addedMs,
     long holdMs,
-    String serial) {
+    String serial,
+    long endedMs,
+    List<AlertRoute> earlier) {
   public static final List<String> FIELDS =
       List.of("name", "format", "url", "rules", "regions", "unknown_after", "heartbeat", "hold");
 
@@ -52,11 +58,79 @@ public record AlertRoute(
     ALERTMANAGER
   }
 
+  /** The routes in force, with the names that those in their filters may have become. */
   public static List<AlertRoute> in(Configuration configuration) {
-    return configuration.settings().entrySet().stream()
-        .filter(setting -> setting.getKey().startsWith(SETTING) && !setting.getValue().isEmpty())
-        .map(setting -> read(setting.getValue()))
+    RouteHistory history = new RouteHistory(configuration);
+    Mission mission = configuration.mission();
+    return storedUnder(SETTING, configuration)
+        .map(
+            route ->
+                route.following(
+                    mission,
+                    history.named(route.name).stream()
+                        .map(was -> was.following(mission, List.of()))
+                        .toList()))
         .toList();
+  }
+
+  /** Those, and the ended ones that may still have alerts to end. */
+  static List<AlertRoute> served(Configuration configuration) {
+    List<AlertRoute> present = in(configuration);
+    return Stream.concat(
+            present.stream(), new RouteHistory(configuration).leftBehindBy(present).stream())
+        .toList();
+  }
+
+  static Stream<AlertRoute> storedUnder(String prefix, Configuration configuration) {
+    return configuration.settings().entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith(prefix) && !setting.getValue().isEmpty())
+        .map(setting -> read(setting.getValue()));
+  }
+
+  private static Optional<AlertRoute> stored(String name, Configuration configuration) {
+    return storedUnder(SETTING, configuration).filter(was -> was.name.equals(name)).findFirst();
+  }
+
+  private AlertRoute following(Mission mission, List<AlertRoute> before) {
+    long sinceMs = before.stream().mapToLong(AlertRoute::addedMs).reduce(addedMs, Math::min);
+    return new AlertRoute(
+        name,
+        format,
+        url,
+        Successors.ofRules(rules, mission, sinceMs),
+        Successors.ofRegions(regions, mission, sinceMs),
+        unknownAfterMs,
+        heartbeatMs,
+        addedMs,
+        holdMs,
+        serial,
+        endedMs,
+        before);
+  }
+
+  AlertRoute ended(String newUrl, long atMs) {
+    return new AlertRoute(
+        name,
+        format,
+        newUrl,
+        rules,
+        regions,
+        unknownAfterMs,
+        heartbeatMs,
+        addedMs,
+        holdMs,
+        serial,
+        atMs,
+        List.of());
+  }
+
+  boolean hasEnded() {
+    return endedMs != 0;
+  }
+
+  /** What its deliveries are kept under. */
+  String key() {
+    return name + serial;
   }
 
   /** A route that 0.2.0 stored has neither a hold nor a serial. */
@@ -64,6 +138,7 @@ public record AlertRoute(
     ObjectNode json = (ObjectNode) Json.MAPPER.readTree(stored);
     Format format = Json.MAPPER.treeToValue(json.get("format"), Format.class);
     json.put("holdMs", json.path("holdMs").asLong(Durations.parse(usualHold(format))));
+    json.put("endedMs", json.path("endedMs").asLong(0)).putArray("earlier");
     return Json.MAPPER.treeToValue(
         json.put("serial", json.path("serial").asString("")), AlertRoute.class);
   }
@@ -85,11 +160,11 @@ public record AlertRoute(
     long heartbeatMs = duration(body, "heartbeat", 1000);
     long holdMs = Durations.parse(body.path("hold").asString(usualHold(format)));
     return (current, nowMs) -> {
+      Optional<AlertRoute> replaced = stored(name, current);
       String serial =
-          in(current).stream()
-              .filter(was -> was.name.equals(name) && was.url.equals(url) && was.format == format)
+          replaced
+              .filter(was -> was.url.equals(url) && was.format == format)
               .map(AlertRoute::serial)
-              .findFirst()
               .orElse(Long.toString(nowMs, Character.MAX_RADIX));
       Mission mission = current.mission();
       Stream<String> rules =
@@ -105,27 +180,35 @@ public record AlertRoute(
               heartbeatMs,
               nowMs,
               holdMs,
-              serial);
+              serial,
+              0,
+              List.of());
       return new Outcome(
-          current.withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
+          replaced
+              .map(was -> RouteHistory.ending(was, current, nowMs))
+              .orElse(current)
+              .withSetting(SETTING + name, Json.MAPPER.writeValueAsString(route)),
           List.of("alerts go to " + name + " at " + host));
     };
   }
 
   public static Administration.Change removing(JsonNode body) {
     String name = body.path("name").asString("");
-    return (current, _) -> {
+    return (current, nowMs) -> {
       List<String> names = in(current).stream().map(AlertRoute::name).toList();
-      if (!names.contains(name)) {
-        throw new RefusedChangeException(Spelling.unknown("route", name, names));
-      }
+      AlertRoute removed =
+          stored(name, current)
+              .orElseThrow(
+                  () -> new RefusedChangeException(Spelling.unknown("route", name, names)));
       return new Outcome(
-          current.withSetting(SETTING + name, ""), List.of("alerts no longer go to " + name));
+          RouteHistory.ending(removed, current, nowMs).withSetting(SETTING + name, ""),
+          List.of("alerts no longer go to " + name));
     };
   }
 
   boolean carries(Incident incident) {
-    return (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
+    return (incident.kind().isProved() || incident.waitedMs() >= unknownAfterMs)
+        && (rules.isEmpty() || incident.rule().isEmpty() || rules.contains(incident.rule()))
         && (regions.isEmpty() || incident.concerns(regions));
   }
 

@@ -1,27 +1,30 @@
 package jigsaw.operator.alert;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import jigsaw.files.text.Json;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ArrayNode;
 
 /**
- * Brings one route up to date. One round runs at a time. An alert that fails is tried again by
- * itself and after the others, so it holds none back.
+ * Brings one route up to date. Rounds may overlap. An alert that fails is tried again by itself and
+ * in another lane, so it holds none back.
  */
 final class AlertSender {
   private static final Logger LOG = LoggerFactory.getLogger(AlertSender.class);
   private static final long RETRY_MS = 2000;
-  private static final int MOST_FAILURES_IN_A_ROUND = 20;
+  private static final int MOST_RETRIES_IN_A_ROUND = 20;
   private static final int ALERTMANAGER_BATCH = 200;
 
   /** These refuse a message, which another node would fare no better with. */
@@ -38,7 +41,12 @@ final class AlertSender {
   /** Of the alerts that are still due, by id. */
   private final Map<String, Failure> failures = new ConcurrentHashMap<>();
 
-  private long unreachableAtMs;
+  private final Lanes lanes = new Lanes(this::send);
+
+  /** The cluster's time at the latest round, and the steady clock's. */
+  private record Round(long nowMs, long nanos) {}
+
+  private volatile Round round = new Round(0, 0);
 
   AlertSender(AlertRoute route, Deliveries deliveries, String mission, String console) {
     this.route = route;
@@ -61,41 +69,69 @@ final class AlertSender {
     return failures.values().stream().allMatch(Failure::ofContent);
   }
 
-  void deliver(AlertInputs news) {
-    long nowMs = news.nowMs();
-    if (nowMs - unreachableAtMs < RETRY_MS) {
-      return;
-    }
-    List<Alert> due = outbox.due(news);
+  /** Starts to send what is due, and returns the threads that it has started for that. */
+  List<Thread> deliver(AlertInputs news) {
+    round = new Round(news.nowMs(), System.nanoTime());
+    return lanes.replan(underWay -> plan(news, underWay));
+  }
+
+  /** Starts nothing more. */
+  void stop() {
+    lanes.replan(_ -> Map.of());
+  }
+
+  private Map<Lanes.Lane, List<List<Alert>>> plan(AlertInputs news, Set<String> underWay) {
+    List<Alert> due = new ArrayList<>(outbox.due(news));
     failures.keySet().retainAll(due.stream().map(Alert::id).collect(Collectors.toSet()));
-    Stream<List<Alert>> fresh =
-        due.stream()
-            .filter(alert -> failedMs(alert) == 0)
-            .gather(Gatherers.windowFixed(isWebhook() ? 1 : ALERTMANAGER_BATCH));
-    Stream<List<Alert>> again =
-        due.stream()
-            .filter(alert -> failedMs(alert) != 0 && nowMs - failedMs(alert) >= RETRY_MS)
-            .sorted(Comparator.comparingLong(this::failedMs))
-            .map(List::of);
-    int failed = 0;
-    for (List<Alert> batch : Stream.concat(fresh, again).toList()) {
+    due.removeIf(alert -> underWay.contains(alert.id()));
+    List<Alert> fresh = due.stream().filter(alert -> failedMs(alert) == 0).toList();
+    // An episode's end goes ahead of the next one's page, or it could read as that one's.
+    Collection<List<Alert>> batches =
+        isWebhook()
+            ? fresh.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        alert -> Alert.incidentOf(alert.id()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values()
+            : fresh.stream().gather(Gatherers.windowFixed(ALERTMANAGER_BATCH)).toList();
+    Map<Lanes.Lane, List<List<Alert>>> plan =
+        batches.stream()
+            .collect(
+                Collectors.groupingBy(
+                    batch -> new Lanes.Lane(batch.stream().anyMatch(Alert::isPage), false),
+                    HashMap::new,
+                    Collectors.toList()));
+    for (boolean pages : List.of(true, false)) {
+      plan.put(
+          new Lanes.Lane(pages, true),
+          due.stream()
+              .filter(alert -> alert.isPage() == pages && failedMs(alert) != 0)
+              .filter(alert -> news.nowMs() - failedMs(alert) >= RETRY_MS)
+              .sorted(Comparator.comparingLong(this::failedMs))
+              .limit(MOST_RETRIES_IN_A_ROUND)
+              .map(List::of)
+              .toList());
+    }
+    return plan;
+  }
+
+  private void send(List<Alert> batch) {
+    for (List<Alert> message :
+        isWebhook() ? batch.stream().map(List::of).toList() : List.of(batch)) {
       try {
-        failed += send(batch, nowMs) ? 0 : 1;
+        post(message, round.nowMs());
       } catch (IOException e) {
-        fail(batch, new Failure(nowMs, String.valueOf(e.getMessage()), false));
-        unreachableAtMs = nowMs;
-        return;
+        fail(message, new Failure(round.nowMs(), String.valueOf(e.getMessage()), false));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        return;
-      }
-      if (failed == MOST_FAILURES_IN_A_ROUND) {
         return;
       }
     }
   }
 
-  private boolean send(List<Alert> alerts, long nowMs) throws IOException, InterruptedException {
+  private void post(List<Alert> alerts, long nowMs) throws IOException, InterruptedException {
     int status;
     if (isWebhook()) {
       Alert alert = alerts.getFirst();
@@ -111,13 +147,14 @@ final class AlertSender {
     if (status / 100 != 2) {
       String cause = "it answered with status " + status;
       fail(alerts, new Failure(nowMs, cause, BAD_CONTENT.contains(status)));
-      return false;
+      return;
     }
+    Round latest = round;
+    long takenMs = latest.nowMs() + (System.nanoTime() - latest.nanos()) / 1_000_000;
     for (Alert alert : alerts) {
-      outbox.delivered(alert, nowMs);
+      outbox.delivered(alert, nowMs, takenMs);
       failures.remove(alert.id());
     }
-    return true;
   }
 
   private void fail(List<Alert> alerts, Failure failure) {

@@ -1,5 +1,7 @@
 package jigsaw.operator.alert;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,25 @@ public final class Deliveries {
   /** Release 0.3.0 kept no times. */
   static final long UNDATED = 0;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MOST = 200_000;
   private static final int PAGE = 5000;
 
-  /** Numbers start from the clock, so a restart's are higher. */
-  private record Delivery(long number, long atMs) {}
+  /** Only the latest matter, and they must not crowd out what does. */
+  private static final int MOST_HEARTBEATS = 1000;
+
+  /** Kept under this key: the last delivery of a release that told fewer episodes apart. */
+  private static final String EARLIER_RELEASE = "0.4.0";
+
+  /**
+   * When a receiver first and last accepted a message.
+   *
+   * @param number it starts from the clock, so a restart's are higher
+   * @param region the label that the first had, or empty
+   */
+  private record Delivery(long number, long atMs, long lastMs, String region) {}
+
+  private final Deque<String> heartbeats = new ArrayDeque<>();
 
   /** In order of their numbers. */
   private final LinkedHashMap<String, Delivery> byKey = new LinkedHashMap<>();
@@ -35,10 +50,57 @@ public final class Deliveries {
     return delivery == null ? NEVER : delivery.atMs();
   }
 
-  synchronized void add(String key, long atMs) {
-    if (byKey.putIfAbsent(key, new Delivery(next++, atMs)) == null && byKey.size() > MOST) {
+  /** 0 if never. */
+  synchronized long lastMs(String key) {
+    Delivery delivery = byKey.get(key);
+    return delivery == null ? 0 : delivery.lastMs();
+  }
+
+  synchronized String region(String key) {
+    Delivery delivery = byKey.get(key);
+    return delivery == null ? "" : delivery.region();
+  }
+
+  /** Until when an earlier release sent the alerts, or 0. */
+  long upgradedMs() {
+    return lastMs(EARLIER_RELEASE);
+  }
+
+  void add(String key, long atMs) {
+    add(key, atMs, atMs, "");
+  }
+
+  /** Nodes reach the same entry in whatever order they hear of its deliveries. */
+  synchronized void add(String key, long atMs, long lastMs, String region) {
+    Delivery held = byKey.get(key);
+    if (held == null) {
+      byKey.put(key, new Delivery(next++, atMs, lastMs, region));
+      if (key.startsWith(Alert.HEARTBEAT)) {
+        heartbeats.add(key);
+      }
+    } else if (atMs < held.atMs || lastMs > held.lastMs) {
+      byKey.putLast(
+          key,
+          new Delivery(
+              next++,
+              Math.min(atMs, held.atMs),
+              Math.max(lastMs, held.lastMs),
+              atMs < held.atMs ? region : held.region));
+    }
+    if (heartbeats.size() > MOST_HEARTBEATS) {
+      byKey.remove(heartbeats.remove());
+    }
+    if (byKey.size() > MOST) {
       byKey.pollFirstEntry();
     }
+  }
+
+  /** The keys whose entries have changed since the {@link #mark} was that. */
+  synchronized List<String> changedSince(long mark) {
+    return byKey.reversed().entrySet().stream()
+        .takeWhile(entry -> entry.getValue().number() >= mark)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   synchronized long mark() {
@@ -57,6 +119,10 @@ public final class Deliveries {
     page.forEach(entry -> delivered.add(entry.getKey()));
     ArrayNode times = document.putArray("delivered_ms");
     page.forEach(entry -> times.add(entry.getValue().atMs()));
+    ArrayNode lastTimes = document.putArray("delivered_last_ms");
+    page.forEach(entry -> lastTimes.add(entry.getValue().lastMs()));
+    ArrayNode regions = document.putArray("delivered_region");
+    page.forEach(entry -> regions.add(entry.getValue().region()));
     document
         .put("through", page.isEmpty() ? after : page.getLast().getValue().number())
         .put("more", newestFirst.size() > PAGE);
@@ -65,7 +131,11 @@ public final class Deliveries {
   /** Takes a page that another node has described. */
   void addAll(JsonNode page) {
     for (int i = 0; i < page.path("delivered").size(); i++) {
-      add(page.path("delivered").path(i).asString(), page.path("delivered_ms").path(i).asLong());
+      add(
+          page.path("delivered").path(i).asString(),
+          page.path("delivered_ms").path(i).asLong(),
+          page.path("delivered_last_ms").path(i).asLong(),
+          page.path("delivered_region").path(i).asString(""));
     }
   }
 
@@ -74,13 +144,24 @@ public final class Deliveries {
         .u8(VERSION)
         .list(
             byKey.entrySet(),
-            (entry, to) -> to.text(entry.getKey()).varint(entry.getValue().atMs()));
+            (entry, to) ->
+                to.text(entry.getKey())
+                    .varint(entry.getValue().atMs())
+                    .varint(entry.getValue().lastMs())
+                    .text(entry.getValue().region()));
   }
 
   void restore(ByteReader in) {
     int version = in.versionUpTo(VERSION, "the alerts' deliveries");
     for (int left = in.count(); left > 0; left--) {
-      add(in.text(), version > 1 ? in.varint() : UNDATED);
+      String key = in.text();
+      long atMs = version > 1 ? in.varint() : UNDATED;
+      if (version > 2) {
+        add(key, atMs, in.varint(), in.text());
+      } else {
+        add(key, atMs);
+        add(EARLIER_RELEASE, atMs);
+      }
     }
   }
 }

@@ -2,7 +2,6 @@ package jigsaw.operator.alert;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +41,6 @@ public final class Dispatcher {
   private final SavedState saved;
   private final Deliveries deliveries = new Deliveries();
   private final Map<AlertRoute, AlertSender> alertSenders = new ConcurrentHashMap<>();
-  private final Map<AlertSender, Thread> rounds = new HashMap<>();
   private final Map<Integer, Long> copiedThrough = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
   private final LongSupplier clockMs;
@@ -73,7 +71,14 @@ public final class Dispatcher {
   public ObjectNode describe(long after) {
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode routes = document.putArray("routes");
+    ArrayNode served = document.putArray("served");
     for (AlertRoute route : routesIn(configuration.get())) {
+      if (isAble(route)) {
+        served.add(route.key());
+      }
+      if (route.hasEnded()) {
+        continue;
+      }
       AlertSender alertSender = alertSenders.get(route);
       String failure = alertSender == null ? "" : alertSender.failure();
       routes.add(route.describe().put("failure", failure).put("able", isAble(route)));
@@ -88,8 +93,13 @@ public final class Dispatcher {
       Thread.sleep(ROUND_MS);
       Configuration now = configuration.get();
       List<AlertRoute> routes = routesOf(now).stream().filter(own::contains).toList();
-      alertSenders.keySet().retainAll(routes);
-      rounds.values().removeIf(round -> !round.isAlive());
+      alertSenders.forEach(
+          (route, sender) -> {
+            if (!routes.contains(route)) {
+              alertSenders.remove(route);
+              sender.stop();
+            }
+          });
       if (!routes.isEmpty()) {
         startRounds(routes, now);
       }
@@ -145,7 +155,7 @@ public final class Dispatcher {
   private List<AlertRoute> routesIn(Configuration now) {
     Routes held = known;
     if (held.revision != now.revision()) {
-      held = new Routes(now.revision(), AlertRoute.in(now));
+      held = new Routes(now.revision(), AlertRoute.served(now));
       known = held;
     }
     return held.all;
@@ -164,10 +174,7 @@ public final class Dispatcher {
         new AlertInputs(
             incidents, tracker.acknowledgements(), nodes.nodes(nowMs), tracker.isCurrent(), nowMs);
     for (AlertRoute route : routes) {
-      AlertSender alertSender =
-          alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now));
-      rounds.computeIfAbsent(
-          alertSender, _ -> Thread.startVirtualThread(() -> alertSender.deliver(news)));
+      alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now)).deliver(news);
     }
   }
 
@@ -185,15 +192,16 @@ public final class Dispatcher {
     List<AlertRoute> left = new ArrayList<>(routes);
     for (int member : members.stream().filter(one -> one < self).sorted().toList()) {
       for (JsonNode theirs : left.isEmpty() ? Json.MAPPER.missingNode() : copyFrom(member)) {
-        if (theirs.path("able").asBoolean()) {
-          left.removeIf(route -> route.name().equals(theirs.path("name").asString()));
-        }
+        left.removeIf(route -> route.key().equals(theirs.asString()));
       }
     }
     return List.copyOf(left);
   }
 
-  /** Takes over a member's deliveries and returns its routes; none if it does not answer. */
+  /**
+   * Takes over a member's deliveries and returns the keys of the routes that it is able to serve;
+   * none if it does not answer.
+   */
   private JsonNode copyFrom(int member) {
     try {
       ObjectNode answer;
@@ -206,7 +214,7 @@ public final class Dispatcher {
         deliveries.addAll(answer);
         copiedThrough.put(member, answer.path("through").asLong());
       } while (answer.path("more").asBoolean());
-      return answer.path("routes");
+      return answer.path("served");
     } catch (IOException | RefusedException away) {
       return Json.MAPPER.missingNode();
     }

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import org.jspecify.annotations.Nullable;
 
-/** Works out what one route has not been told yet. It does no I/O. */
+/** Works out what one route has not been told yet. It does no I/O. One thread at a time asks. */
 final class PendingAlerts {
   /** Alertmanager forgets its alerts when it restarts. */
   private static final long REFRESH_MS = 60_000;
@@ -17,10 +20,12 @@ final class PendingAlerts {
   private final AlertRoute route;
   private final Deliveries deliveries;
 
-  /** When this node last told the receiver of each alert that fires. */
-  private final Map<String, Long> toldMs = new HashMap<>();
+  /** The ids of what fires at the receiver, as of {@link #seenMark}. */
+  private final Set<String> firing = new TreeSet<>();
 
-  /** By id, the closed incidents whose end the receiver has, as they were then. Most are. */
+  private long seenMark;
+
+  /** By id, the closed incidents that need no more firing, as they were then. Most are. */
   private final Map<String, Incident> done = new HashMap<>();
 
   private @Nullable IncidentAcknowledgements toldNotes;
@@ -30,58 +35,112 @@ final class PendingAlerts {
     this.deliveries = deliveries;
   }
 
-  /** Oldest first. */
+  /** Oldest first. What has fired is ended even if the route no longer carries it. */
   List<Alert> due(AlertInputs news) {
+    followDeliveries();
     List<Alert> due = new ArrayList<>();
+    if (route.hasEnded() && firing.isEmpty()) {
+      return due;
+    }
     if (!news.acknowledgements().equals(toldNotes) || done.size() > 2 * news.incidents().size()) {
       toldNotes = news.acknowledgements();
       done.clear();
     }
+    Map<String, List<String>> byIncident =
+        firing.stream().collect(Collectors.groupingBy(Alert::incidentOf));
     for (Incident incident : news.incidents().reversed()) {
-      if (!incident.equals(done.get(incident.id())) && route.carries(incident)) {
-        addIncident(incident, news, due);
+      byIncident
+          .getOrDefault(incident.id(), List.of())
+          .forEach(id -> addFired(id, incident, news, due));
+      if (!route.hasEnded() && !incident.equals(done.get(incident.id()))) {
+        addUnfired(incident, news.acknowledgements(), due);
       }
     }
     news.nodes().forEach((node, sinceMs) -> addNode(node, sinceMs, news.nowMs(), due));
     Alert heartbeat = Alert.heartbeat(route, news.nowMs());
-    if (news.judging() && !has(heartbeat.id(), true)) {
+    if (news.judging() && !route.hasEnded() && !has(heartbeat.id(), true)) {
       due.add(heartbeat);
     }
-    due.replaceAll(alert -> firedMs(alert.id()) == Deliveries.UNDATED ? alert.unrated() : alert);
+    due.replaceAll(this::withFirstLabels);
     return due;
   }
 
-  void delivered(Alert alert, long nowMs) {
-    deliveries.add(keyOf(alert.id(), alert.firing()), nowMs);
-    toldMs.computeIfPresent(alert.id(), (_, _) -> alert.firing() ? nowMs : null);
+  /** It was found due at the first time, and the receiver had it by the second. */
+  void delivered(Alert alert, long dueMs, long takenMs) {
+    String key = keyOf(alert.id(), alert.firing());
+    if (alert.firing()) {
+      deliveries.add(key, dueMs, takenMs, alert.region());
+    } else {
+      deliveries.add(key, dueMs, Math.max(dueMs, lastMs(alert.id(), true)), "");
+    }
   }
 
-  private void addIncident(Incident incident, AlertInputs news, List<Alert> due) {
-    int episode = news.acknowledgements().episode(incident);
-    for (int earlier = 1; earlier < episode; earlier++) {
-      String id = Alert.idOf(incident, earlier);
-      if (isFiring(id) && mayEnd(id, news.nowMs())) {
-        due.add(Alert.ended(incident, earlier, incident.course().renewedMs()));
+  private void followDeliveries() {
+    long mark = deliveries.mark();
+    for (String key : deliveries.changedSince(seenMark)) {
+      if (!key.startsWith(Alert.HEARTBEAT)
+          && (key.endsWith(keyOf("", true)) || key.endsWith(keyOf("", false)))) {
+        firing.add(key.substring(0, key.length() - keyOf("", true).length()));
       }
     }
+    firing.removeIf(id -> !isFiring(id));
+    seenMark = mark;
+  }
+
+  private void addFired(String id, Incident incident, AlertInputs news, List<Alert> due) {
+    long endsMs = endOf(id, incident, news.acknowledgements());
+    if (endsMs != 0 && mayEnd(id, news.nowMs())) {
+      due.add(Alert.ended(incident, Alert.episodeOf(id), endsMs));
+    } else if (needsRefresh(id, news.nowMs())) {
+      due.add(Alert.firing(incident, Alert.episodeOf(id)));
+    }
+  }
+
+  /**
+   * 0 while it goes on. An earlier episode is over only if a Clear, or for the kinds that no
+   * evidence ends a note, has followed it: being replaced is no recovery.
+   */
+  private long endOf(String id, Incident incident, IncidentAcknowledgements notes) {
+    long closedMs = notes.closedMs(incident);
+    if (closedMs != 0 || Alert.episodeOf(id) >= notes.episode(incident)) {
+      return closedMs;
+    }
+    if (!incident.kind().resolves()) {
+      return notes.notedSince(incident, firedMs(id));
+    }
+    return firedMs(id) < incident.course().returnedMs() ? incident.course().returnedMs() : 0;
+  }
+
+  private void addUnfired(Incident incident, IncidentAcknowledgements notes, List<Alert> due) {
+    int episode = notes.episode(incident);
     String id = Alert.idOf(incident, episode);
-    long closedMs = news.acknowledgements().closedMs(incident);
-    if (isFiring(id)) {
-      if (mayEnd(id, news.nowMs()) && closedMs != 0) {
-        due.add(Alert.ended(incident, episode, closedMs));
-      } else if (needsRefresh(id, news.nowMs())) {
-        due.add(Alert.firing(incident, episode));
-      }
-    } else if (!has(id, false) && !incident.isMerged()) {
-      boolean tooYoung =
-          !incident.kind().isProved() && incident.waitedMs() < route.unknownAfterMs();
-      if (!tooYoung && (closedMs == 0 || closedMs >= route.addedMs())) {
-        due.add(Alert.firing(incident, episode));
-      }
-    }
-    if (closedMs != 0 && episode == 1 && has(id, false)) {
+    long closedMs = notes.closedMs(incident);
+    if (!incident.isMerged()
+        && route.carries(incident)
+        && !has(id, true)
+        && !has(id, false)
+        && (closedMs == 0 || isOwed(incident, id, closedMs))) {
+      due.add(Alert.firing(incident, episode));
+    } else if (closedMs != 0) {
       done.put(incident.id(), incident);
     }
+  }
+
+  /** Whether it closed while some version of the route carried it, and none has told of it. */
+  private boolean isOwed(Incident incident, String id, long closedMs) {
+    if (closedMs <= deliveries.upgradedMs() && has(incident.id(), true)) {
+      return false;
+    }
+    long newsMs = Math.max(incident.foundMs(), incident.course().renewedMs());
+    return closedMs >= route.addedMs()
+        || (route.earlier().stream()
+                .anyMatch(
+                    was ->
+                        was.carries(incident)
+                            && closedMs >= was.addedMs()
+                            && newsMs <= was.endedMs())
+            && route.earlier().stream()
+                .allMatch(was -> deliveries.atMs(keyOf(was, id, true)) == Deliveries.NEVER));
   }
 
   /** An outage is numbered by those that the route has seen end, so every sender gives one id. */
@@ -89,18 +148,29 @@ final class PendingAlerts {
     String id =
         IntStream.iterate(1, outage -> outage + 1)
             .mapToObj(outage -> "node-%s-%s-%s".formatted(node, route.serial(), outage))
-            .filter(candidate -> !has(candidate, false))
+            .filter(candidate -> !has(candidate, false) || isFiring(candidate))
             .findFirst()
             .orElseThrow();
-    if (downSinceMs != 0 && (!isFiring(id) || needsRefresh(id, nowMs))) {
+    if (downSinceMs != 0 && (isFiring(id) ? needsRefresh(id, nowMs) : !route.hasEnded())) {
       due.add(Alert.nodeDown(id, node, downSinceMs));
     } else if (downSinceMs == 0 && isFiring(id) && mayEnd(id, nowMs)) {
-      due.add(Alert.nodeBack(id, node, Math.max(route.addedMs(), firedMs(id)), nowMs));
+      due.add(
+          Alert.nodeBack(
+              id, node, firedMs(id) == Deliveries.UNDATED ? route.addedMs() : firedMs(id), nowMs));
     }
   }
 
+  /** With any other labels it would be another alert, and the first would never end. */
+  private Alert withFirstLabels(Alert alert) {
+    String region = deliveries.region(keyOf(alert.id(), true));
+    Alert placed = region.isEmpty() ? alert : alert.inRegion(region);
+    return firedMs(alert.id()) == Deliveries.UNDATED ? placed.unrated() : placed;
+  }
+
+  /** Alertmanager goes by the last that it was told, also by a node that was cut off. */
   private boolean isFiring(String id) {
-    return has(id, true) && !has(id, false);
+    return has(id, true)
+        && (!has(id, false) || (isAlertmanager() && lastMs(id, true) > lastMs(id, false)));
   }
 
   /** Alertmanager pages only for what still fires when its group is next due. */
@@ -109,8 +179,11 @@ final class PendingAlerts {
   }
 
   private boolean needsRefresh(String id, long nowMs) {
-    return route.format() == AlertRoute.Format.ALERTMANAGER
-        && nowMs - toldMs.computeIfAbsent(id, this::firedMs) >= REFRESH_MS;
+    return isAlertmanager() && !route.hasEnded() && nowMs - lastMs(id, true) >= REFRESH_MS;
+  }
+
+  private boolean isAlertmanager() {
+    return route.format() == AlertRoute.Format.ALERTMANAGER;
   }
 
   /** When any node first delivered it. */
@@ -118,11 +191,19 @@ final class PendingAlerts {
     return deliveries.atMs(keyOf(id, true));
   }
 
+  private long lastMs(String id, boolean fired) {
+    return deliveries.lastMs(keyOf(id, fired));
+  }
+
   private boolean has(String id, boolean fired) {
     return deliveries.atMs(keyOf(id, fired)) != Deliveries.NEVER;
   }
 
   private String keyOf(String id, boolean fired) {
-    return id + (fired ? "+" : "-") + route.name() + route.serial();
+    return keyOf(route, id, fired);
+  }
+
+  private static String keyOf(AlertRoute route, String id, boolean fired) {
+    return id + (fired ? "+" : "-") + route.key();
   }
 }

@@ -65,6 +65,13 @@ final class Receiver {
     return Objects.requireNonNullElse(url.getHost(), "");
   }
 
+  /** Whether both are one receiver, whatever their credentials. */
+  boolean isAt(Receiver other) {
+    return host().equals(other.host())
+        && url.getPort() == other.url.getPort()
+        && under("").url.getPath().equals(other.under("").url.getPath());
+  }
+
   /** The same host with a path after its own. */
   Receiver under(String path) {
     String query = url.getQuery() == null ? "" : "?" + url.getQuery();

@@ -136,13 +136,12 @@ final class Blockages {
         });
   }
 
-  void restore(ByteReader in, int version) {
-    in.list(from -> Incident.read(from, version))
-        .forEach(incident -> open.put(new Party(incident), incident));
+  void restore(ByteReader in) {
+    in.list(Incident::read).forEach(incident -> open.put(new Party(incident), incident));
     for (int places = in.count(); places > 0; places--) {
       Map<Party, Wait> bySquad = waits.computeIfAbsent(in.varint(), _ -> new LinkedHashMap<>());
       for (int squads = in.count(); squads > 0; squads--) {
-        Party squad = new Party(in.text(), version > 2 ? in.index() : 0);
+        Party squad = new Party(in.text(), in.index());
         bySquad.put(squad, new Wait(in.varint(), in.varint()));
         placesWaiting.merge(squad, 1, Integer::sum);
       }

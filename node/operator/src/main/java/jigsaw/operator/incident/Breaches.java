@@ -24,16 +24,19 @@ final class Breaches {
    * A breach so far.
    *
    * @param firstMs the window that named it, with which the id stays if a late Clear splits it
-   * @param broken the milliseconds of its Violations, between which windows may be Unknown
    * @param pieces at a site, the collections for which it was last raised
    */
-  private record Open(Incident incident, long firstMs, RangeSet broken, List<EventRange> pieces) {
+  private record Open(Incident incident, long firstMs, List<EventRange> pieces) {
     /** The part of it that the given Violations make up. */
-    Open part(RangeSet within, long nowMs) {
+    Open part(RangeSet within, IncidentArchive archive, long nowMs) {
       long fromMs = within.first(0);
       long toMs = within.max() + 1;
+      Incident part = incident.over(fromMs, toMs);
+      if (!within.contains(part.grounds().atMs())) {
+        part = part.on(part.grounds().at(fromMs));
+      }
       if (within.contains(firstMs)) {
-        return new Open(incident.over(fromMs, toMs), firstMs, within, pieces);
+        return new Open(part, firstMs, pieces);
       }
       Incident other =
           Incident.opened(
@@ -43,9 +46,13 @@ final class Breaches {
               incident.regions(),
               fromMs,
               toMs,
-              incident.grounds().at(fromMs),
+              part.grounds(),
               nowMs);
-      return new Open(other, fromMs, within, pieces);
+      // Under an id that has been used, its alerts would be taken for repeats.
+      if (archive.has(other) || other.id().equals(incident.id())) {
+        other = other.splitFrom(incident);
+      }
+      return new Open(other.including(part), fromMs, pieces);
     }
   }
 
@@ -85,28 +92,55 @@ final class Breaches {
     long nowMs = fresh.foundMs();
     Open held = open.get(key);
     List<Incident> near = archive.takeNear(fresh, QUIET_MS);
+    long clearedMs = clearedToMs.getOrDefault(key, 0L);
     boolean over =
-        fresh.toMs() < clearedToMs.getOrDefault(key, 0L)
+        fresh.toMs() < clearedMs
             && (held == null || fresh.toMs() + QUIET_MS < held.incident().fromMs());
     if (over) {
-      Incident first = near.isEmpty() ? fresh.resolvedAt(nowMs) : near.getFirst();
-      archive.put(archive.merge(first, near, nowMs).including(fresh));
+      held = null;
+    }
+    if (held == null && near.isEmpty()) {
+      keep(new Open(fresh, fresh.fromMs(), pieces), over, nowMs);
       return;
     }
     if (held == null) {
-      Incident first = near.isEmpty() ? fresh : near.getFirst().renewedAt(nowMs);
-      held = new Open(first, first.fromMs(), new RangeSet(), pieces);
-    } else if (fresh.toMs() > held.incident().toMs() && areAllNew(pieces, held.pieces())) {
-      Incident renewed = held.incident().renewedAt(nowMs).on(fresh.grounds());
-      held = new Open(renewed, held.firstMs(), held.broken(), pieces);
+      held = new Open(near.getFirst(), near.getFirst().fromMs(), List.of());
     }
-    RangeSet broken = held.broken();
-    Stream.concat(near.stream(), Stream.of(fresh))
-        .forEach(part -> broken.add(part.fromMs(), part.toMs() - 1));
-    Incident whole = archive.merge(held.incident(), near, nowMs).including(fresh);
-    open.put(
-        key,
-        new Open(whole, held.firstMs(), broken, held.pieces().isEmpty() ? pieces : held.pieces()));
+    Incident known = archive.merge(held.incident(), near, nowMs);
+    boolean collectedAgain = fresh.toMs() > known.toMs() && areAllNew(pieces, held.pieces());
+    Incident whole = withNewsOf(fresh, known, collectedAgain, clearedMs).including(fresh);
+    boolean samePieces = !collectedAgain && !held.pieces().isEmpty();
+    keep(new Open(whole, held.firstMs(), samePieces ? held.pieces() : pieces), over, nowMs);
+  }
+
+  /**
+   * A page covers a breach for as long as it goes on, without a break and with some of the same
+   * agents. A note covers only the agents and the collections that there were when it was made.
+   */
+  private static Incident withNewsOf(
+      Incident fresh, Incident known, boolean collectedAgain, long clearedMs) {
+    Covered covered = known.covered();
+    boolean newAgent = !covered.hasAgentsOf(fresh.covered());
+    boolean resolved = known.resolvedMs() != 0;
+    boolean goesOn =
+        covered.times().intersects(fresh.fromMs() - 1, fresh.toMs())
+            && (!newAgent || covered.sharesAgentsWith(fresh.covered()));
+    if (resolved ? newAgent || !covered.hasTimesOf(fresh.covered()) : !goesOn) {
+      boolean afterClear = resolved || (known.toMs() < clearedMs && clearedMs <= fresh.fromMs());
+      return known.recurredAt(fresh.foundMs(), afterClear).ledBy(fresh);
+    }
+    return newAgent || collectedAgain ? known.renewedAt(fresh.foundMs()).ledBy(fresh) : known;
+  }
+
+  private void keep(Open breach, boolean over, long nowMs) {
+    Incident incident = breach.incident();
+    if (incident.resolvedMs() != 0) {
+      archive.put(incident);
+    } else if (over) {
+      archive.put(incident.resolvedAt(nowMs));
+    } else {
+      open.put(incident.ruleAndPlace(), breach);
+    }
   }
 
   /**
@@ -120,21 +154,22 @@ final class Breaches {
     if (held == null || clear.toMs() <= held.incident().fromMs()) {
       return;
     }
-    RangeSet later = held.broken().within(clear.toMs(), Long.MAX_VALUE);
-    RangeSet earlier = held.broken().minus(later);
+    RangeSet broken = held.incident().covered().times();
+    RangeSet later = broken.within(clear.toMs(), Long.MAX_VALUE);
+    RangeSet earlier = broken.minus(later);
     long quietToMs = earlier.max() + 1 + QUIET_MS;
     if (later.isEmpty()) {
-      boolean flickers = held.incident().course().reopenings() > 0;
+      boolean flickers = held.incident().course().returnedMs() != 0;
       if (flickers && clear.toMs() <= quietToMs && clear.toMs() < endsMs) {
         return;
       }
       open.remove(key);
     } else if (later.first(0) > quietToMs) {
-      open.put(key, held.part(later, nowMs));
+      open.put(key, held.part(later, archive, nowMs));
     } else {
       return;
     }
-    archive.put(held.part(earlier, nowMs).incident().resolvedAt(nowMs));
+    archive.put(held.part(earlier, archive, nowMs).incident().resolvedAt(nowMs));
   }
 
   void endAllBut(Set<List<String>> rulesAndPlaces, long nowMs) {
@@ -163,8 +198,7 @@ final class Breaches {
         open.values(),
         (held, to) -> {
           held.incident().write(to);
-          held.broken().write(to.varint(held.firstMs()));
-          to.list(held.pieces(), EventRange::write);
+          to.varint(held.firstMs()).list(held.pieces(), EventRange::write);
         });
     out.list(
         clearedToMs.entrySet(),
@@ -174,17 +208,12 @@ final class Breaches {
                 .varint(entry.getValue()));
   }
 
-  void restore(ByteReader in, int version) {
+  void restore(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      Open held =
-          new Open(
-              Incident.read(in, version),
-              in.varint(),
-              RangeSet.read(in),
-              version > 1 ? in.list(EventRange::read) : List.of());
+      Open held = new Open(Incident.read(in), in.varint(), in.list(EventRange::read));
       open.put(held.incident().ruleAndPlace(), held);
     }
-    for (int left = version > 1 ? in.count() : 0; left > 0; left--) {
+    for (int left = in.count(); left > 0; left--) {
       clearedToMs.put(List.of(in.text(), in.text()), in.varint());
     }
   }

@@ -61,7 +61,7 @@ final class CloseCalls {
     out.list(open.values(), Incident::write);
   }
 
-  void restore(ByteReader in, int version) {
-    in.list(from -> Incident.read(from, version)).forEach(this::noted);
+  void restore(ByteReader in) {
+    in.list(Incident::read).forEach(this::noted);
   }
 }

@@ -20,6 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param shard for a squad's matter, the shard that found it; otherwise 0
  * @param firstRegions those of the agents in its first record, which never change
  * @param regions those of the agents in all its records
+ * @param possibleRegions those whose agents may have a part that its records do not name
  */
 public record Incident(
     String id,
@@ -29,9 +30,11 @@ public record Incident(
     int shard,
     List<String> firstRegions,
     List<String> regions,
+    List<String> possibleRegions,
     long fromMs,
     long toMs,
     IncidentBasis grounds,
+    Covered covered,
     Course course) {
   private static final int ID_DIGITS = 12;
   private static final int AGENTS_IN_SUMMARY = 5;
@@ -68,7 +71,8 @@ public record Incident(
    * @param foundMs when its first record was decided
    * @param resolvedMs when evidence ended it, or 0. Missing evidence ends nothing
    * @param waitedMs the longest that one of its verdicts has been undecided
-   * @param reopenings how often it has come back after it was resolved
+   * @param recurrences how often it has had news that is paged whether or not anybody has seen it
+   * @param returnedMs when it last came back after a Clear, or 0
    * @param renewedMs when it last came back or gained a new cause, or 0
    * @param mergedInto the incident that late evidence made it a part of, or empty
    */
@@ -76,7 +80,8 @@ public record Incident(
       long foundMs,
       long resolvedMs,
       long waitedMs,
-      int reopenings,
+      int recurrences,
+      long returnedMs,
       long renewedMs,
       String mergedInto) {}
 
@@ -90,15 +95,49 @@ public record Incident(
       IncidentBasis grounds,
       long foundMs) {
     String id = idOf(new ByteWriter().choice(kind).text(rule).text(place).varint(fromMs));
-    Course course = new Course(foundMs, 0, 0, 0, 0, "");
-    return new Incident(id, kind, rule, place, 0, regions, regions, fromMs, toMs, grounds, course);
+    Course course = new Course(foundMs, 0, 0, 0, 0, 0, "");
+    return new Incident(
+        id,
+        kind,
+        rule,
+        place,
+        0,
+        regions,
+        regions,
+        List.of(),
+        fromMs,
+        toMs,
+        grounds,
+        Covered.NOTHING,
+        course);
   }
 
   /** The same as one shard's part of a squad's incident, with an id of its own. */
   Incident foundBy(int finder) {
-    String own = finder == 0 ? id : idOf(new ByteWriter().text(id).varint(finder));
+    return renamed(finder == 0 ? id : idOf(new ByteWriter().text(id).varint(finder)), finder);
+  }
+
+  /** The same with an id that no other part of the whole has had. */
+  Incident splitFrom(Incident whole) {
+    return renamed(
+        idOf(new ByteWriter().text(id).text(whole.id).varint(whole.course.recurrences)), shard);
+  }
+
+  private Incident renamed(String own, int finder) {
     return new Incident(
-        own, kind, rule, place, finder, firstRegions, regions, fromMs, toMs, grounds, course);
+        own,
+        kind,
+        rule,
+        place,
+        finder,
+        firstRegions,
+        regions,
+        possibleRegions,
+        fromMs,
+        toMs,
+        grounds,
+        covered,
+        course);
   }
 
   private static String idOf(ByteWriter identity) {
@@ -154,7 +193,9 @@ public record Incident(
 
   /** One that names no region is everybody's concern. */
   public boolean concerns(List<String> someRegions) {
-    return regions.isEmpty() || !Collections.disjoint(regions, someRegions);
+    return regions.isEmpty()
+        || !Collections.disjoint(regions, someRegions)
+        || !Collections.disjoint(possibleRegions, someRegions);
   }
 
   /** What it is about. Incidents of one subject follow each other in time. */
@@ -164,7 +205,19 @@ public record Incident(
 
   Incident over(long newFromMs, long newToMs) {
     return new Incident(
-        id, kind, rule, place, shard, firstRegions, regions, newFromMs, newToMs, grounds, course);
+        id,
+        kind,
+        rule,
+        place,
+        shard,
+        firstRegions,
+        regions,
+        possibleRegions,
+        newFromMs,
+        newToMs,
+        grounds,
+        covered.within(newFromMs, newToMs),
+        course);
   }
 
   Incident including(Incident other) {
@@ -175,42 +228,109 @@ public record Incident(
         place,
         shard,
         firstRegions,
-        Stream.concat(regions.stream(), other.regions.stream()).distinct().sorted().toList(),
+        union(regions, other.regions),
+        union(possibleRegions, other.possibleRegions),
         Math.min(fromMs, other.fromMs),
         Math.max(toMs, other.toMs),
         grounds.plus(other.grounds),
+        covered.plus(other.covered),
         course);
+  }
+
+  private static List<String> union(List<String> some, List<String> others) {
+    return Stream.concat(some.stream(), others.stream()).distinct().sorted().toList();
+  }
+
+  Incident covering(Covered evidence, List<String> newPossibleRegions) {
+    return new Incident(
+        id,
+        kind,
+        rule,
+        place,
+        shard,
+        firstRegions,
+        regions,
+        newPossibleRegions,
+        fromMs,
+        toMs,
+        grounds,
+        evidence,
+        course);
+  }
+
+  /** The same, explained by the other's verdict and with its agents first. */
+  Incident ledBy(Incident latest) {
+    return on(latest.grounds.plus(grounds));
   }
 
   Incident on(IncidentBasis newGrounds) {
     return new Incident(
-        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, newGrounds, course);
+        id,
+        kind,
+        rule,
+        place,
+        shard,
+        firstRegions,
+        regions,
+        possibleRegions,
+        fromMs,
+        toMs,
+        newGrounds,
+        covered,
+        course);
   }
 
   Incident resolvedAt(long timeMs) {
-    return with(timeMs, waitedMs(), course.reopenings, course.renewedMs, course.mergedInto);
+    return with(timeMs, waitedMs(), course.renewedMs, course.mergedInto);
   }
 
   Incident having(long waitMs) {
-    long longestMs = Math.max(waitedMs(), waitMs);
-    return with(resolvedMs(), longestMs, course.reopenings, course.renewedMs, course.mergedInto);
+    return with(resolvedMs(), Math.max(waitedMs(), waitMs), course.renewedMs, course.mergedInto);
   }
 
-  /** Earlier acknowledgements no longer cover it. One that was resolved is open again. */
+  /** Earlier acknowledgements no longer cover it. */
   Incident renewedAt(long timeMs) {
-    return with(0, waitedMs(), course.reopenings + (resolvedMs() == 0 ? 0 : 1), timeMs, "");
+    return with(resolvedMs(), waitedMs(), timeMs, course.mergedInto);
+  }
+
+  /** Nor do earlier pages. One that was resolved is open again. */
+  Incident recurredAt(long timeMs, boolean afterClear) {
+    long returnedMs = afterClear ? timeMs : course.returnedMs;
+    return with(
+        new Course(foundMs(), 0, waitedMs(), course.recurrences + 1, returnedMs, timeMs, ""));
   }
 
   Incident mergedInto(Incident whole, long timeMs) {
-    long endedMs = resolvedMs() == 0 ? timeMs : resolvedMs();
-    return with(endedMs, waitedMs(), course.reopenings, course.renewedMs, whole.id);
+    return with(resolvedMs() == 0 ? timeMs : resolvedMs(), waitedMs(), course.renewedMs, whole.id);
   }
 
-  private Incident with(
-      long resolvedMs, long waitedMs, int reopenings, long renewedMs, String mergedInto) {
-    Course next = new Course(foundMs(), resolvedMs, waitedMs, reopenings, renewedMs, mergedInto);
+  private Incident with(long resolvedMs, long waitedMs, long renewedMs, String mergedInto) {
+    return with(
+        new Course(
+            foundMs(),
+            resolvedMs,
+            waitedMs,
+            course.recurrences,
+            course.returnedMs,
+            renewedMs,
+            mergedInto));
+  }
+
+  private Incident with(Course next) {
     return new Incident(
-        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, next);
+        id,
+        kind,
+        rule,
+        place,
+        shard,
+        firstRegions,
+        regions,
+        possibleRegions,
+        fromMs,
+        toMs,
+        grounds,
+        covered,
+        next);
   }
 
   /** One line for a person. */
@@ -264,31 +384,36 @@ public record Incident(
   }
 
   void write(ByteWriter out) {
-    out.text(id).choice(kind).text(rule).text(place).list(regions, (region, to) -> to.text(region));
-    out.varint(fromMs).varint(toMs).varint(foundMs()).varint(resolvedMs()).varint(waitedMs());
-    grounds.write(out.varint(course.reopenings).varint(course.renewedMs).text(course.mergedInto));
-    out.list(firstRegions, (region, to) -> to.text(region)).varint(shard);
+    out.text(id).choice(kind).text(rule).text(place).varint(shard);
+    Stream.of(firstRegions, regions, possibleRegions)
+        .forEach(names -> out.list(names, (region, to) -> to.text(region)));
+    grounds.write(out.varint(fromMs).varint(toMs));
+    covered.write(out);
+    out.varint(foundMs()).varint(resolvedMs()).varint(waitedMs()).varint(course.recurrences);
+    out.varint(course.returnedMs).varint(course.renewedMs).text(course.mergedInto);
   }
 
-  static Incident read(ByteReader in, int version) {
-    String id = in.text();
-    Kind kind = in.choice(Kind.values());
-    String rule = in.text();
-    String place = in.text();
-    List<String> regions = in.list(ByteReader::text);
-    long fromMs = in.varint();
-    long toMs = in.varint();
-    Course course =
-        version > 1
-            ? new Course(in.varint(), in.varint(), in.varint(), in.index(), in.varint(), in.text())
-            : new Course(in.varint(), in.varint(), in.varint(), 0, 0, "");
-    IncidentBasis grounds =
-        version > 1
-            ? IncidentBasis.read(in)
-            : new IncidentBasis(rule, place, fromMs, List.of(), List.of());
-    List<String> firstRegions = version > 1 ? in.list(ByteReader::text) : regions;
-    int shard = version > 2 ? in.index() : 0;
+  static Incident read(ByteReader in) {
     return new Incident(
-        id, kind, rule, place, shard, firstRegions, regions, fromMs, toMs, grounds, course);
+        in.text(),
+        in.choice(Kind.values()),
+        in.text(),
+        in.text(),
+        in.index(),
+        in.list(ByteReader::text),
+        in.list(ByteReader::text),
+        in.list(ByteReader::text),
+        in.varint(),
+        in.varint(),
+        IncidentBasis.read(in),
+        Covered.read(in),
+        new Course(
+            in.varint(),
+            in.varint(),
+            in.varint(),
+            in.index(),
+            in.varint(),
+            in.varint(),
+            in.text()));
   }
 }

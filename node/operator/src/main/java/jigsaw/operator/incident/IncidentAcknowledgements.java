@@ -45,18 +45,39 @@ public final class IncidentAcknowledgements {
     return closedMs(incident) == 0;
   }
 
-  /** From 1. It rises whenever an incident that was resolved or acknowledged is news again. */
+  /**
+   * Whether it keeps a display from reading as all-clear: it is open, or a breach that has ended
+   * with nobody having acknowledged it.
+   */
+  public boolean isPending(Incident incident) {
+    return isOpen(incident)
+        || (incident.kind() == Incident.Kind.BREACH
+            && !incident.isMerged()
+            && inForce(incident).isEmpty());
+  }
+
+  /** The time of its first note from then on, or 0. */
+  public long notedSince(Incident incident, long timeMs) {
+    return notes(incident).stream()
+        .mapToLong(AuditEntry::atMs)
+        .filter(atMs -> atMs >= timeMs)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** From 1. It rises whenever there is news that no earlier page or note covers. */
   public int episode(Incident incident) {
     long lapsed =
         notes(incident).stream()
             .filter(note -> note.atMs() < incident.course().renewedMs())
             .count();
-    return 1 + incident.course().reopenings() + (int) lapsed;
+    return 1 + incident.course().recurrences() + (int) lapsed;
   }
 
   /** The incident with its state and all its notes. */
   public ObjectNode describe(Incident incident) {
-    ObjectNode json = incident.toJson().put("open", isOpen(incident));
+    ObjectNode json =
+        incident.toJson().put("open", isOpen(incident)).put("pending", isPending(incident));
     json.put("episode", episode(incident))
         .putArray("notes")
         .addAll(notes(incident).stream().map(IncidentAcknowledgements::toJson).toList());

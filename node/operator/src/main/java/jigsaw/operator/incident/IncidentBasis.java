@@ -27,8 +27,8 @@ public record IncidentBasis(
     String rule, String place, long atMs, List<String> agents, List<Gap> missing) {
   static final int MOST_NAMED = 50;
 
-  /** An agent's evidence that is missing from a time on. */
-  public record Gap(String agent, Missing.Cause cause, long sinceMs) {}
+  /** An agent's evidence that is missing from a time on, with {@link Missing#untilMs}. */
+  public record Gap(String agent, Missing.Cause cause, long sinceMs, long untilMs) {}
 
   /** The record and the agents whose events it names; for limits, the offender first. */
   static IncidentBasis ofEvents(Names names, Verdict record) {
@@ -43,7 +43,10 @@ public record IncidentBasis(
     List<Gap> gaps =
         onePerAgent(
             missing.stream()
-                .map(one -> new Gap(names.agent(one.agent()), one.cause(), one.sinceMs())));
+                .map(
+                    one ->
+                        new Gap(
+                            names.agent(one.agent()), one.cause(), one.sinceMs(), one.untilMs())));
     return of(names, record, gaps.stream().map(Gap::agent).toList(), gaps);
   }
 
@@ -57,7 +60,7 @@ public record IncidentBasis(
 
   /** The same verdict, with the other's agents too. */
   IncidentBasis plus(IncidentBasis other) {
-    return agents.containsAll(other.agents)
+    return agents.containsAll(other.agents) && other.missing.isEmpty()
         ? this
         : new IncidentBasis(
             rule,
@@ -77,7 +80,17 @@ public record IncidentBasis(
 
   private static List<Gap> onePerAgent(Stream<Gap> gaps) {
     Map<String, Gap> byAgent = new LinkedHashMap<>();
-    gaps.forEach(gap -> byAgent.putIfAbsent(gap.agent(), gap));
+    gaps.forEach(
+        gap ->
+            byAgent.merge(
+                gap.agent(),
+                gap,
+                (first, _) ->
+                    new Gap(
+                        first.agent,
+                        first.cause,
+                        first.sinceMs,
+                        Math.max(first.untilMs, gap.untilMs))));
     return byAgent.values().stream().limit(MOST_NAMED).toList();
   }
 
@@ -85,10 +98,14 @@ public record IncidentBasis(
     agents.forEach(json.putArray("agents")::add);
     ArrayNode gaps = json.putArray("missing");
     for (Gap gap : missing) {
-      gaps.addObject()
-          .put("agent", gap.agent())
-          .put("cause", Json.word(gap.cause()))
-          .put("since", Times.format(gap.sinceMs()));
+      ObjectNode entry =
+          gaps.addObject()
+              .put("agent", gap.agent())
+              .put("cause", Json.word(gap.cause()))
+              .put("since", Times.format(gap.sinceMs()));
+      if (gap.untilMs() != Missing.UNTOLD) {
+        entry.put("until", Times.format(gap.untilMs()));
+      }
     }
     if (!rule.isEmpty()) {
       json.putObject("explain").put("rule", rule).put("place", place).put("at", Times.format(atMs));
@@ -97,7 +114,10 @@ public record IncidentBasis(
 
   void write(ByteWriter out) {
     out.text(rule).text(place).varint(atMs).list(agents, (agent, to) -> to.text(agent));
-    out.list(missing, (gap, to) -> to.text(gap.agent()).choice(gap.cause()).varint(gap.sinceMs()));
+    out.list(
+        missing,
+        (gap, to) ->
+            to.text(gap.agent()).choice(gap.cause()).varint(gap.sinceMs()).varint(gap.untilMs()));
   }
 
   static IncidentBasis read(ByteReader in) {
@@ -106,6 +126,12 @@ public record IncidentBasis(
         in.text(),
         in.varint(),
         in.list(ByteReader::text),
-        in.list(from -> new Gap(from.text(), from.choice(Missing.Cause.values()), from.varint())));
+        in.list(
+            from ->
+                new Gap(
+                    from.text(),
+                    from.choice(Missing.Cause.values()),
+                    from.varint(),
+                    from.varint())));
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
@@ -27,12 +29,14 @@ public final class IncidentBook {
   /** A shorter wait is routine under jamming, and is forgotten once it is over. */
   public static final long LEAST_WAIT_MS = 5000;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private final IncidentArchive archive = new IncidentArchive();
   private final Breaches breaches = new Breaches(archive);
   private final Blockages blockages = new Blockages();
   private final CloseCalls closeCalls = new CloseCalls(archive);
+
+  private final EmitterRegions emitters = new EmitterRegions();
 
   public void accept(Mission mission, Names names, int shard, Verdict record, long decidedMs) {
     String rule = names.rule(record.rule());
@@ -49,19 +53,22 @@ public final class IncidentBook {
                 IncidentBasis.ofEvents(names, record),
                 decidedMs);
     if (record.rule() == Verdict.LIMITS) {
-      join(fresh.apply(Incident.Kind.LIMITS), Breaches.QUIET_MS, _ -> false);
+      Covered evidence = Covered.of(String.valueOf(record.broke()), record);
+      join(fresh.apply(Incident.Kind.LIMITS).covering(evidence, List.of()), Breaches.QUIET_MS);
       record.contradicts().forEach(clear -> blame(names, clear, record));
       return;
     }
     RuleSpec spec = mission.rules().get(record.rule());
     if (record.contradicted()) {
       join(
-          fresh.apply(Incident.Kind.CONTRADICTION),
-          0,
-          held -> record.fromMs() < held.fromMs() || record.toMs() > held.toMs());
+          fresh.apply(Incident.Kind.CONTRADICTION).covering(Covered.of(rule, record), List.of()),
+          0);
     } else if (record.answer() == Answer.VIOLATION) {
       breaches.violated(
-          fresh.apply(Incident.Kind.BREACH), spec.kinds().isEmpty() ? List.of() : record.events());
+          fresh
+              .apply(Incident.Kind.BREACH)
+              .covering(Covered.of(rule, record), emitters.of(mission, record)),
+          spec.kinds().isEmpty() ? List.of() : record.events());
       breaches.openAt(rule, place).ifPresent(breach -> closeCalls.mergeInto(breach, decidedMs));
     } else if (record.isAllClear()) {
       breaches.cleared(rule, place, record, mission.endsMs(), decidedMs);
@@ -90,7 +97,7 @@ public final class IncidentBook {
         .filter(missing -> Causes.isAwaited(missing.cause()))
         .collect(
             Collectors.toMap(
-                missing -> mission.agents().get(missing.agent()).squad(),
+                missing -> rowOf(mission, missing.agent(), open).squad(),
                 Missing::sinceMs,
                 Math::min));
   }
@@ -99,7 +106,7 @@ public final class IncidentBook {
    * Ends what waits for a Clear that will never come, and forgets the oldest of the closed
    * incidents.
    */
-  public void tidy(Mission mission, Predicate<Incident> isOpen, long nowMs) {
+  public void tidy(Mission mission, Predicate<Incident> isPending, long nowMs) {
     Set<List<String>> inForce = new HashSet<>();
     for (RuleSpec rule : mission.rules()) {
       rule.places().stream()
@@ -111,7 +118,7 @@ public final class IncidentBook {
         one ->
             !inForce.contains(one.ruleAndPlace()) || nowMs - Breaches.QUIET_MS > mission.endsMs(),
         nowMs);
-    archive.forgetOldest(incidents(nowMs).stream().filter(isOpen.negate()).toList());
+    archive.forgetOldest(incidents(nowMs).stream().filter(isPending.negate()).toList());
   }
 
   /** Newest first, with those that have been merged into others. */
@@ -145,10 +152,11 @@ public final class IncidentBook {
       Mission mission, Names names, int shard, Verdict unknown, long decidedMs) {
     Map<String, List<Missing>> bySquad = new TreeMap<>();
     for (Missing missing : unknown.missing()) {
-      boolean lost = unknown.answer() == Answer.CLEAR || Causes.isLoss(missing.cause());
+      boolean lost = unknown.answer() == Answer.CLEAR || missing.cause() != Missing.Cause.TOO_CLOSE;
       if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
         bySquad
-            .computeIfAbsent(mission.agents().get(missing.agent()).squad(), _ -> new ArrayList<>())
+            .computeIfAbsent(
+                rowOf(mission, missing.agent(), unknown).squad(), _ -> new ArrayList<>())
             .add(missing);
       }
     }
@@ -158,7 +166,12 @@ public final class IncidentBook {
           Incident fresh =
               ofGaps(kind, "", squad, mission, names, unknown, missing, decidedMs).foundBy(shard);
           if (unknown.settled()) {
-            join(fresh, SquadIncidents.LOST_GAP_MS, held -> held.lacksAgentsOf(fresh));
+            // A doubt goes on from window to window, but each Clear that it marks is news.
+            String clears =
+                names.rule(unknown.rule()) + "/" + names.place(unknown.rule(), unknown.place());
+            Covered marked =
+                unknown.answer() == Answer.CLEAR ? Covered.of(clears, unknown) : Covered.NOTHING;
+            join(fresh.covering(marked, List.of()), SquadIncidents.LOST_GAP_MS);
           } else {
             blockages.waitFor(fresh, unknown, unknown.fromMs() + mission.windowMs());
           }
@@ -178,7 +191,7 @@ public final class IncidentBook {
         kind,
         rule,
         place,
-        regionsOf(mission, missing.stream().mapToInt(Missing::agent)),
+        regionsOf(mission, unknown, missing.stream().mapToInt(Missing::agent)),
         unknown.fromMs(),
         unknown.toMs(),
         IncidentBasis.ofGaps(names, unknown, missing),
@@ -203,16 +216,26 @@ public final class IncidentBook {
         .forEach(held -> archive.put(held.on(held.grounds().plus(offenders))));
   }
 
-  /** {@code isNews} says whether an acknowledgement of the incident so far would not cover it. */
-  private void join(Incident fresh, long gapMs, Predicate<Incident> isNews) {
+  /**
+   * For the kinds that fire until they are acknowledged. No note covers later evidence, and no page
+   * a limit that the agent had not broken.
+   */
+  private void join(Incident fresh, long gapMs) {
     List<Incident> near = archive.takeNear(fresh, gapMs);
     if (near.isEmpty()) {
       archive.put(fresh);
       return;
     }
-    Incident whole = archive.merge(near.getFirst(), near, fresh.foundMs());
-    boolean news = near.size() > 1 || isNews.test(whole);
-    archive.put((news ? whole.renewedAt(fresh.foundMs()) : whole).including(fresh));
+    long nowMs = fresh.foundMs();
+    Incident whole = archive.merge(near.getFirst(), near, nowMs);
+    if (fresh.kind() == Incident.Kind.LIMITS && !whole.covered().hasMattersOf(fresh.covered())) {
+      whole = whole.recurredAt(nowMs, false).ledBy(fresh);
+    } else if (near.size() > 1
+        || !whole.covered().hasTimesOf(fresh.covered())
+        || whole.lacksAgentsOf(fresh)) {
+      whole = whole.renewedAt(nowMs);
+    }
+    archive.put(whole.including(fresh));
   }
 
   private void keepIfLong(Incident wait) {
@@ -225,15 +248,24 @@ public final class IncidentBook {
     IntStream offender =
         record.rule() == Verdict.LIMITS ? IntStream.of(record.place()) : IntStream.empty();
     return regionsOf(
-        mission, IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
+        mission,
+        record,
+        IntStream.concat(offender, record.events().stream().mapToInt(EventRange::agent)));
   }
 
-  private static List<String> regionsOf(Mission mission, IntStream agents) {
+  private static List<String> regionsOf(Mission mission, Verdict record, IntStream agents) {
     return agents
-        .mapToObj(agent -> mission.agents().get(agent).region())
+        .mapToObj(mission::rosterHistory)
+        .flatMap(rows -> Stream.of(rows.at(record.fromMs()), rows.at(record.toMs() - 1)))
+        .map(AgentSpec::region)
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** The row of the record's own time, so that it makes no difference when a node reads it. */
+  private static AgentSpec rowOf(Mission mission, int agent, Verdict record) {
+    return mission.rosterHistory(agent).at(record.toMs() - 1);
   }
 
   public void write(ByteWriter out) {
@@ -243,15 +275,16 @@ public final class IncidentBook {
     closeCalls.write(out);
   }
 
-  public static IncidentBook read(ByteReader in) {
-    int version = in.index(VERSION + 1);
-    IncidentBook book = new IncidentBook();
-    book.breaches.restore(in, version);
-    book.blockages.restore(in, version);
-    in.list(from -> Incident.read(from, version)).forEach(book.archive::put);
-    if (version > 2) {
-      book.closeCalls.restore(in, version);
+  /** Empty if an earlier release saved it. That grouped otherwise, so the feed is read again. */
+  public static Optional<IncidentBook> read(ByteReader in) {
+    if (in.index(VERSION + 1) < VERSION) {
+      return Optional.empty();
     }
-    return book;
+    IncidentBook book = new IncidentBook();
+    book.breaches.restore(in);
+    book.blockages.restore(in);
+    in.list(Incident::read).forEach(book.archive::put);
+    book.closeCalls.restore(in);
+    return Optional.of(book);
   }
 }

@@ -108,6 +108,10 @@ public final class IncidentTracker {
     return incidents().stream().filter(acknowledgements()::isOpen).toList();
   }
 
+  public List<Incident> pending() {
+    return incidents().stream().filter(acknowledgements()::isPending).toList();
+  }
+
   /** Runs until the thread is interrupted. The listener gets the records that are news. */
   public void follow(Consumer<Feed.Item> listener) throws InterruptedException, ExecutionException {
     saved.load(this::restore);
@@ -155,15 +159,18 @@ public final class IncidentTracker {
   }
 
   private synchronized ByteWriter tidyAndSnapshot() {
-    book.tidy(mission.get(), acknowledgements()::isOpen, currentAtMs);
+    book.tidy(mission.get(), acknowledgements()::isPending, currentAtMs);
     ByteWriter out = new ByteWriter();
     book.write(out);
     return out.text(cursor.text());
   }
 
   private synchronized void restore(ByteReader in) {
-    IncidentBook read = IncidentBook.read(in);
-    cursor = Cursor.parse(in.text());
-    book = read;
+    IncidentBook.read(in)
+        .ifPresent(
+            read -> {
+              cursor = Cursor.parse(in.text());
+              book = read;
+            });
   }
 }

@@ -67,7 +67,9 @@ final class SquadIncidents {
     List<Incident> later = parts.subList(1, parts.size());
     Incident whole = first;
     for (Incident part : later) {
-      boolean news = part.kind() == Incident.Kind.LOST && whole.lacksAgentsOf(part);
+      boolean news =
+          part.kind() == Incident.Kind.LOST
+              && (whole.lacksAgentsOf(part) || !whole.covered().hasTimesOf(part.covered()));
       long renewedMs = news ? Math.max(part.foundMs(), part.course().renewedMs()) : 0;
       long resolvedMs =
           whole.resolvedMs() == 0 || part.resolvedMs() == 0

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * nothing, such as a stolen key's, and a later good one seals the same events.
  */
 final class ProvableLog {
-  private final int agent;
   private final Predicate<Marker> signed;
   private final Rulebook rulebook;
   private final List<String> lines = new ArrayList<>();
@@ -34,7 +33,6 @@ final class ProvableLog {
   private boolean unchained;
 
   ProvableLog(Rulebook rulebook, Predicate<Marker> signed, int agent, List<String> stored) {
-    this.agent = agent;
     this.signed = signed;
     this.rulebook = rulebook;
     this.fold = newFold();

@@ -30,12 +30,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Answers "is everything all right now?": each rule's state in the latest window, what is open, and
- * whom to chase. Older windows count only through their open incidents.
+ * whom to chase. Older windows count only through their incidents.
  *
- * @param open null if this node's incidents are not current
+ * @param pending the open incidents, and the breaches that ended unacknowledged; null if this
+ *     node's incidents are not current
  */
 public record Overview(
-    LatestWindow moment, Regions regions, MissionStatus status, @Nullable List<Incident> open) {
+    LatestWindow moment, Regions regions, MissionStatus status, @Nullable List<Incident> pending) {
 
   /** What a place, or for limits an agent, is in now. The first that applies counts. */
   public enum State {
@@ -57,12 +58,14 @@ public record Overview(
         "phase",
         !hasWindow() ? "not_begun" : moment.nowMs() < mission.endsMs() ? "running" : "ended");
     document.put("from", Times.format(moment.fromMs())).put("to", Times.format(moment.toMs()));
-    Map<String, Collection<State>> rules = states(region);
-    document.put("answer", answerOf(rules.values().stream().flatMap(Collection::stream).toList()));
-    List<Incident> own =
-        Objects.requireNonNullElse(open, List.<Incident>of()).stream()
+    List<Incident> concerning =
+        Objects.requireNonNullElse(pending, List.<Incident>of()).stream()
             .filter(one -> region.isEmpty() || one.concerns(List.of(region)))
             .toList();
+    List<Incident> own = concerning.stream().filter(one -> one.resolvedMs() == 0).toList();
+    Map<String, Collection<State>> rules = states(region, own);
+    String answer = answerOf(rules.values().stream().flatMap(Collection::stream).toList());
+    document.put("answer", answer);
     ArrayNode rows = document.putArray("rules");
     rules.forEach(
         (rule, states) -> {
@@ -71,16 +74,26 @@ public record Overview(
             row.put(Json.word(state), Collections.frequency(states, state));
           }
           long incidents = own.stream().filter(one -> one.rule().equals(rule)).count();
-          row.put("open_incidents", open == null ? null : Long.valueOf(incidents));
+          row.put("open_incidents", pending == null ? null : Long.valueOf(incidents));
         });
-    document.set("open", open == null ? null : Incident.countByKind(own));
-    addChase(region, document.putArray("chase"));
+    document.set("open", pending == null ? null : Incident.countByKind(own));
+    document.put(
+        "ended_unacknowledged",
+        pending == null ? null : Integer.valueOf(concerning.size() - own.size()));
+    ArrayNode chase = document.putArray("chase");
+    addChase(region, chase);
+    document.put(
+        "all_clear",
+        answer.equals(Json.word(Answer.CLEAR))
+            && pending != null
+            && concerning.isEmpty()
+            && chase.isEmpty());
     addLosses(region, document.putArray("lost"));
     return document;
   }
 
   /** For each rule by name, and last for limits, the state of each place in force. */
-  private Map<String, Collection<State>> states(String region) {
+  private Map<String, Collection<State>> states(String region, List<Incident> open) {
     Mission mission = moment.mission();
     Map<String, Map<String, State>> byRule = new LinkedHashMap<>();
     mission.rules().forEach(rule -> byRule.put(rule.name(), new HashMap<>()));
@@ -99,6 +112,12 @@ public record Overview(
     status.latest().unavailable().stream()
         .filter(about -> about.rule() != Verdict.LIMITS || regions.holds(region, about))
         .forEach(about -> note.accept(about, State.UNAVAILABLE));
+    for (Incident incident : open) {
+      Map<String, State> places = byRule.get(incident.rule());
+      if (incident.kind() == Incident.Kind.CONTRADICTION && places != null) {
+        places.computeIfPresent(incident.place(), (_, state) -> worse(state, State.CONTRADICTED));
+      }
+    }
     byRule.values().removeIf(places -> places.isEmpty() && hasWindow());
     Map<String, Collection<State>> states = new LinkedHashMap<>();
     byRule.forEach((rule, places) -> states.put(rule, places.values()));

@@ -1,11 +1,18 @@
 package jigsaw.operator.status;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Geo;
+import jigsaw.core.report.HotPlaces;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -14,13 +21,22 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.STRtree;
 
-/** Gives each place a region: that of the agent whose roster position is nearest to its middle. */
+/**
+ * Gives each place its regions: those with a roster position about as near to its middle as any.
+ * Regions that launch from one depot, or meet at a border, share the places there.
+ */
 public final class Regions {
-  private final Mission mission;
-  private final STRtree starts = new STRtree();
-  private final double eastScale;
+  /**
+   * A region is about as near if it is at most twice as far as the nearest, or this much further.
+   */
+  private static final double SLACK_M = 250;
 
-  private record Spot(double latE7, double lonE7, String region) {}
+  private final Mission mission;
+  private final Map<String, STRtree> starts = new HashMap<>();
+  private final Map<Long, Set<String>> byPlace = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> placeless = new ConcurrentHashMap<>();
+  private final double slackE7;
+  private final double eastScale;
 
   public Regions(Mission mission) {
     this.mission = mission;
@@ -32,14 +48,16 @@ public final class Regions {
             .average()
             .orElse(0);
     eastScale = Geo.eastM(latE7) / Geo.northM(latE7);
+    slackE7 = SLACK_M / Geo.northM(latE7);
     for (AgentSpec agent : mission.agents()) {
       Fix start = agent.start();
       if (start != null) {
-        Spot spot = new Spot(start.latE7(), start.lonE7(), agent.region());
-        starts.insert(flat(spot), spot);
+        starts
+            .computeIfAbsent(agent.region(), _ -> new STRtree())
+            .insert(flat(start.latE7(), start.lonE7()), flat(start.latE7(), start.lonE7()));
       }
     }
-    starts.build();
+    starts.values().forEach(STRtree::build);
   }
 
   /** Whether a verdict is the region's concern, by its place or by an agent that it names. */
@@ -56,29 +74,58 @@ public final class Regions {
     return region.isEmpty() || mission.agents().get(agent).region().equals(region);
   }
 
-  /** The empty name stands for the whole mission. With no roster position, all hold every place. */
+  /**
+   * The empty name stands for the whole mission. A region that has no place of its own holds them
+   * all, so that it is never Clear on its agents' limits alone.
+   */
   boolean holds(String region, Verdict.Subject about) {
     if (about.rule() == Verdict.LIMITS) {
       return holds(region, about.place());
     }
-    if (region.isEmpty() || starts.isEmpty()) {
-      return true;
+    return region.isEmpty()
+        || regionsAt(about.rule(), about.place()).contains(region)
+        || placeless.computeIfAbsent(region, this::hasNoPlace);
+  }
+
+  private boolean hasNoPlace(String region) {
+    for (int rule = 0; rule < mission.rules().size(); rule++) {
+      List<PlaceSpec> places = mission.rules().get(rule).places();
+      for (int place = 0; place < places.size(); place++) {
+        if (places.get(place).span().open() && regionsAt(rule, place).contains(region)) {
+          return false;
+        }
+      }
     }
-    Geometry shape = mission.rules().get(about.rule()).places().get(about.place()).shape();
-    Coordinate middle = shape.getGeometryN(0).getEnvelopeInternal().centre();
-    Spot place = new Spot(middle.y, middle.x, "");
-    Spot nearest =
-        (Spot)
-            starts.nearestNeighbour(
-                flat(place),
-                place,
-                (one, other) ->
-                    ((Envelope) one.getBounds()).distance((Envelope) other.getBounds()));
-    return nearest.region().equals(region);
+    return true;
+  }
+
+  private Set<String> regionsAt(int rule, int place) {
+    return byPlace.computeIfAbsent(
+        HotPlaces.key(rule, place),
+        _ -> nearest(mission.rules().get(rule).places().get(place).shape()));
+  }
+
+  private Set<String> nearest(Geometry shape) {
+    Coordinate centre = shape.getGeometryN(0).getEnvelopeInternal().centre();
+    Envelope middle = flat(centre.y, centre.x);
+    Map<String, Double> distances = new HashMap<>();
+    starts.forEach(
+        (region, tree) -> {
+          Object start =
+              tree.nearestNeighbour(
+                  middle,
+                  middle,
+                  (one, other) ->
+                      ((Envelope) one.getBounds()).distance((Envelope) other.getBounds()));
+          distances.put(region, middle.distance((Envelope) start));
+        });
+    double least = distances.values().stream().min(Double::compare).orElse(0.0);
+    distances.values().removeIf(distance -> distance > least + Math.max(least, slackE7));
+    return Set.copyOf(distances.keySet());
   }
 
   /** Degrees of longitude shrink as they do at the fleet's mean latitude. */
-  private Envelope flat(Spot spot) {
-    return new Envelope(new Coordinate(spot.lonE7() * eastScale, spot.latE7()));
+  private Envelope flat(double latE7, double lonE7) {
+    return new Envelope(new Coordinate(lonE7 * eastScale, latE7));
   }
 }

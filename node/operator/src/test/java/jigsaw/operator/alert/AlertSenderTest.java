@@ -4,6 +4,7 @@ import static jigsaw.operator.ScriptedShift.clear;
 import static jigsaw.operator.ScriptedShift.collected;
 import static jigsaw.operator.ScriptedShift.crowded;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
@@ -12,6 +13,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
@@ -58,6 +62,7 @@ class AlertSenderTest {
           call.sendResponseHeaders(refused ? 400 : 204, -1);
           call.close();
         });
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
 
@@ -147,7 +152,7 @@ class AlertSenderTest {
             List.of()));
     round(south, 0);
 
-    assertThat(told()).containsExactly(shift.only().id() + " firing");
+    assertThat(told()).containsExactly(shift.only().id() + "-2 firing");
     assertThat(labels()).isEqualTo(labels);
   }
 
@@ -177,7 +182,7 @@ class AlertSenderTest {
 
     shift.hear(collected(5, 3, 3));
     round(alertSender, 0);
-    assertThat(told()).containsExactly(id + " firing", id + " acknowledged", id + "-2 firing");
+    assertThat(told()).containsExactly(id + " firing", id + "-2 firing");
     assertThat(accepted.getLast().path("agents").toString()).isEqualTo("[\"a0\",\"a2\"]");
     assertThat(shift.notes().describe(shift.only()).has("acknowledged")).isFalse();
   }
@@ -197,6 +202,33 @@ class AlertSenderTest {
     round(alertSender, 2000);
     assertThat(accepted).hasSize(2);
     assertThat(alertSender.failure()).isEmpty();
+  }
+
+  @Test
+  void aWarningThatIsNotAnsweredHoldsBackNoBreach() {
+    AlertSender alertSender = route("webhook", url(""));
+    CountDownLatch hanging = new CountDownLatch(1);
+    CountDownLatch paged = new CountDownLatch(1);
+    refuses =
+        body -> {
+          boolean warning = body.contains("warning");
+          (warning ? hanging : paged).countDown();
+          return warning && !opens(paged);
+        };
+    shift.hear(ScriptedShift.tooClose(1));
+    shift.hear(crowded(1, 1));
+    round(alertSender, 0);
+
+    assertThat(hanging.getCount()).isZero();
+    assertThat(accepted).as("the warning is answered only after the page").hasSize(2);
+  }
+
+  private static boolean opens(CountDownLatch latch) {
+    try {
+      return latch.await(4, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @Test
@@ -282,9 +314,12 @@ class AlertSenderTest {
 
   private void round(AlertSender alertSender, long afterMs) {
     long nowMs = shift.nowMs += afterMs;
-    alertSender.deliver(
+    AlertInputs news =
         new AlertInputs(
-            shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs));
+            shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs);
+    for (Thread sending : alertSender.deliver(news)) {
+      assertThatCode(sending::join).doesNotThrowAnyException();
+    }
   }
 
   private JsonNode labels() {

@@ -28,7 +28,7 @@ class GroupingTest {
       shift.hear(window % 4 == 0 ? crowded(0, window) : clear(window));
     }
     assertThat(shift.only().resolvedMs()).isZero();
-    assertThat(shift.notes().episode(shift.only())).isEqualTo(2);
+    assertThat(shift.notes().episode(shift.only())).as("one for each return").isEqualTo(15);
 
     LongStream.range(60, 70).forEach(window -> shift.hear(clear(window)));
     assertThat(shift.only().resolvedMs()).isPositive();
@@ -92,6 +92,19 @@ class GroupingTest {
         Verdict.questionedClear(ScriptedShift.window(ScriptedShift.CELLS, 0, 1), missing));
 
     assertThat(shift.only().summary()).endsWith("squad-1 lost evidence (a2)");
+  }
+
+  @Test
+  void lostEvidenceSaysUntilWhenItsDoubtLasts() {
+    for (long untilMs : List.of(3_600_000L, 7_200_000L)) {
+      List<Missing> blind = List.of(new Missing(0, 5, 5, 0, Missing.Cause.BLIND, untilMs));
+      shift.hear(
+          Verdict.unknown(
+              ScriptedShift.window(ScriptedShift.SITES, 0, 1), Evidence.LOST, blind, true));
+    }
+
+    assertThat(shift.only().toJson().findValuesAsString("until"))
+        .containsExactly("1970-01-01T02:00:00Z");
   }
 
   @Test

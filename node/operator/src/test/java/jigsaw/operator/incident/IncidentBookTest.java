@@ -132,7 +132,7 @@ class IncidentBookTest {
     book.accept(MISSION, new Names(MISSION), 0, record, ++nowMs);
     ByteWriter saved = new ByteWriter();
     book.write(saved);
-    book = IncidentBook.read(new ByteReader(saved.toBytes()));
+    book = IncidentBook.read(new ByteReader(saved.toBytes())).orElseThrow();
   }
 
   private Incident only() {

@@ -138,7 +138,9 @@ public final class HttpApi implements AutoCloseable {
         "/v1/verdicts",
         () -> queryReaders.around(new VerdictEndpoint(selections, queries, json)::verdicts));
     Supplier<EvidenceEndpoint> evidence =
-        () -> new EvidenceEndpoint(current.get().mission(), selections.get(), services);
+        () ->
+            new EvidenceEndpoint(
+                current.get().mission(), selections.get(), services, node::identity);
     get.accept("/v1/evidence", () -> queryReaders.around(evidence.get()::evidence));
     get.accept("/v1/log", () -> queryReaders.around(evidence.get()::signedLog));
     Supplier<MissionStatusEndpoint> status =

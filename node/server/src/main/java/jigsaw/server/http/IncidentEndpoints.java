@@ -49,7 +49,8 @@ final class IncidentEndpoints {
   void incidents(Context request, Reply reply) throws IOException {
     Parameters parameters =
         new Parameters(
-            request, "id", "open", "kind", "rule", "place", "agent", "region", "offset", "limit");
+            request, "id", "open", "pending", "kind", "rule", "place", "agent", "region", "offset",
+            "limit");
     Paging paging = Paging.of(parameters);
     IncidentAcknowledgements notes = tracker.acknowledgements();
     Predicate<Incident> wanted = filter(parameters, notes);
@@ -89,6 +90,7 @@ final class IncidentEndpoints {
   private Predicate<Incident> filter(Parameters parameters, IncidentAcknowledgements notes) {
     Set<Incident.Kind> kinds = parameters.choices("kind", Incident.Kind.class);
     Optional<Boolean> open = parameters.flag("open");
+    Optional<Boolean> pending = parameters.flag("pending");
     Selections known = selections.get();
     String rule = known.rule(parameters);
     String place = known.placeOrSquad(parameters);
@@ -97,6 +99,7 @@ final class IncidentEndpoints {
     return one ->
         kinds.contains(one.kind())
             && open.map(wanted -> wanted == notes.isOpen(one)).orElse(true)
+            && pending.map(wanted -> wanted == notes.isPending(one)).orElse(true)
             && (rule.isEmpty() || rule.equals(one.rule()))
             && (place.isEmpty() || place.equals(one.place()))
             && (agent.isEmpty() || one.involves(agent))

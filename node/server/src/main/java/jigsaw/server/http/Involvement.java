@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.text.Times;
 import jigsaw.files.verdict.VerdictJson;
 import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.VerdictScan;
@@ -48,9 +50,22 @@ final class Involvement {
   }
 
   void addTo(ObjectNode record, Rollup run) {
-    List<List<String>> places =
+    List<Verdict.Subject> during =
         byName.getOrDefault(run.name(), List.of()).stream()
             .filter(about -> about.fromMs() < run.toMs() && run.fromMs() < about.toMs())
+            .toList();
+    RangeSet broken = new RangeSet();
+    during.forEach(about -> broken.add(about.fromMs(), about.toMs() - 1));
+    RangeSet times = broken.within(run.fromMs(), run.toMs() - 1);
+    ArrayNode periods = record.putArray("part_in_times");
+    for (int i = 0; i < times.rangeCount(); i++) {
+      periods
+          .addObject()
+          .put("from", Times.format(times.first(i)))
+          .put("to", Times.format(times.last(i) + 1));
+    }
+    List<List<String>> places =
+        during.stream()
             .map(at -> List.of(json.ruleName(at.rule()), json.placeName(at.rule(), at.place())))
             .distinct()
             .toList();

@@ -120,7 +120,12 @@ final class MonitoringEndpoints {
     }
     Gauge places =
         out.gauge("places", "Places, or for limits agents, by their state now.", "rule", "answer");
-    for (JsonNode rule : now.describe("").path("rules")) {
+    JsonNode overview = now.describe("");
+    out.flag(
+        "all_clear",
+        "1 if all is Clear now, and no incident or blocker needs attention.",
+        overview.path("all_clear").asBoolean());
+    for (JsonNode rule : overview.path("rules")) {
       for (Overview.State state : Overview.State.values()) {
         places
             .labelValues(rule.path("rule").asString(), Json.word(state))

@@ -32,6 +32,7 @@ final class Overviews {
     Mission mission = services.administration().current().mission();
     LatestWindow moment =
         new LatestWindow(mission, services.clock().nowMs(), status.latest().endMs());
-    return new Overview(moment, regions.get(), status, tracker.isCurrent() ? tracker.open() : null);
+    return new Overview(
+        moment, regions.get(), status, tracker.isCurrent() ? tracker.pending() : null);
   }
 }

@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.FeedRecord;
 import jigsaw.client.FeedSubscription;
+import jigsaw.client.OperatorTokens;
 import jigsaw.client.RefusedException;
 import jigsaw.client.VerdictQuery;
 import jigsaw.core.log.Event;
@@ -61,6 +64,26 @@ class ClusterClientTest {
       cluster.start(0);
       assertThat(seen.take().verdict()).isEqualTo(clear(3));
       assertThat(feed.ended()).isNotDone();
+    }
+  }
+
+  @Test
+  void theFeedOutlastsOneNodeThatDoesNotKnowItsToken(@TempDir Path temp) throws Exception {
+    BlockingQueue<FeedRecord> seen = new LinkedBlockingQueue<>();
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      Cursor start = cluster.client.start();
+      String other = new OperatorTokens(5, OperatorTokens.sha256("admin"), "read").text();
+      cluster.nodes.get(2).commitSetting(OperatorTokens.SETTING, other);
+      try (FeedSubscription feed = cluster.client.watch(start, seen::add)) {
+        assertThatThrownBy(() -> feed.ended().get(1, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+        cluster.nodes.get(0).publish(0, clear(0));
+        assertThat(seen.take().verdict()).isEqualTo(clear(0));
+      }
+      cluster.nodes.get(1).commitSetting(OperatorTokens.SETTING, other);
+      try (FeedSubscription feed = cluster.client.watch(start, seen::add)) {
+        assertThatThrownBy(feed.ended()::join).hasCauseInstanceOf(RefusedException.class);
+      }
     }
   }
 

@@ -28,6 +28,11 @@ public final class IncidentsCommand implements Callable<Integer> {
   private boolean open;
 
   @Option(
+      names = "--pending",
+      description = "Only the open ones, and the breaches that ended unacknowledged.")
+  private boolean pending;
+
+  @Option(
       names = "--kind",
       paramLabel = "KINDS",
       description =
@@ -55,6 +60,8 @@ public final class IncidentsCommand implements Callable<Integer> {
             id,
             "open",
             open ? "true" : "",
+            "pending",
+            pending ? "true" : "",
             "kind",
             kinds,
             "rule",
@@ -101,7 +108,9 @@ public final class IncidentsCommand implements Callable<Integer> {
     String state =
         incident.path("open").asBoolean()
             ? "OPEN"
-            : incident.hasNonNull("resolved") ? "resolved" : "closed";
+            : incident.path("pending").asBoolean(false)
+                ? "UNSEEN"
+                : incident.hasNonNull("resolved") ? "resolved" : "closed";
     StringBuilder text =
         new StringBuilder(
             "%s  %-8s  %s"
@@ -110,13 +119,15 @@ public final class IncidentsCommand implements Callable<Integer> {
     if (incident.path("kind").asString().equals("lost")) {
       for (JsonNode gap : incident.path("missing")) {
         text.append(
-            "%s%s: %s from %s; verdicts are in doubt until %s"
+            "%s%s: %s from %s%s"
                 .formatted(
                     Output.DETAIL,
                     gap.path("agent").asString(),
                     gap.path("cause").asString().replace('_', ' '),
                     gap.path("since").asString(),
-                    incident.path("to").asString()));
+                    gap.has("until")
+                        ? "; verdicts are in doubt until " + gap.get("until").asString()
+                        : ""));
       }
     }
     for (JsonNode note : incident.path("notes")) {

@@ -90,7 +90,7 @@ public final class StatusText {
         "Now%s: %s (%s)"
             .formatted(
                 now.hasNonNull("region") ? " in " + now.path("region").asString() : "",
-                answer(now),
+                headline(now),
                 switch (now.path("phase").asString()) {
                   case "not_begun" -> "no window of " + mission + " has ended yet";
                   case "ended" -> mission + " has ended; its last window was " + window;
@@ -104,6 +104,12 @@ public final class StatusText {
                 + (now.hasNonNull("open")
                     ? counts(now.path("open"))
                     : "NOT KNOWN, since not every shard is heard")));
+    int unseen = now.path("ended_unacknowledged").asInt(0);
+    if (unseen > 0) {
+      lines.add(
+          "Breaches that have ended, and that nobody has acknowledged: %d; 'jigsaw incidents --pending' lists them"
+              .formatted(unseen));
+    }
     if (!now.path("lost").isEmpty()) {
       shortSection(
           lines,
@@ -111,6 +117,12 @@ public final class StatusText {
           now.path("lost"),
           StatusText::loss);
     }
+  }
+
+  private static String headline(JsonNode now) {
+    return answer(now).equals("CLEAR") && !now.path("all_clear").asBoolean(false)
+        ? "NEEDS ATTENTION, though no rule is broken"
+        : answer(now);
   }
 
   private static String ruleNow(JsonNode rule) {

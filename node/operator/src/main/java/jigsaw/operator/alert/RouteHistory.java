@@ -1,0 +1,58 @@
+package jigsaw.operator.alert;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.files.text.Json;
+import jigsaw.mission.control.Configuration;
+
+/**
+ * The versions of routes that have been edited or removed. What one of them owed its receiver is
+ * still owed, and what it fired at Alertmanager must still be ended there.
+ */
+final class RouteHistory {
+  private static final String SETTING = "alert-route-past-1/";
+
+  /** Newest first. */
+  private final List<AlertRoute> past;
+
+  RouteHistory(Configuration configuration) {
+    past =
+        AlertRoute.storedUnder(SETTING, configuration)
+            .sorted(Comparator.comparingLong(AlertRoute::addedMs).reversed())
+            .toList();
+  }
+
+  static Configuration ending(AlertRoute route, Configuration current, long nowMs) {
+    // Nothing more goes to a webhook, so its secret need not be kept.
+    String url = route.format() == AlertRoute.Format.WEBHOOK ? "" : route.url();
+    return current.withSetting(
+        SETTING + route.name() + "/" + route.addedMs(),
+        Json.MAPPER.writeValueAsString(route.ended(url, nowMs)));
+  }
+
+  List<AlertRoute> named(String name) {
+    return past.stream().filter(route -> route.name().equals(name)).toList();
+  }
+
+  /** The Alertmanagers that these routes no longer serve, each with its newest password. */
+  List<AlertRoute> leftBehindBy(List<AlertRoute> present) {
+    List<AlertRoute> newestFirst = new ArrayList<>(present);
+    Set<String> served = new HashSet<>(present.stream().map(AlertRoute::key).toList());
+    List<AlertRoute> left = new ArrayList<>();
+    for (AlertRoute route : past) {
+      if (route.format() == AlertRoute.Format.ALERTMANAGER && served.add(route.key())) {
+        newestFirst.add(route);
+        AlertRoute latest =
+            newestFirst.stream()
+                .filter(other -> other.receiver().isAt(route.receiver()))
+                .findFirst()
+                .orElse(route);
+        left.add(route.ended(latest.url(), route.endedMs()));
+      }
+    }
+    return left;
+  }
+}

@@ -1,0 +1,90 @@
+package jigsaw.operator.alert;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import jigsaw.core.spec.Mission;
+import jigsaw.files.text.Json;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.Configuration;
+import jigsaw.operator.ScriptedShift;
+import jigsaw.operator.incident.Incident;
+import jigsaw.wire.Placement;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One route's receivers, and the orders and rounds that feed them, with no network. */
+final class ScriptedPager {
+  final ScriptedShift shift = new ScriptedShift();
+
+  /** As a webhook would get them. */
+  final List<JsonNode> messages = new ArrayList<>();
+
+  /** What fires at Alertmanager: a URL with an alert's labels. */
+  final Map<List<Object>, Alert> active = new HashMap<>();
+
+  Deliveries deliveries = new Deliveries();
+  private final Map<List<Object>, PendingAlerts> senders = new HashMap<>();
+  private Configuration configuration =
+      new Configuration(
+          ScriptedShift.MISSION,
+          new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
+
+  void add(Consumer<ObjectNode> options) {
+    ObjectNode order = Json.MAPPER.createObjectNode().put("name", "pager").put("url", "http://p/");
+    options.accept(order.put("hold", "0s"));
+    order(AlertRoute.adding(order));
+  }
+
+  void remove() {
+    order(AlertRoute.removing(Json.MAPPER.createObjectNode().put("name", "pager")));
+  }
+
+  void change(Mission mission) {
+    configuration = configuration.withMission(mission);
+    shift.mission = mission;
+  }
+
+  private void order(Administration.Change change) {
+    configuration = change.applyTo(configuration, ++shift.nowMs).next();
+  }
+
+  void round() {
+    round(shift.book().incidents(shift.nowMs));
+  }
+
+  void round(List<Incident> incidents) {
+    long nowMs = ++shift.nowMs;
+    for (AlertRoute route : AlertRoute.served(configuration)) {
+      PendingAlerts pending =
+          senders.computeIfAbsent(
+              List.of(route, deliveries), _ -> new PendingAlerts(route, deliveries));
+      for (Alert alert :
+          pending.due(new AlertInputs(incidents, shift.notes(), Map.of(), false, nowMs))) {
+        messages.add(alert.forWebhook("m", ""));
+        List<Object> identity =
+            List.of(route.url(), alert.forAlertmanager("m", "", nowMs).path("labels"));
+        active.compute(identity, (_, _) -> alert.firing() ? alert : null);
+        pending.delivered(alert, nowMs, nowMs);
+      }
+    }
+  }
+
+  /** What another node knows once it has copied this one's deliveries. */
+  Deliveries copyInto(Deliveries other) {
+    ObjectNode page = Json.MAPPER.createObjectNode();
+    deliveries.describeAfter(0, page);
+    other.addAll(page);
+    return other;
+  }
+
+  List<String> states() {
+    return messages.stream().map(message -> message.path("state").asString()).toList();
+  }
+
+  long pages() {
+    return states().stream().filter("firing"::equals).count();
+  }
+}

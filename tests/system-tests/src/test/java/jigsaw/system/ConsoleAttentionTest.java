@@ -1,0 +1,148 @@
+package jigsaw.system;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterClient;
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The pager, status and the console tell of all that nobody has acknowledged. */
+@Tag("slow")
+class ConsoleAttentionTest {
+  @TempDir private Path temp;
+
+  @Test
+  void aBreachThatBeganAndEndedInAJamIsToldUntilItIsAcknowledged() throws Exception {
+    try (Chromium chromium = new Chromium();
+        Webhook pager = new Webhook(Duration.ZERO);
+        Shift shift = new Shift(temp)) {
+      shift.start();
+      run(shift, "alerts", "add", "pager", pager.url(), "--reason", "On call");
+      long thenMs = shift.mission.startsMs() + 5000;
+      emit(shift, thenMs, "a4", "b4");
+      List.of("b2", "c2", "d2").forEach(name -> shift.collect(name, 2, thenMs));
+      shift.agents().forEach(shift::seal);
+      ScriptedAgent.await(() -> pager.accepted.toString().contains("\"state\":\"resolved\""));
+      assertThat(pager.accepted.toString()).contains("radio is broken at post-4");
+      awaitStatus(shift, "Now: NEEDS ATTENTION");
+
+      Page page = open(chromium, shift, "only=new");
+      assertThat(page.locator("#headline h2")).hasText("1 breach not acknowledged");
+      page.click("#list .row:has-text('radio at post-4')");
+      acknowledge(page, "Seen");
+      assertThat(page.locator("#acknowledge")).containsText("Recorded");
+      page.goBack();
+      assertThat(page.locator("#headline h2")).hasText("All clear");
+      awaitStatus(shift, "Now: CLEAR");
+
+      for (String subject : List.of("agent=a4", "squad=squad-0")) {
+        assertThat(open(chromium, shift, subject).locator(".timeline .violation")).hasCount(1);
+      }
+      String withOffset =
+          DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+              Instant.ofEpochMilli(thenMs).atOffset(ZoneOffset.ofHours(2)));
+      for (Object time : List.of(thenMs, withOffset, Times.format(thenMs).substring(11, 19))) {
+        page.navigate(shift.console(0) + "#rule=radio&place=post-4&at=" + time);
+        assertThat(page.locator("#verdict")).containsText("Violation");
+        page.navigate(shift.console(0) + "#rule=radio&place=post-4&at=teatime");
+        assertThat(page.locator("#detail")).containsText("is not a time");
+      }
+
+      shift.collect("a2", 2, thenMs);
+      ScriptedAgent.await(() -> !incidents(shift, "contradiction").isEmpty());
+      assertThat(run(shift, "status")).containsPattern("UNKNOWN +jigsaw +places: 1 contradicted");
+
+      Page second = page.context().newPage();
+      second.navigate(shift.console(0));
+      second.click("header button:has-text('Sign out')");
+      assertThat(page.locator("#login")).isVisible();
+    }
+  }
+
+  @Test
+  void aBreachThatHappensAgainAsksForANewNoteAndShowsItsNewEvents() throws Exception {
+    try (Chromium chromium = new Chromium();
+        Shift shift = new Shift(temp)) {
+      shift.start();
+      ObjectNode loss = Json.MAPPER.createObjectNode().put("agent", "c3");
+      loss.put("from", Times.format(shift.mission.startOf(shift.lastEnded - 1)));
+      new AdminClient(shift.folder()).commit("agent-lose", loss, "day shift", "It crashed");
+      emit(shift, shift.mission.startOf(shift.lastEnded) + 5000, "a4", "b4");
+      shift.agents().stream().filter(one -> !one.name.equals("c3")).forEach(shift::seal);
+      ScriptedAgent.await(() -> !incidents(shift, "breach").isEmpty());
+      String id = incidents(shift, "breach").path(0).path("id").asString();
+      Page page = open(chromium, shift, "incident=" + id);
+      acknowledge(page, "x".repeat(501));
+      assertThat(page.locator("#acknowledge")).containsText("at most 500 characters");
+      acknowledge(page, "Team sent");
+      assertThat(page.locator("#acknowledge")).containsText("Recorded");
+
+      emit(shift, System.currentTimeMillis(), "c4", "d4");
+      assertThat(page.locator("#list .row:has-text('post-4')")).containsText("has happened again");
+      assertThat(page.locator("#detail")).containsText("d4 of squad-1 emitted");
+      assertThat(page.locator("#acknowledge button")).hasText("Acknowledge");
+      assertThat(page.locator("#acknowledge")).not().containsText("Recorded");
+      acknowledge(page, "Sent again");
+      assertThat(page.locator("#acknowledge")).containsText("Recorded");
+      assertThat(incidents(shift, "breach").path(0).path("notes")).hasSize(2);
+
+      shift.store(shift.agent("c3"), shift.agent("c3").positionAt(0, System.currentTimeMillis()));
+      assertThat(page.locator("#rules a:has-text('limits')"))
+          .containsText(Pattern.compile("1 broken, 19 clear"));
+    }
+  }
+
+  private static void emit(Shift shift, long timeMs, String... names) {
+    for (String name : names) {
+      shift.store(shift.agent(name), shift.agent(name).emitAt(4, timeMs, 60));
+    }
+  }
+
+  private static Page open(Chromium chromium, Shift shift, String view) {
+    Page page = chromium.newPage(1280, 720);
+    page.navigate(shift.console(0) + "#token=" + shift.folder().adminToken() + "&" + view);
+    return page;
+  }
+
+  private static void acknowledge(Page page, String note) {
+    page.getByLabel("Your name").fill("night shift");
+    page.getByLabel("Note").fill(note);
+    page.click("#acknowledge button");
+  }
+
+  private static JsonNode incidents(Shift shift, String kind) {
+    return new ClusterClient(shift.folder()).document("incidents", "kind", kind).path("incidents");
+  }
+
+  /** The node that answers may be a moment behind the one that sent the alert or took the note. */
+  private static void awaitStatus(Shift shift, String beginning) throws Exception {
+    String status = run(shift, "status");
+    for (int tries = 0; tries < 20 && !status.startsWith(beginning); tries++) {
+      status = run(shift, "status");
+    }
+    assertThat(status).startsWith(beginning);
+  }
+
+  private static String run(Shift shift, Object... words) throws Exception {
+    return Jigsaw.succeed(
+        Stream.concat(Arrays.stream(words), Stream.of("--cluster", shift.folder().path()))
+            .toArray());
+  }
+}

@@ -9,8 +9,11 @@ of 5,400 events were gone.
 
 **Fix.** After each start the store reads all its segments once. Until then the node is not [up to date](../up-to-date.md), and is no
 copy for `status` or for a move. That also finds again whatever damage was known before the restart.
+A ledger had the same gap: a start reads only its end, and the rest in the background. A node is now not up to date until that
+has ended, or while damage in it is known.
 
-**Test.** `UpToDateTest.damageThatNoReadHasMetIsRepairedBeforeARestartedReplicaIsUpToDate`.
+**Test.** `LedgerTest.aStartReadsOnlyTheEndOfALongLedgerAndTheRestIsRepairedAfterwards`, and
+`UpToDateTest.damageThatNoReadHasMetIsRepairedBeforeARestartedReplicaIsUpToDate`.
 
 **Cost.** Each start reads all stored evidence, at half the disk's speed at most. Evidence and verdicts do not wait for that. `cluster
 ready`, backups and moves do, for a time that grows with the data.

@@ -119,6 +119,12 @@ public final class MissionTier {
     return Stream.concat(shards, Stream.of(time)).filter(text -> !text.isEmpty()).toList();
   }
 
+  /** Whether its members have read their whole ledgers since the start, and know of no damage. */
+  public boolean areLedgersVerified() {
+    return members.entrySet().stream()
+        .allMatch(member -> !isPlaced(member.getKey()) || member.getValue().isLedgerVerified());
+  }
+
   /** This node's Raft members, for their status and for the operator's override of the gate. */
   public List<Group> groups() {
     return members.values().stream().map(ShardMember::group).toList();

@@ -148,7 +148,11 @@ public final class Node {
         all = all.thenCombine(read, (some, current) -> current ? some : some.plus(behind));
       }
     }
-    return all;
+    return all.thenApply(
+        some ->
+            missionTier.areLedgersVerified()
+                ? some
+                : some.plus(CopyCheck.lacking("it is still checking or repairing its ledger")));
   }
 
   public RevocationSurvey revocations() {

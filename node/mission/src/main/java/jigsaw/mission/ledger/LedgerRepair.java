@@ -45,6 +45,7 @@ public final class LedgerRepair {
   private final Supplier<List<Integer>> others;
   private final IntSupplier nodeCount;
   private volatile @Nullable Pass pass;
+  private volatile boolean verified = true;
 
   /** By node, the offset that it has been asked for and has yet to answer. On the worker. */
   private final Map<Integer, Long> asked = new HashMap<>();
@@ -77,14 +78,22 @@ public final class LedgerRepair {
    */
   public void complete(Runnable complete) {
     Extent target = ledger.extent();
-    worker.execute(() -> begin(new Pass(target, checkedWithin(target), complete)));
+    worker.execute(
+        () -> {
+          verified = false;
+          begin(new Pass(target, checkedWithin(target), complete));
+        });
   }
 
-  /** Checks the whole file at once, or hurries the check in progress. */
+  /**
+   * For damage that a read has met: checks the whole file at once, or hurries the check in
+   * progress.
+   */
   public void scrub() {
     Extent target = ledger.extent();
     worker.execute(
         () -> {
+          verified = false;
           beginRoutine(target);
           Pass now = pass;
           if (now != null) {
@@ -97,6 +106,14 @@ public final class LedgerRepair {
   public void scrubSlowly() {
     Extent target = ledger.extent();
     worker.execute(() -> beginRoutine(target));
+  }
+
+  /**
+   * Whether the whole file has been read since it was restored, and no damage is known. Any thread
+   * may call this.
+   */
+  public boolean isVerified() {
+    return verified;
   }
 
   /** How far a check in progress has come, for a person, or empty. Any thread may call this. */
@@ -249,6 +266,7 @@ public final class LedgerRepair {
     }
 
     private void fetch() {
+      verified = false;
       List<Integer> nodes = others.get();
       if (!nodes.isEmpty()) {
         ask(nodes.get(source % nodes.size()), checked.bytes());
@@ -331,6 +349,7 @@ public final class LedgerRepair {
         LOG.info("{} is complete, with {} bytes fetched from peers", topic, fetchedBytes);
       }
       pass = null;
+      verified = !skippedSome;
       complete.run();
       if (skippedSome) {
         beginRoutine(target);

@@ -134,6 +134,11 @@ public final class ShardMember implements StateMachine {
             : waitingFor.isEmpty() ? "it is starting" : waitingFor);
   }
 
+  /** Any thread may call this. */
+  public boolean isLedgerVerified() {
+    return repair.isVerified();
+  }
+
   /** Takes up the node's latest configuration, if this member leads. Any thread may call this. */
   public void advance() {
     group.loop().execute(configProposer::advance);

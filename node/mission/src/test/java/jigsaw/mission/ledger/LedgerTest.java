@@ -125,11 +125,13 @@ class LedgerTest {
     world.network().isolate(0);
 
     assertThat(completes(0)).isTrue();
+    assertThat(repairs.get(0).isVerified()).isFalse();
     assertThatThrownBy(() -> ledgers.get(0).archived(first))
         .isInstanceOf(DamagedLedgerException.class);
     world.network().heal();
     world.runFor(3000);
     assertThat(ledgers.get(0).archived(first)).startsWith(1);
+    assertThat(repairs.get(0).isVerified()).isTrue();
   }
 
   @Test

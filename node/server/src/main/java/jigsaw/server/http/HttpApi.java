@@ -17,6 +17,7 @@ import jigsaw.mission.control.Configuration;
 import jigsaw.mission.query.MissionQueries;
 import jigsaw.net.FileDisk;
 import jigsaw.net.NodeIdentity;
+import jigsaw.server.SalvagingDisk;
 import jigsaw.server.backup.FreezableHost;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -50,7 +51,11 @@ public final class HttpApi implements AutoCloseable {
             mission -> new Selections(mission, services.clusterTimeMs()));
     operator =
         new OperatorEndpoints(
-            node, services, selections, delays, new FileDisk(node.data().resolve("operator")));
+            node,
+            services,
+            selections,
+            delays,
+            new SalvagingDisk(new FileDisk(node.data().resolve("operator"))));
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current, now -> new Tokens(node.tokens(now.settings())));

@@ -75,7 +75,10 @@ function view(now, agent) {
       ["Limits", `${agent.max_speed} m/s; collects ${agent.kinds.join(", ") || "nothing"}`],
       ["Missing", state === "late" && someOf(agent.missing.map(({ cause }) => causeWords(cause)))],
       ["Refused for", someOf(agent.problems.map(({ cause }) => causeWords(cause)))],
-      ["Blocks", counted(agent.blocks_total, "place") + (agent.places_at_least ? " or more" : "")],
+      [
+        state === "lost" ? "Leaves in doubt" : "Blocks",
+        counted(agent.blocks_total, "place") + (agent.places_at_least ? " or more" : ""),
+      ],
     ]),
   ];
 }

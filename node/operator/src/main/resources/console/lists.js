@@ -93,7 +93,7 @@ function chase({ now, first }) {
   const { value } = now.status;
   return {
     ...slice(value && chaseGroups(value), first, (row) => row),
-    empty: "Nobody blocks a verdict.",
+    empty: "Nobody is awaited. Lost evidence is under Incidents.",
     problem: problemOf(now.status),
     note: "Those that block the most come first.",
   };

@@ -71,6 +71,7 @@ public final class ScriptedShift {
     ByteWriter saved = new ByteWriter();
     book.write(saved);
     book = IncidentBook.read(new ByteReader(saved.toBytes())).orElseThrow();
+    book.follow(mission);
   }
 
   public void acknowledge(String id, String who) {

@@ -44,6 +44,11 @@ public final class Names {
     return mission.agents().get(agent).name();
   }
 
+  /** Whether the name has been enrolled again, so that an event's number needs its log. */
+  public boolean hasSeveralLogs(String agent) {
+    return mission.logNumber(agentNamed(agent)) > 1;
+  }
+
   public String rule(int rule) {
     return rule == Verdict.LIMITS ? LIMITS : mission.rules().get(rule).name();
   }

@@ -64,7 +64,7 @@ public final class VerdictText {
 
   /** One blocker, and what is awaited from it or was lost. */
   public String describe(Missing missing) {
-    String agent = names.agent(missing.agent());
+    String agent = logOf(missing.agent());
     String since = Times.format(missing.sinceMs());
     String awaits =
         "awaits "
@@ -115,7 +115,12 @@ public final class VerdictText {
   }
 
   private String describe(EventRange range) {
-    return names.agent(range.agent()) + " " + numbers(range.first(), range.last());
+    return logOf(range.agent()) + " " + numbers(range.first(), range.last());
+  }
+
+  private String logOf(int agent) {
+    String name = names.agent(agent);
+    return names.hasSeveralLogs(name) ? name + " (log " + mission.logNumber(agent) + ")" : name;
   }
 
   private String meaning(Verdict verdict) {

@@ -25,6 +25,9 @@ final class PendingAlerts {
 
   private long seenMark;
 
+  /** By id, the nodes' alerts that have fallen due. An outage may end before one is delivered. */
+  private final Map<String, Alert> outages = new HashMap<>();
+
   /** By id, the closed incidents that need no more firing, as they were then. Most are. */
   private final Map<String, Incident> done = new HashMap<>();
 
@@ -152,7 +155,10 @@ final class PendingAlerts {
             .findFirst()
             .orElseThrow();
     if (downSinceMs != 0 && (isFiring(id) ? needsRefresh(id, nowMs) : !route.hasEnded())) {
-      due.add(Alert.nodeDown(id, node, downSinceMs));
+      outages.put(id, Alert.nodeDown(id, node, downSinceMs));
+      due.add(outages.get(id));
+    } else if (!has(id, true) && outages.containsKey(id)) {
+      due.add(outages.get(id));
     } else if (downSinceMs == 0 && isFiring(id) && mayEnd(id, nowMs)) {
       due.add(
           Alert.nodeBack(

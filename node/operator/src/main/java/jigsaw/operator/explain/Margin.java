@@ -1,6 +1,7 @@
 package jigsaw.operator.explain;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import jigsaw.core.rule.collection.CollectionRule;
 import jigsaw.core.rule.occupancy.OccupancyRule;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.core.spec.Unicode;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Durations;
@@ -33,7 +35,7 @@ final class Margin {
   private final Verdict verdict;
 
   /** {@code outsideM} is by how much the log keeps it from counting for the place. */
-  private record Piece(int agent, long timeMs, double outsideM) {}
+  record Piece(int agent, long timeMs, double outsideM) {}
 
   Margin(Rulebook rulebook, Verdict verdict) {
     this.mission = rulebook.mission();
@@ -84,16 +86,21 @@ final class Margin {
         || rule instanceof OccupancyRule;
   }
 
-  private Optional<Piece> pieceOf(int agent, JsonNode event) {
+  Optional<Piece> pieceOf(int agent, JsonNode event) {
     String type = event.path("type").asString("");
     long timeMs = event.path("t").asLong(0);
     if (!rule.countsPresence() && !type.equals(rule instanceof BudgetRule ? "emit" : "collect")) {
       return Optional.empty();
     }
-    if (type.equals("collect")
-        && !rule.countsPresence()
-        && rule.places().named(event.path("site").asString("")).length > 0) {
-      return Optional.of(new Piece(agent, timeMs, 0));
+    if (rule instanceof CollectionRule) {
+      int[] named = rule.places().named(event.path("site").asString(""));
+      if (Unicode.indexOf(rule.spec().kinds(), event.path("kind").asString("")) < 0) {
+        return Optional.empty();
+      }
+      if (named.length > 0) {
+        return Optional.of(new Piece(agent, timeMs, 0))
+            .filter(_ -> Arrays.stream(named).anyMatch(site -> site == verdict.place()));
+      }
     }
     double rangeM = rule.rangeM(mission.rosterHistory(agent).at(timeMs));
     return Measure.fixOf(event)

@@ -107,28 +107,33 @@ public final class ReportRows {
   }
 
   /** A cell that a spreadsheet would take for a formula gets a leading apostrophe. */
-  public static String csv(ObjectNode row) {
+  public static String csv(ObjectNode row, Names names) {
     List<String> cells =
         COLUMNS.stream()
-            .map(column -> cell(row.path(column)).replaceFirst("^[=+\\-@\t\r]", "'$0"))
+            .map(column -> cell(row.path(column), names).replaceFirst("^[=+\\-@\t\r]", "'$0"))
             .toList();
     String line = CSV.writeValueAsString(cells);
     return line.substring(0, line.length() - 1);
   }
 
-  private static String cell(JsonNode value) {
+  private static String cell(JsonNode value, Names names) {
     return value.isArray()
         ? value
             .valueStream()
             .map(
                 range ->
-                    range.path("agent").asString()
+                    logOf(range, names)
                         + ":"
                         + range.path("first").asString()
                         + "-"
                         + (range.hasNonNull("last") ? range.path("last").asString() : ""))
             .collect(Collectors.joining(" "))
         : value.asString("");
+  }
+
+  private static String logOf(JsonNode range, Names names) {
+    String agent = range.path("agent").asString();
+    return names.hasSeveralLogs(agent) ? agent + "/log" + range.path("log").asInt(1) : agent;
   }
 
   /** By rule and place. A name that was used again has its last bearer's end. */

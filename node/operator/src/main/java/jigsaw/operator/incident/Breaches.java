@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -57,17 +56,22 @@ final class Breaches {
   }
 
   private final IncidentArchive archive;
+  private final PlacesInForce places;
   private final Map<List<String>, Open> open = new LinkedHashMap<>();
 
   /** The end of each place's latest Clear. */
   private final Map<List<String>, Long> clearedToMs = new HashMap<>();
 
-  Breaches(IncidentArchive archive) {
+  Breaches(IncidentArchive archive, PlacesInForce places) {
+    this.places = places;
     this.archive = archive;
   }
 
-  Stream<Incident> incidents() {
-    return open.values().stream().map(Open::incident);
+  /** Nodes learn of a removal at different points of the feed, so it changes only what is shown. */
+  Stream<Incident> incidents(long nowMs) {
+    return open.values().stream()
+        .map(Open::incident)
+        .map(one -> places.removedMs(one) <= nowMs ? endedByRemoval(one) : one);
   }
 
   Optional<Incident> openAt(String rule, String place) {
@@ -172,14 +176,18 @@ final class Breaches {
     archive.put(held.part(earlier, archive, nowMs).incident().resolvedAt(nowMs));
   }
 
-  void endAllBut(Set<List<String>> rulesAndPlaces, long nowMs) {
-    open.forEach(
-        (key, held) -> {
-          if (!rulesAndPlaces.contains(key)) {
-            archive.put(held.incident().resolvedAt(nowMs));
-          }
-        });
-    open.keySet().retainAll(rulesAndPlaces);
+  /** Takes the start of any record of the place, which may have been removed and added again. */
+  void reached(List<String> ruleAndPlace, long fromMs) {
+    Open held = open.get(ruleAndPlace);
+    if (held != null && places.removedMs(held.incident()) <= fromMs) {
+      open.remove(ruleAndPlace);
+      archive.put(endedByRemoval(held.incident()));
+    }
+  }
+
+  private Incident endedByRemoval(Incident breach) {
+    long newsMs = Math.max(breach.foundMs(), breach.course().renewedMs());
+    return breach.resolvedAt(Math.max(places.removedMs(breach), newsMs));
   }
 
   private static boolean areAllNew(List<EventRange> pieces, List<EventRange> known) {

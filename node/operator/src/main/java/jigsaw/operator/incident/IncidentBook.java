@@ -2,11 +2,9 @@ package jigsaw.operator.incident;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,7 +30,8 @@ public final class IncidentBook {
   private static final int VERSION = 4;
 
   private final IncidentArchive archive = new IncidentArchive();
-  private final Breaches breaches = new Breaches(archive);
+  private final PlacesInForce places = new PlacesInForce();
+  private final Breaches breaches = new Breaches(archive, places);
   private final Blockages blockages = new Blockages();
   private final CloseCalls closeCalls = new CloseCalls(archive);
 
@@ -58,6 +57,8 @@ public final class IncidentBook {
       record.contradicts().forEach(clear -> blame(names, clear, record));
       return;
     }
+    follow(mission);
+    breaches.reached(List.of(rule, place), record.fromMs());
     RuleSpec spec = mission.rules().get(record.rule());
     if (record.contradicted()) {
       join(
@@ -91,6 +92,11 @@ public final class IncidentBook {
     }
   }
 
+  /** Takes the latest mission, by which breaches of removed places are shown as ended. */
+  public void follow(Mission mission) {
+    places.follow(mission);
+  }
+
   /** By squad, the earliest time through which one of its awaited agents is sealed. */
   private static Map<String, Long> awaitedSince(Mission mission, Verdict open) {
     return open.missing().stream()
@@ -107,16 +113,9 @@ public final class IncidentBook {
    * incidents.
    */
   public void tidy(Mission mission, Predicate<Incident> isPending, long nowMs) {
-    Set<List<String>> inForce = new HashSet<>();
-    for (RuleSpec rule : mission.rules()) {
-      rule.places().stream()
-          .filter(place -> place.span().toMs() > nowMs)
-          .forEach(place -> inForce.add(List.of(rule.name(), place.name())));
-    }
-    breaches.endAllBut(inForce, nowMs);
+    follow(mission);
     closeCalls.end(
-        one ->
-            !inForce.contains(one.ruleAndPlace()) || nowMs - Breaches.QUIET_MS > mission.endsMs(),
+        one -> places.removedMs(one) <= nowMs || nowMs - Breaches.QUIET_MS > mission.endsMs(),
         nowMs);
     archive.forgetOldest(incidents(nowMs).stream().filter(isPending.negate()).toList());
   }
@@ -125,7 +124,7 @@ public final class IncidentBook {
   public List<Incident> incidents(long nowMs) {
     return SquadIncidents.joined(
             Stream.of(
-                    breaches.incidents(),
+                    breaches.incidents(nowMs),
                     blockages.incidents(nowMs),
                     closeCalls.incidents(),
                     archive.incidents())

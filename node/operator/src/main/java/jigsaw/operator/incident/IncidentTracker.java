@@ -146,6 +146,7 @@ public final class IncidentTracker {
 
   /** Returns the page's records. */
   private synchronized List<Feed.Item> accept(Feed.Page page) {
+    book.follow(mission.get());
     List<Feed.Item> items = new ArrayList<>();
     for (Feed.Part part : page.parts()) {
       for (Feed.Item item : part.items().toList()) {

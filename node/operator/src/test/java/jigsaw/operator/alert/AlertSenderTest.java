@@ -282,6 +282,22 @@ class AlertSenderTest {
   }
 
   @Test
+  void anOutageOfANodeIsToldThoughItEndsWhileTheReceiverIsDown() {
+    AlertSender alertSender = route("webhook", url(""));
+    refuses = _ -> true;
+    nodes.note("n2", false, shift.nowMs);
+    round(alertSender, NodeWatch.DOWN_AFTER_MS);
+    nodes.note("n2", true, shift.nowMs);
+    refuses = _ -> false;
+    round(alertSender, 2000);
+    round(alertSender, 2000);
+
+    assertThat(accepted)
+        .map(one -> one.path("state").asString())
+        .containsExactly("firing", "resolved");
+  }
+
+  @Test
   void aRouteThatAnEarlierReleaseStoredKeepsItsDeliveries() {
     String stored =
         """

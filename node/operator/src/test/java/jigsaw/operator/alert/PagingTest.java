@@ -25,6 +25,7 @@ import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
 import jigsaw.operator.ScriptedShift;
 import jigsaw.operator.incident.Incident;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,32 @@ class PagingTest {
     rebuilt.hear(crowded(0, 1));
 
     assertThat(rebuilt.only()).isEqualTo(shift.only());
+  }
+
+  @Test
+  void aPlaceThatIsRemovedAndAddedAgainHasTheSameIncidentsWheneverANodeTidies() {
+    Mission without = changed(MISSION.agents(), List.of(MISSION.rules().getLast()));
+    Mission again = Amendment.apply(without, MISSION, MISSION.startOf(200_003)).mission();
+    ScriptedShift rebuilt = new ScriptedShift();
+    rebuilt.mission = again;
+    shift.mission = without;
+    for (ScriptedShift node : List.of(shift, rebuilt)) {
+      node.hear(0, crowded(0, 199_999), MISSION.startOf(199_999));
+    }
+    shift.nowMs = MISSION.startOf(200_001);
+    shift.book().tidy(without, _ -> true, shift.nowMs);
+    assertThat(shift.notes().isOpen(shift.only())).isFalse();
+    shift.mission = again;
+    int rule = new Names(again).ruleNamed("crowding");
+    int place = new Names(again).placeNamed(rule, "p");
+    Verdict later =
+        Verdict.violation(window(rule, place, 200_020), Evidence.COMPLETE, List.of(), List.of());
+    for (ScriptedShift node : List.of(shift, rebuilt)) {
+      node.nowMs = MISSION.startOf(200_020);
+      node.hear(later);
+    }
+
+    assertThat(rebuilt.incidents()).hasSize(2).isEqualTo(shift.incidents());
   }
 
   @Test

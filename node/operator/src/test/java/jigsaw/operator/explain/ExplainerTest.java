@@ -3,12 +3,49 @@ package jigsaw.operator.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.files.mission.Names;
+import jigsaw.files.text.Json;
+import jigsaw.files.verdict.VerdictJson;
+import jigsaw.files.verdict.VerdictText;
+import jigsaw.operator.ScriptedShift;
 import org.junit.jupiter.api.Test;
 
 class ExplainerTest {
+  @Test
+  void aCollectOfAnotherSiteOrKindHasNoPartInAMargin() {
+    Verdict close =
+        Verdict.unknown(
+            ScriptedShift.window(ScriptedShift.SITES, 0, 1), Evidence.LOST, List.of(), true);
+    Margin margin = new Margin(new Rulebook(ScriptedShift.MISSION), close);
+    String collect = "{\"type\":\"collect\",\"t\":1,\"site\":\"%s\",\"kind\":\"%s\"}";
+
+    assertThat(
+            List.of(
+                collect.formatted("p", "a"),
+                collect.formatted("q", "a"),
+                collect.formatted("p", "z")))
+        .map(line -> margin.pieceOf(0, Json.MAPPER.readTree(line)).isPresent())
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void eventsOfAnAgentWithSeveralLogsAreNamedWithTheirLog() {
+    Mission mission =
+        Amendment.enrolAgain(ScriptedShift.MISSION, "a0", "new", null, 100_000).mission();
+    Verdict broken = ScriptedShift.collected(1, 6, 7);
+
+    assertThat(new VerdictText(mission).describe(broken)).contains("by a0 (log 1) #6, a2 #7");
+    assertThat(ReportRows.csv(new VerdictJson(mission).toJson(broken, null), new Names(mission)))
+        .contains("a0/log1:6-6 a2:7-7");
+  }
+
   @Test
   void anOffendersFixesComeBeforeTheJointViolationThatItsRecordNames() {
     EventRange honest = new EventRange(1, 2, 900);

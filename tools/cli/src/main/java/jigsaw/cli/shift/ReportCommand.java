@@ -9,6 +9,7 @@ import jigsaw.cli.io.TimeOption;
 import jigsaw.client.ClusterClient;
 import jigsaw.client.UnreachableException;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Times;
 import jigsaw.operator.explain.ReportRows;
@@ -57,7 +58,8 @@ public final class ReportCommand implements Callable<Integer> {
       if (!json) {
         out.data(ReportRows.csvHeader());
       }
-      rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row)));
+      Names names = new Names(client.mission());
+      rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row, names)));
     }
     if (!whole) {
       throw new UnreachableException("a shard cannot be reached, so some verdicts are unavailable");

@@ -1,0 +1,38 @@
+package jigsaw.operator.incident;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
+import org.jspecify.annotations.Nullable;
+
+/** When each place is in force under its name, through all changes of its terms. */
+final class PlacesInForce {
+  private final Map<List<String>, RangeSet> times = new HashMap<>();
+  private @Nullable Mission known;
+
+  @SuppressWarnings("ReferenceEquality") // Comparing two missions costs more than it saves.
+  void follow(Mission mission) {
+    if (mission == known) {
+      return;
+    }
+    known = mission;
+    times.clear();
+    for (RuleSpec rule : mission.rules()) {
+      for (PlaceSpec place : rule.places()) {
+        times
+            .computeIfAbsent(List.of(rule.name(), place.name()), _ -> new RangeSet())
+            .add(place.span().fromMs(), place.span().toMs() - 1);
+      }
+    }
+  }
+
+  /** When the incident's place is first out of force after its last window. */
+  long removedMs(Incident incident) {
+    RangeSet inForce = times.get(incident.ruleAndPlace());
+    return inForce == null ? Mission.NO_END : inForce.nextAbsent(incident.toMs());
+  }
+}

@@ -38,6 +38,9 @@ final class ConfigurationFile {
 
   /** It is durable on return. */
   void store(Configuration next) {
+    if (next.revision() == stored.revision()) {
+      return;
+    }
     if (deltas == MOST_DELTAS) {
       disk.replace(NAME, record(first, next));
       deltas = 0;

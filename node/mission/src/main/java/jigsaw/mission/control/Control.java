@@ -52,6 +52,7 @@ public final class Control implements Administration {
   private final Configuration first;
   private final ControlSettings settings;
   private final Loop loop;
+  private final Loop diskWorker;
   private final ConfigurationFile file;
   private final Gossip gossip;
   private final Liveness liveness;
@@ -84,6 +85,7 @@ public final class Control implements Administration {
     this.first = first;
     this.settings = settings;
     loop = host.newWorker(NAME);
+    diskWorker = host.newWorker(NAME + "-copy");
     sinceStart = newConfirmation();
     liveness = new Liveness(settings.replaceAfterMs());
     file = new ConfigurationFile(host.disk(NAME), first);
@@ -240,7 +242,7 @@ public final class Control implements Administration {
   private void tick() {
     updateMember();
     if (restoreMark != RestoreMark.NONE && confirmed()) {
-      RestoreMark.remove(host.disk(RestoreMark.FOLDER));
+      diskWorker.execute(() -> RestoreMark.remove(host.disk(RestoreMark.FOLDER)));
       restoreMark = RestoreMark.NONE;
     }
     Placement placement = current.placement();
@@ -382,8 +384,9 @@ public final class Control implements Administration {
     if (misfit.isDone()) {
       return;
     }
-    file.store(next);
     current = next;
+    // The copy only shortens a start, so a slow disk must not hold up what follows from the order.
+    diskWorker.execute(() -> file.store(current));
     gossip.follow(next);
     LOG.info(
         "Following mission version {} and placement {}",

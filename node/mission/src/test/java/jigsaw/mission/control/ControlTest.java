@@ -121,6 +121,27 @@ class ControlTest {
   }
 
   @Test
+  void ordersCommitAndReachEveryNodeWhileTheLeadersDiskHangs() {
+    int hung = leader();
+    world.machine(hung).disk().holdSyncs(60_000);
+    for (String id : List.of("first", "second", "third")) {
+      CompletableFuture<AuditEntry> result =
+          on(4)
+              .commit(
+                  new Order(id, "ann", "note", "a test"), (now, _) -> new Outcome(now, List.of()));
+      assertThat(world.runUntil(result::isDone, 2000)).as(id).isTrue();
+      assertThat(result).isCompleted();
+    }
+    assertThat(world.runUntil(on(3).confirm(2000)::isDone, 1000)).isTrue();
+    assertThat(on(hung).current().revision()).isEqualTo(4);
+
+    world.runFor(65_000);
+    world.machines().forEach(Machine::crash);
+    world.machine(hung).restart();
+    assertThat(on(hung).current().revision()).isEqualTo(4);
+  }
+
+  @Test
   void aLeaderThatIsCutOffDoesNotConfirmItsPlacement() {
     int cutOff = leader();
     List<Long> answers = new ArrayList<>();

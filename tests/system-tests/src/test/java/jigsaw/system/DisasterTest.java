@@ -102,11 +102,9 @@ class DisasterTest {
     decideTheSecondWindow();
     restoreAll(backup);
     cluster.up();
-    assertThat(Jigsaw.succeed("status", "--cluster", dir, "--json"))
-        .contains("jigsaw cluster resume");
+    assertThat(Jigsaw.succeed("status", "--cluster", dir)).contains("jigsaw cluster resume");
     order("cluster", "resume");
-    assertThat(Jigsaw.succeed("status", "--cluster", dir, "--json"))
-        .doesNotContain("jigsaw cluster resume");
+    assertThat(Jigsaw.succeed("status", "--cluster", dir)).doesNotContain("jigsaw cluster resume");
     checkAftermath();
   }
 

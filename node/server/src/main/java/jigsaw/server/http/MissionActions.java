@@ -10,6 +10,8 @@ import jigsaw.files.text.InputException;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.control.Restores;
 import jigsaw.wire.keys.VerifyingKey;
 import tools.jackson.databind.JsonNode;
 
@@ -40,12 +42,12 @@ final class MissionActions {
         stated.agents().stream()
             .map(row -> keys.has(row.name()) ? row.withKey(key(keys, row.name())) : row)
             .toList();
-    return MissionChanges.apply(stated.withAgents(agents), from(body));
+    return dated(body, MissionChanges.apply(stated.withAgents(agents), from(body)));
   }
 
   private static Administration.Change end(JsonNode body, boolean lost) {
     long fromMs = lost ? OrderFields.timeMs(body, "from") : from(body);
-    return MissionChanges.end(AdminEndpoints.text(body, "agent"), fromMs, lost);
+    return dated(body, MissionChanges.end(AdminEndpoints.text(body, "agent"), fromMs, lost));
   }
 
   private static Administration.Change enrolAgain(JsonNode body) {
@@ -53,8 +55,21 @@ final class MissionActions {
     if (body.has("lat") || body.has("lon")) {
       start = new Fix(0, degrees(body, "lat", 90), degrees(body, "lon", 180));
     }
-    return MissionChanges.enrolAgain(
-        AdminEndpoints.text(body, "agent"), key(body, "key"), start, from(body));
+    return dated(
+        body,
+        MissionChanges.enrolAgain(
+            AdminEndpoints.text(body, "agent"), key(body, "key"), start, from(body)));
+  }
+
+  /** A lost order that counted only from now would leave its own time judged without it. */
+  private static Administration.Change dated(JsonNode body, Administration.Change change) {
+    return (current, nowMs) -> {
+      if (!body.has("from") && Restores.doubtSinceMs(current).isPresent()) {
+        throw new RefusedChangeException(
+            "after a restore, give each order the --from that it first had, or resume first");
+      }
+      return change.applyTo(current, nowMs);
+    };
   }
 
   private static Administration.Change noteImport(JsonNode body) {

@@ -57,6 +57,19 @@ class OrderInputTest {
     }
   }
 
+  @Test
+  void afterARestoreAnOrderMustSayFromWhen(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      cluster.nodes.getFirst().commitSetting("restore-doubt-since", "1");
+      String order = "'dry_run':true,'agent':'" + AGENT + "'";
+
+      assertThat(post(cluster, "admin/agent-retire", order).body()).contains("--from");
+      assertThat(
+              post(cluster, "admin/agent-retire", order + ",'from':'2100-01-01T00:00:00Z'").body())
+          .contains("retired from");
+    }
+  }
+
   private static HttpResponse<String> post(ScriptedCluster cluster, String target, String fields) {
     String body = "{'who':'me','reason':'a test'," + fields + "}";
     return HttpApiTest.send(

@@ -34,6 +34,9 @@ public final class StatusText {
   List<String> lines(JsonNode status) {
     List<String> lines = new ArrayList<>();
     addNow(lines, status.path("mission").asString(), status.path("now"));
+    status.path("nodes").findValuesAsString("restore_doubt").stream()
+        .findFirst()
+        .ifPresent(doubt -> lines.addAll(List.of("", "NO VERDICTS: " + doubt)));
     // A shard may answer for its health and then fail to give its verdicts.
     boolean whole =
         status.path("rules").valueStream().allMatch(rule -> rule.path("unavailable").asLong() == 0);

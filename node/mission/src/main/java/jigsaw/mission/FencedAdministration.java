@@ -18,9 +18,10 @@ import jigsaw.mission.query.Fencing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits a change of rules, places or the roster only after every shard has fenced off the windows
- * that it applies to. A fence belongs to one revision of the configuration, and the change can
- * commit only as the very next. So whatever the next revision is, it tells each shard the outcome.
+ * Commits a change of rules, places or the roster, or an end of service that lies ahead, only after
+ * every shard has fenced off the windows that it applies to. A fence belongs to one revision of the
+ * configuration, and the change can commit only as the very next. So whatever the next revision is,
+ * it tells each shard the outcome.
  */
 public final class FencedAdministration implements Administration {
   private static final long WATCH_MICROS = 1_000_000;
@@ -103,10 +104,11 @@ public final class FencedAdministration implements Administration {
       }
       try {
         Outcome outcome = change.applyTo(base, loop.wallMs());
-        long fromMs =
-            outcome.next().mission().history().agreesWithUntilMs(base.mission().changeNumber());
+        Mission next = outcome.next().mission();
+        long fromMs = next.history().agreesWithUntilMs(base.mission().changeNumber());
+        boolean onlyEnds = fromMs == Mission.NO_END;
         CompletableFuture<AuditEntry> _ =
-            fence(base, fromMs)
+            fence(base, onlyEnds ? comingEndMs(base.mission(), next) : fromMs, onlyEnds)
                 .thenCompose(_ -> control.commit(order, only(base.revision(), outcome)))
                 .whenCompleteAsync(this::finish, loop);
       } catch (RuntimeException e) {
@@ -114,7 +116,20 @@ public final class FencedAdministration implements Administration {
       }
     }
 
-    private CompletableFuture<?> fence(Configuration base, long fromMs) {
+    /**
+     * The first new end of service that no shard should have judged yet. An earlier one is the
+     * operator's word on the past, which the verdicts given so far did not have.
+     */
+    private long comingEndMs(Mission before, Mission next) {
+      long judgedToMs = loop.wallMs() + next.windowMs() / 2;
+      return next.history().services().entrySet().stream()
+          .filter(entry -> entry.getValue().leavesMs() != before.service(entry.getKey()).leavesMs())
+          .mapToLong(entry -> entry.getValue().leavesMs())
+          .filter(leavesMs -> leavesMs > judgedToMs && tries < TRIES / 2)
+          .reduce(Mission.NO_END, Math::min);
+    }
+
+    private CompletableFuture<?> fence(Configuration base, long fromMs, boolean onlyEnds) {
       if (fromMs == Mission.NO_END) {
         return CompletableFuture.completedFuture(true);
       }
@@ -128,15 +143,17 @@ public final class FencedAdministration implements Administration {
         int shard = next;
         all =
             all.thenCompose(_ -> tier.fence(shard, base.revision(), fromMs))
-                .thenAccept(Attempts::requireStanding);
+                .thenAccept(answer -> requireStanding(answer, onlyEnds));
       }
       return all;
     }
 
-    private static void requireStanding(Fencing answer) {
+    private static void requireStanding(Fencing answer, boolean onlyEnds) {
       switch (answer) {
         case Fencing.Standing _ -> {}
         case Fencing.Superseded _ -> throw new SupersededException();
+        // The next try takes a later window, or finds that the stated time is not ahead.
+        case Fencing.TooEarly _ when onlyEnds -> throw new SupersededException();
         case Fencing.TooEarly(long earliestMs) ->
             throw new RefusedChangeException(
                 "windows before %s are decided, and a change cannot reach back to them"

@@ -10,12 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.change.KeyTheft;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Report;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -26,6 +30,7 @@ import jigsaw.mission.query.MissionStatus;
 import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.UnavailableException;
+import jigsaw.mission.shard.ShardConfig;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
@@ -95,6 +100,48 @@ class MissionTierTest {
     assertThat(rollups(cluster, Rollup.Level.MISSION))
         .extracting(Rollup::answer)
         .containsExactly(Answer.CLEAR);
+  }
+
+  @Test
+  void aRollupStaysClearWhileItsReplicasReportFromEmptyStores() {
+    ShardCluster cluster = new ShardCluster(2, 1, 10);
+    runTo(cluster, 4500);
+    IntStream.range(0, cluster.fleet.logs.size()).forEach(cluster.fleet.jammed::add);
+    cluster.world.machine(cluster.outsider).restart();
+    cluster.world.machine(cluster.outsider + 1).restart();
+    cluster.awaitServing();
+    cluster.reporters.forEach(Reporter::reportAllCoverage);
+    runTo(cluster, 13_000);
+
+    assertThat(rollups(cluster, Rollup.Level.REGION))
+        .extracting(run -> run.toMs() - START_MS, Rollup::answer)
+        .containsExactly(
+            tuple(4000L, Answer.CLEAR),
+            tuple(10_000L, Answer.UNKNOWN),
+            tuple(4000L, Answer.CLEAR),
+            tuple(10_000L, Answer.UNKNOWN));
+  }
+
+  @Test
+  void aRollupThatARevokedKeySealedStaysClearAndIsMarked() {
+    ShardCluster cluster = new ShardCluster(2, 1, 10);
+    runTo(cluster, 4500);
+    cluster.fleet.jammed.add(0);
+    Rulebook revoked =
+        new Rulebook(new KeyTheft(0, START_MS + 2500).amend(cluster.fleet.mission).mission());
+    cluster
+        .tiers
+        .values()
+        .forEach(tier -> tier.follow(new ShardConfig(2, revoked, cluster.placement)));
+    runTo(cluster, 13_000);
+
+    assertThat(rollups(cluster, Rollup.Level.SQUAD))
+        .filteredOn(run -> run.name().equals("squad-x"))
+        .extracting(run -> run.toMs() - START_MS, Rollup::answer, Rollup::evidence)
+        .containsExactly(
+            tuple(2000L, Answer.CLEAR, Evidence.COMPLETE),
+            tuple(4000L, Answer.CLEAR, Evidence.LOST),
+            tuple(10_000L, Answer.UNKNOWN, Evidence.INCOMPLETE));
   }
 
   @Test

@@ -86,6 +86,10 @@ final class Reporter implements FoldSink {
     streams.forEach(stream -> stream.outbox.coverage(coverage));
   }
 
+  void reportAllCoverage() {
+    folds.forEach(SquadFold::reportAllCoverage);
+  }
+
   private void step() {
     for (int agent = 0; agent < foldedMarkers.length; agent++) {
       if (!fleet.jammed.contains(agent)) {

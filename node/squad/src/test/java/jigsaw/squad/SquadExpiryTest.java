@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.DigestChain;
@@ -17,6 +19,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.retain.NeededEvidence;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
@@ -136,6 +139,27 @@ class SquadExpiryTest {
 
     assertThat(late.ackedWindows).isEqualTo(RangeSet.of(last.window() + 1, last.window() + 1));
     assertThat(late.rejectCauses()).containsExactly(ToAgent.Reject.Cause.CONFLICT);
+  }
+
+  @Test
+  void aRoundThatAChangeOfTheMissionOvertakesLetsNothingExpire() {
+    NeededEvidence needs = new NeededEvidence();
+    needs.limitTo(0);
+    round(needs);
+    world.runFor(KEEP_MS);
+    Rulebook changed =
+        new Rulebook(
+            Amendment.end(cluster.rulebook.mission(), TestCluster.name(1), world.wallMs(), false)
+                .mission());
+
+    CompletableFuture<?> done =
+        cluster.tier(0).expire(new ExpiryTerms(world.wallMs(), KEEP_MS, needs, Set.of(0, 1)));
+    cluster.tier(0).apply(changed, cluster.placement.withMemberships(Map.of()));
+    cluster.await(done::isDone, 1000);
+    assertThat(cluster.page(0, 0, 1)).isInstanceOf(EvidencePage.Events.class);
+
+    expire(new NeededEvidence());
+    assertThat(cluster.page(0, 0, 1)).isEqualTo(new EvidencePage.Expired(1, 1));
   }
 
   @Test

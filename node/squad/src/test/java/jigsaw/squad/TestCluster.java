@@ -62,7 +62,7 @@ final class TestCluster {
   private Rulebook known;
   private final Machine robots;
   private final Loop robotLoop;
-  private Placement placement = placement(List.of(0, 1, 2));
+  Placement placement = placement(List.of(0, 1, 2));
 
   TestCluster(long seed) {
     world = new World(seed);

@@ -2,10 +2,12 @@ package jigsaw.store;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Checksums;
@@ -30,6 +32,7 @@ final class Bases {
   private Map<Integer, Versioned> durable = new TreeMap<>();
 
   private Map<Integer, Versioned> waiting = new TreeMap<>();
+  private Map<Integer, Versioned> beingWritten = Map.of();
   private List<Runnable> waiters = new ArrayList<>();
   private boolean writing;
 
@@ -59,6 +62,15 @@ final class Bases {
   @Nullable LogBase of(int agent) {
     Versioned own = durable.get(agent);
     return own == null ? null : own.base;
+  }
+
+  /** The same, once all that has been adopted counts. */
+  @Nullable LogBase latestOf(int agent) {
+    return Stream.of(durable, beingWritten, waiting)
+        .flatMap(bases -> Stream.ofNullable(bases.get(agent)))
+        .max(Comparator.comparingLong(Versioned::version))
+        .map(Versioned::base)
+        .orElse(null);
   }
 
   long versionOf(int agent) {
@@ -94,6 +106,7 @@ final class Bases {
     Map<Integer, Versioned> next = new TreeMap<>(durable);
     next.putAll(waiting);
     List<Runnable> callers = waiters;
+    beingWritten = waiting;
     waiting = new TreeMap<>();
     waiters = new ArrayList<>();
     worker.execute(
@@ -101,6 +114,7 @@ final class Bases {
           boolean saved = !news.isEmpty() && replaceFile(next.values());
           loop.execute(
               () -> {
+                beingWritten = Map.of();
                 if (saved) {
                   durable = next;
                   applied.accept(news);

@@ -64,6 +64,11 @@ public final class Expiry {
     return bases.of(agent);
   }
 
+  /** The agent's base, or a later one that is about to count. */
+  public @Nullable LogBase latestBase(int agent) {
+    return bases.latestOf(agent);
+  }
+
   /** The {@link LogBase#version} of the agent's base. */
   public long version(int agent) {
     return bases.versionOf(agent);

@@ -42,9 +42,20 @@ final class RecordCheck {
     }
   }
 
-  /** Whether the window is broken even without every agent that ever breaks its limits. */
+  /** Whether the window is broken by what agents did before they first broke their limits. */
   static boolean brokenByHonestAgents(Case subject, long window) {
-    Held honest = (agent, seq) -> subject.oracle().breaches(agent).isEmpty();
+    Held honest =
+        new Held() {
+          @Override
+          public boolean event(int agent, int seq) {
+            return subject.oracle().breaches(agent).stream().allMatch(breach -> breach.seq() > seq);
+          }
+
+          @Override
+          public boolean endsOff(int agent, int seq) {
+            return true;
+          }
+        };
     return subject
         .oracle()
         .pieces(subject.rule())
@@ -54,10 +65,10 @@ final class RecordCheck {
 
   private void checkViolation(Verdict verdict, long from, int[] offsets, long atMs) {
     long through = from + offsets.length - 1;
-    BitSet proved = proves(from, through, Held.named(verdict.events()));
-    BitSet provable = proves(from, through, subject.earliest().heldAt(atMs));
+    BitSet proved = proves(from, through, Held.named(verdict.events()).beforeAnyReturn());
+    BitSet provable = proves(from, through, subject.earliest().heldAt(atMs).beforeAnyReturn());
     for (int i = 0; i < offsets.length; i++) {
-      if (!broken.get(offsets[i])) {
+      if (!broken.get(offsets[i]) && !provable.get(i)) {
         subject.report(Fault.FALSE_VIOLATION, from + i, verdict.toString());
       } else if (!proved.get(i)) {
         subject.report(Fault.UNPROVED_VIOLATION, from + i, verdict.toString());

@@ -106,7 +106,8 @@ final class ChangedMissionCheck {
     // A later version of a collection rule cannot place a collect that had no fix.
     boolean excused =
         placeOf(cell).span().changeNumber() > 0
-            && mission.rules().get(cell.rule).type().equals("collection");
+            && mission.rules().get(cell.rule).type().equals("collection")
+            && verdict.missing().stream().anyMatch(gap -> gap.cause() == Missing.Cause.NO_FIX);
     // ExpiryWatch checks where this cause may appear.
     excused |=
         expiring
@@ -178,18 +179,17 @@ final class ChangedMissionCheck {
     Reference reference = referenceAt(cell.window);
     Cell there = within(reference.mission, cell);
     long startMs = mission.startOf(cell.window);
-    boolean limitsHeld =
-        IntStream.range(0, mission.agents().size())
-            .allMatch(agent -> keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window));
+
     Closeness closeness = reference.delivered.closeness(there.rule);
     // An order's time is the cluster's, so no clock error keeps an agent present after it. Its
     // actions still count for their lookback.
     boolean presence = mission.rules().get(cell.rule).type().equals("occupancy");
-    return (limitsHeld
-            && closeness.surely(
-                there.place,
-                cell.window,
-                agent -> !presence || !mission.service(agent).isOverBy(startMs)))
+    return closeness.surely(
+            there.place,
+            cell.window,
+            agent ->
+                keptFirstLimitsUntilMs(agent) > mission.endOf(cell.window)
+                    && (!presence || !mission.service(agent).isOverBy(startMs)))
         || reference
             .oracle
             .blockers(there.rule)

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
@@ -86,9 +85,7 @@ final class ExpiryWatch {
     for (Verdict verdict : shown) {
       boolean late = isBrokenByARuledOutPiece(verdict, ruledOut);
       for (EventRange range : verdict.events()) {
-        if (!late
-            && expiredOf(range.agent())
-                .intersects(firstOwed(mission, verdict, range), range.last())) {
+        if (!late && expiredOf(range.agent()).intersects(range.first(), range.last())) {
           wrong(
               "%s of agent %d expired, but see %s"
                   .formatted(expiredOf(range.agent()), range.agent(), verdict));
@@ -119,30 +116,6 @@ final class ExpiryWatch {
   private static boolean isBrokenByARuledOutPiece(Verdict verdict, Set<Integer> offenders) {
     return (!verdict.contradicts().isEmpty() || verdict.evidence() == Evidence.LOST)
         && verdict.events().stream().anyMatch(range -> offenders.contains(range.agent()));
-  }
-
-  /**
-   * A stay in a cell that a change adds may have begun, and partly expired, before there was a
-   * cell.
-   */
-  private long firstOwed(Mission mission, Verdict verdict, EventRange range) {
-    if (verdict.rule() == Verdict.LIMITS
-        || !mission.rules().get(verdict.rule()).type().equals("occupancy")) {
-      return range.first();
-    }
-    long sinceMs =
-        mission.rules().get(verdict.rule()).places().get(verdict.place()).span().fromMs();
-    return stage
-        .logs()
-        .get(range.agent())
-        .events()
-        .subMap(range.first(), true, range.last(), true)
-        .values()
-        .stream()
-        .filter(event -> event.timeMs() < sinceMs)
-        .mapToLong(Event::seq)
-        .max()
-        .orElse(range.first());
   }
 
   private static boolean looksBackBeforeItsPlace(Mission mission, Verdict verdict) {

@@ -258,10 +258,15 @@ final class BreachFinder {
    * The new proofs, in order: of the windows in memory before {@code limit}, and of those that have
    * just been recalled.
    *
+   * @param overdueTo earlier windows wait no longer for events that have expired
    * @param atHand says for which windows before {@code settledTo} a record can be made now
    */
   List<Proof> judge(
-      long limit, ArchivedPages.@Nullable Results recalled, long settledTo, LongPredicate atHand) {
+      long limit,
+      ArchivedPages.@Nullable Results recalled,
+      long settledTo,
+      long overdueTo,
+      LongPredicate atHand) {
     if (pendingRequests.isEmpty()
         && recalled == null
         && changed.nextPresent(residentFrom) >= limit) {
@@ -295,7 +300,10 @@ final class BreachFinder {
     early.clear();
     pendingRequests.forEach(
         (window, pendingRequest) -> {
-          List<EventRange> events = proofOf(pendingRequest, settledTo);
+          List<EventRange> events =
+              window >= settledTo && window < overdueTo
+                  ? pendingRequest.proof(rule.limit(place), true)
+                  : proofOf(pendingRequest, settledTo);
           if (events != null && (window >= settledTo || atHand.test(window))) {
             proved.put(window, events);
           }

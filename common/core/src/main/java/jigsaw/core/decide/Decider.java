@@ -12,6 +12,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Outline;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
@@ -40,6 +41,7 @@ public final class Decider {
   private WindowProgress now;
   private int decidesAs = VERSION;
 
+  private Hindsight hindsight;
   private long shownTo;
 
   private final WorkQueue workQueue;
@@ -72,7 +74,8 @@ public final class Decider {
     placeDeciders = new PlaceDeciders(rulebook, ownership, coverage, archive);
     hints = new Hints(rulebook, placeDeciders, coverage, ShardArea.of(rulebook, ownership));
     workQueue = new WorkQueue(placeDeciders.all().size(), rulebook.roster().squadCount());
-    runner = new PlaceDeciderRunner(placeDeciders, limits, workQueue, archive);
+    hindsight = heedingAfter(0);
+    runner = new PlaceDeciderRunner(placeDeciders, limits, workQueue, archive, () -> hindsight);
     now = WindowProgress.at(mission, -1);
     shownTo = now.begun();
   }
@@ -84,6 +87,10 @@ public final class Decider {
   public void decideAs(int version) {
     if (version != decidesAs) {
       decidesAs = version;
+      // The stays of earlier releases do not say which key proved them.
+      hindsight = heedingAfter(version > 4 ? mission.changeNumber() : Hindsight.ANY_VERSION);
+      coverage.markAnew(now.nowMs());
+      limits.decideAs(version);
       placeDeciders.allToChange().forEach(placeDecider -> placeDecider.decideAs(version));
       trimStays();
     }
@@ -92,6 +99,10 @@ public final class Decider {
   /** The version by which the latest input was decided. */
   public int decidesAs() {
     return decidesAs;
+  }
+
+  private Hindsight heedingAfter(int changeNumber) {
+    return new Hindsight(mission, coverage::sealedSeq, changeNumber);
   }
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
@@ -104,9 +115,9 @@ public final class Decider {
         placeDeciders.accept(doubt, limitsDuring(doubt));
       }
     }
-    report.facts().forEach(placeDeciders::accept);
+    report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
     for (Coverage entry : report.coverage()) {
-      coverage.accept(stream, entry);
+      coverage.accept(stream, entry, now.nowMs());
     }
     for (Outline outline : report.outlines()) {
       coverage.accept(stream, outline);
@@ -116,7 +127,7 @@ public final class Decider {
   /** Takes facts and breaches, which count once and in any order, ahead of their stream. */
   public void acceptUrgent(Report report) {
     report.breaches().forEach(limits::accept);
-    report.facts().forEach(placeDeciders::accept);
+    report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
   }
 
   private AgentSpec limitsDuring(Doubt doubt) {
@@ -148,7 +159,7 @@ public final class Decider {
 
   /** Takes a part of the answer to a recall. One that is repeated or out of order is ignored. */
   public void accept(Recall.Part part) {
-    placeDeciders.accept(part);
+    placeDeciders.accept(part, hindsight);
     runner.recalled(placeDeciders.numberOf(part.rule(), part.place()));
   }
 
@@ -358,6 +369,7 @@ public final class Decider {
     placeDeciders.writePlaceCounts(out.now().u8(VERSION).signed(now.nowMs()));
     Arrays.stream(coverage.takeChanged()).forEach(workQueue::coverageChanged);
     out.now().signed(keptFrom).varint(workQueue.turn()).varint(runner.fenceWindow()).u8(decidesAs);
+    out.now().varint(mission.changeNumber()).varint(hindsight.heededAfter());
     coverage.write(out);
     limits.write(out.now());
     if (savesArchive && archive instanceof MemoryArchive memory) {
@@ -379,8 +391,17 @@ public final class Decider {
     workQueue.resumeAt(in.index());
     runner.fenceAt(in.varint());
     decidesAs = version < 3 ? version : in.u8();
-    coverage.restore(in, version > 1);
-    limits.restore(in);
+    int savedChangeNumber = version > 4 ? in.index() : mission.changeNumber();
+    hindsight = heedingAfter(version > 4 ? (int) in.varint() : Hindsight.ANY_VERSION);
+    boolean changed = decidesAs > 4 && savedChangeNumber < mission.changeNumber();
+    coverage.restore(in, version);
+    for (int agent : mission.history().revocations().keySet()) {
+      if (mission.history().revokesAfter(savedChangeNumber, agent)) {
+        coverage.revoke(agent, mission.trustedUntilMs(agent), now.nowMs());
+      }
+    }
+    limits.decideAs(decidesAs);
+    limits.restore(in, version);
     if (savesArchive && version > 2 && archive instanceof MemoryArchive memory) {
       memory.restore(in);
     }
@@ -392,6 +413,9 @@ public final class Decider {
         (i, tasks) -> {
           workQueue.add(i, tasks);
           placeDeciders.get(i).endServices(now);
+          if (changed) {
+            placeDeciders.get(i).withdraw(hindsight, savedChangeNumber, now);
+          }
           runner.index(i, now);
         });
     hints.anyMayBeHot();

@@ -71,6 +71,21 @@ public final class DeciderView {
     return placeDeciders.of(rule, place).settledThroughMs();
   }
 
+  /**
+   * How far an agent is sealed. The later of the two times never moves back over a window that has
+   * ended.
+   *
+   * @param throughMs by keys that are good
+   * @param revokedThroughMs by one that has been revoked since
+   */
+  public record Sealed(long throughMs, long revokedThroughMs) {}
+
+  public Sealed sealed(int agent) {
+    Sealed ever = coverage.sealed(agent);
+    return new Sealed(
+        Math.max(ever.throughMs, coverage.of(agent).sealedThroughMs()), ever.revokedThroughMs);
+  }
+
   /** The most that any replica has reported of the agent. */
   public Coverage coverageOf(int agent) {
     return coverage.of(agent);
@@ -90,6 +105,7 @@ public final class DeciderView {
   /** The evidence that any record after those given so far could name or rest on. */
   public NeededEvidence needs() {
     NeededEvidence needs = new NeededEvidence();
+    needs.limitTo(mission.changeNumber());
     needs.holdFrom(mission.startOf(Math.min(keptFrom, now.ended())));
     placeDeciders.all().forEach(placeDecider -> placeDecider.addNeeds(needs));
     limits.addNeeds(needs);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.rule.Reach;
 import jigsaw.core.rule.Rule;
@@ -49,10 +50,15 @@ final class Doubts {
     mission = rule.mission();
   }
 
-  void accept(Doubt doubt) {
-    if (doubt.place() != Doubt.ANY_PLACE && doubt.place() != place) {
+  void accept(Doubt reported) {
+    if (reported.place() != Doubt.ANY_PLACE && reported.place() != place) {
       return;
     }
+    long leavesMs = mission.service(reported.agent()).leavesMs();
+    Doubt doubt =
+        settlement.decidesAs() > 4 && endsWithService(reported.cause(), reported.fromMs(), leavesMs)
+            ? reported.endingBefore(leavesMs)
+            : reported;
     boolean expired = doubt.cause() == Missing.Cause.EXPIRED;
     long to = mission.windowOf(rule.lastDoubtedMs(doubt.throughMs())) + 1;
     // Expired evidence raises a doubt for every agent, so only a few are named.
@@ -89,6 +95,38 @@ final class Doubts {
                     : Math.min(mission.startOf(to), Event.MAX_TIME_MS)));
       }
     }
+  }
+
+  /**
+   * What an agent may do unrecorded, by its own word, gives way to the operator's that it does
+   * nothing.
+   */
+  private static boolean endsWithService(Missing.Cause cause, long fromMs, long leavesMs) {
+    return cause == Missing.Cause.BLIND && fromMs < leavesMs && leavesMs != Mission.NO_END;
+  }
+
+  /**
+   * Cuts the doubts that it holds as {@link #accept} would now. Settled windows stay as they are.
+   */
+  void endServices() {
+    lost.shorten(
+        (from, to, missing) -> {
+          long leavesMs = mission.service(missing.agent()).leavesMs();
+          Coverage known = coverage.of(missing.agent());
+          // Several doubts that are joined may include one that began after the service.
+          boolean beganBefore =
+              missing.first() == missing.last()
+                  || (known.markedEndMs() <= leavesMs && known.received().isEmpty());
+          if (!beganBefore || !endsWithService(missing.cause(), missing.sinceMs(), leavesMs)) {
+            return to;
+          }
+          long end =
+              mission.startOf(from) >= leavesMs
+                  ? from
+                  : mission.windowOf(rule.lastDoubtedMs(leavesMs - 1)) + 1;
+          return Math.max(end, settlement.settledTo());
+        },
+        mission);
   }
 
   /** The first window before {@code to} that would have awaited the agent, however it lagged. */

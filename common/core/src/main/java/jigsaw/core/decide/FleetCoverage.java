@@ -58,11 +58,11 @@ final class FleetCoverage {
     horizonMs = timeMs;
   }
 
-  void accept(long stream, Coverage coverage) {
+  void accept(long stream, Coverage coverage, long nowMs) {
     int squad = roster.squadOf(coverage.agent());
     lossesChanged = lossesChanged || squads[squad].mayResolveLoss(stream, coverage);
     unsaved.keep(squad);
-    squads[squad].accept(stream, coverage);
+    squads[squad].accept(stream, coverage, nowMs);
     noteChange(squad);
   }
 
@@ -200,6 +200,30 @@ final class FleetCoverage {
     return squads[roster.squadOf(agent)].best(agent);
   }
 
+  /** The most that the agent has ever been sealed through. */
+  long sealedSeq(int agent) {
+    return marksOf(agent).seq(roster.slotOf(agent));
+  }
+
+  DeciderView.Sealed sealed(int agent) {
+    return marksOf(agent).sealed(roster.slotOf(agent));
+  }
+
+  /** The agent's seals count only up to that time. */
+  void revoke(int agent, long trustedMs, long nowMs) {
+    unsaved.keep(roster.squadOf(agent));
+    marksOf(agent).revoke(roster.slotOf(agent), trustedMs, nowMs);
+  }
+
+  void markAnew(long nowMs) {
+    unsaved.keepAll();
+    Arrays.stream(squads).forEach(squad -> squad.markAnew(nowMs));
+  }
+
+  private SealMarks marksOf(int agent) {
+    return squads[roster.squadOf(agent)].marks();
+  }
+
   /** No honest agent can add an event before this time. */
   long markedThroughMs() {
     return Arrays.stream(squads)
@@ -214,9 +238,9 @@ final class FleetCoverage {
     unsaved = out.later(squads.length, (to, squad) -> squads[squad].write(to));
   }
 
-  void restore(ByteReader in, boolean withOutlines) {
+  void restore(ByteReader in, int version) {
     Arrays.stream(squads, 0, in.index(squads.length + 1))
-        .forEach(squad -> squad.restore(in, withOutlines));
+        .forEach(squad -> squad.restore(in, version));
     Arrays.fill(reaches, null);
   }
 }

@@ -1,10 +1,14 @@
 package jigsaw.core.decide;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -13,7 +17,9 @@ import jigsaw.core.report.Breach;
 import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Limit;
 import jigsaw.core.verdict.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The built-in limits rule: one Violation for each agent and window with a breach. Every shard
@@ -24,6 +30,14 @@ final class LimitsDecider {
   private final Ownership ownership;
   private final NavigableMap<Integer, RangeSet> breachedWindows = new TreeMap<>();
   private final NavigableMap<Integer, Verdict> latest = new TreeMap<>();
+
+  /**
+   * By agent, its last breach that could have put a piece where a Clear had ruled one out, in the
+   * order of their arrival. Such a breach comes with the piece.
+   */
+  private final SequencedMap<Integer, Verdict> excusing = new LinkedHashMap<>();
+
+  private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
   private final List<Contradiction> unblamed = new ArrayList<>();
 
@@ -34,6 +48,11 @@ final class LimitsDecider {
     this.ownership = ownership;
   }
 
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    blamesByCause = version > 4;
+  }
+
   boolean owns(int agent) {
     return ownership.owns(Verdict.LIMITS, agent);
   }
@@ -41,11 +60,18 @@ final class LimitsDecider {
   boolean knows(Breach breach) {
     RangeSet windows = breachedWindows.get(breach.agent());
     return breach.window() > mission.lastWindow()
-        || (windows != null && windows.contains(breach.window()));
+        ? !blamesByCause || excusing.containsKey(breach.agent())
+        : windows != null && windows.contains(breach.window());
   }
 
   void accept(Breach breach) {
-    if (!knows(breach)) {
+    if (knows(breach) || breach.isOutdatedIn(mission)) {
+      return;
+    }
+    if (breach.window() > mission.lastWindow()) {
+      // It has no window of its own, but its event can prove a stay within the mission.
+      excusing.putLast(breach.agent(), recordOf(breach, mission.lastWindow()));
+    } else {
       breachedWindows
           .computeIfAbsent(breach.agent(), _ -> new RangeSet())
           .add(breach.window(), breach.window());
@@ -75,15 +101,13 @@ final class LimitsDecider {
   void decide(WindowProgress now, List<Verdict> out) {
     for (Breach breach : unpublished) {
       if (breach.window() < now.begun()) {
-        Verdict record =
-            Verdict.limits(
-                breach.agent(),
-                mission.startOf(breach.window()),
-                mission.endOf(breach.window()),
-                breach.limit(),
-                breach.events(),
-                List.of());
+        Verdict record = recordOf(breach, breach.window());
         latest.put(breach.agent(), record);
+        if (blamesByCause
+            && (breach.limit() != Limit.MAX_EMIT
+                || mission.rosterHistory(breach.agent()).at(record.fromMs()).maxEmit() == 0)) {
+          excusing.putLast(breach.agent(), record);
+        }
         if (owns(breach.agent())) {
           out.add(record);
         }
@@ -93,8 +117,25 @@ final class LimitsDecider {
     unblamed.removeIf(contradiction -> blame(contradiction, out));
   }
 
-  /** Names the most recent offender among the events' agents; false if no breach has come yet. */
-  private boolean blame(Contradiction contradiction, List<Verdict> out) {
+  private Verdict recordOf(Breach breach, long window) {
+    return Verdict.limits(
+        breach.agent(),
+        mission.startOf(window),
+        mission.endOf(window),
+        breach.limit(),
+        breach.events(),
+        List.of());
+  }
+
+  /** The breach that best explains the events, or null if none has come yet. */
+  private @Nullable Verdict offenceIn(Contradiction contradiction) {
+    Set<Integer> agents =
+        contradiction.events().stream().map(EventRange::agent).collect(Collectors.toSet());
+    for (Verdict record : excusing.sequencedValues().reversed()) {
+      if (agents.contains(record.place())) {
+        return record;
+      }
+    }
     Verdict breach = null;
     for (EventRange range : contradiction.events()) {
       Verdict candidate = latest.get(range.agent());
@@ -102,6 +143,12 @@ final class LimitsDecider {
         breach = candidate;
       }
     }
+    return breach;
+  }
+
+  /** Names the offender among the events' agents; false if no breach has come yet. */
+  private boolean blame(Contradiction contradiction, List<Verdict> out) {
+    Verdict breach = offenceIn(contradiction);
     if (breach == null) {
       return false;
     }
@@ -129,17 +176,28 @@ final class LimitsDecider {
             (contradiction, to) -> {
               contradiction.clear().write(to);
               to.list(contradiction.events(), EventRange::write);
-            });
+            })
+        .list(excusing.values(), Verdict::write);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     for (int left = in.count(); left > 0; left--) {
       breachedWindows.put(in.index(), RangeSet.read(in));
     }
     in.list(Verdict::read).forEach(record -> latest.put(record.place(), record));
-    unpublished.addAll(in.list(Breach::read));
+    for (Breach breach : in.list(Breach::read)) {
+      if (breach.isOutdatedIn(mission)) {
+        Objects.requireNonNull(breachedWindows.get(breach.agent()))
+            .remove(breach.window(), breach.window());
+      } else {
+        unpublished.add(breach);
+      }
+    }
     unblamed.addAll(
         in.list(
             from -> new Contradiction(Verdict.Subject.read(from), from.list(EventRange::read))));
+    if (version > 4) {
+      in.list(Verdict::read).forEach(record -> excusing.put(record.place(), record));
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,28 @@ final class LostSpans {
       }
     }
     spans.add(new Span(from, to, missing));
+  }
+
+  /** Gives the window at which a span of {@code [from, to)} should end. */
+  interface End {
+    long of(long from, long to, Missing missing);
+  }
+
+  void shorten(End end, Mission mission) {
+    spans.replaceAll(
+        span -> {
+          long to = end.of(span.from(), span.to(), span.missing());
+          Missing missing = span.missing();
+          return to >= span.to()
+              ? span
+              : new Span(
+                  span.from(),
+                  to,
+                  missing.untilMs() == Missing.UNTOLD
+                      ? missing
+                      : missing.until(mission.startOf(to)));
+        });
+    spans.removeIf(span -> span.to() <= span.from());
   }
 
   /** Whether all these windows are already blocked for that cause. */

@@ -28,6 +28,7 @@ final class OpenWindows {
   private final UnknownRepeats announcements = new UnknownRepeats();
   private @Nullable Blockers prepared;
   private long announcedTo;
+  private boolean risksCloseness = true;
 
   OpenWindows(
       Rule rule,
@@ -44,6 +45,11 @@ final class OpenWindows {
     this.violations = violations;
     mission = rule.mission();
     announcedTo = findings.firstWindow();
+  }
+
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    risksCloseness = version > 4;
   }
 
   /** Adds the Violation of a window that has just begun, if it was proved beforehand. */
@@ -139,7 +145,9 @@ final class OpenWindows {
           new PlaceState.Suspect(range.agent(), range.sinceMs()),
           (held, next) -> next.sinceMs() < held.sinceMs() ? next : held);
     }
-    return findings.state().atRisk(about.fromMs(), about.toMs(), List.copyOf(suspects.values()));
+    List<PlaceState.Suspect> all = List.copyOf(suspects.values());
+    return findings.state().atRisk(about.fromMs(), about.toMs(), all)
+        || (risksCloseness && findings.state().mayComeClose(about.fromMs(), about.toMs(), all));
   }
 
   /** The first window after the given one with another proof or other lost evidence. */

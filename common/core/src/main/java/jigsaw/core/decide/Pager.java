@@ -6,6 +6,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
@@ -39,6 +40,7 @@ final class Pager {
   private @Nullable PlaceState late;
 
   private long latestWindow;
+  private boolean savesVersions = true;
 
   /** The windows at whose start retention may cut. A stay across one remains in memory. */
   private RangeSet cuts = new RangeSet();
@@ -55,6 +57,11 @@ final class Pager {
         Math.max(
             LEAST_WINDOWS_IN_A_PAGE,
             Math.min(lookbackWindows, LONGEST_PAGE_MS / mission.windowMs()));
+  }
+
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    savesVersions = version > 4;
   }
 
   long savedTo() {
@@ -89,6 +96,15 @@ final class Pager {
         .state()
         .facts(rule.index(), place, 0, mission.startOf(savedTo))
         .forEach(this::keepLate);
+  }
+
+  /**
+   * See {@link PlaceState#withdraw}. What is in the archive is held against it when it is recalled.
+   */
+  void withdraw(Hindsight hindsight, int changeNumber) {
+    if (late != null) {
+      late.withdraw(hindsight, changeNumber);
+    }
   }
 
   private void keepLate(Fact fact) {
@@ -132,6 +148,9 @@ final class Pager {
   private void save(List<Fact> facts) {
     List<Fact> inForce = new ArrayList<>(facts);
     inForce.removeIf(fact -> fact.fromMs() >= rule.span(place).toMs());
+    if (savesVersions) {
+      inForce.replaceAll(fact -> fact.under(mission.changeNumber()));
+    }
     past.saveFacts(inForce, savedTo);
   }
 

@@ -11,6 +11,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.rule.PlaceState;
@@ -69,12 +70,24 @@ final class PlaceDecider {
   /** Like {@link #decideAs}, for a restored state that this version had been deciding. */
   void resumeAs(int version) {
     settlement.decideAs(version, squadCount);
+    open.decideAs(version);
+    pager.decideAs(version);
   }
 
-  /** Merges the fact. Returns false if it is old, or old state is due to move to the archive. */
-  boolean accept(Fact fact) {
+  /**
+   * Merges the fact. Returns false if it is old, takes something back, or old state is due to move
+   * to the archive.
+   *
+   * @param shownTo the first window of which no Violation has been given
+   */
+  boolean accept(Fact fact, long shownTo) {
     if (settlement.former() == null) {
-      return pager.merge(fact);
+      boolean shortens = findings.state().isShortenedBy(fact);
+      boolean live = pager.merge(fact);
+      if (shortens) {
+        retractFrom(shownTo);
+      }
+      return live && !shortens;
     }
     findings.mergeAsFormerly(fact);
     return false;
@@ -85,8 +98,8 @@ final class PlaceDecider {
     return recaller.recall();
   }
 
-  void accept(Recall.Part part) {
-    recaller.accept(part);
+  void accept(Recall.Part part, Hindsight hindsight) {
+    recaller.accept(part, hindsight);
   }
 
   BreachFinder findings() {
@@ -168,6 +181,7 @@ final class PlaceDecider {
             now.foreseen(),
             recalled,
             settlement.settledTo(),
+            settlement.decidesAs() > 4 ? now.overdue() : 0,
             window -> recaller.atHandTo(window) > window);
     for (Proof proof : proofs) {
       if (proof.from() < settlement.settledTo()) {
@@ -227,11 +241,24 @@ final class PlaceDecider {
   boolean endServices(WindowProgress now) {
     boolean shortened = findings.state().endServices();
     if (shortened) {
-      findings.retractFrom(now.begun());
-      violations.removeFrom(now.begun());
-      pager.saveAgain();
+      retractFrom(now.begun());
     }
     return shortened;
+  }
+
+  /** Takes back what held by that version of the mission, and does not by the present one. */
+  void withdraw(Hindsight hindsight, int changeNumber, WindowProgress now) {
+    doubts.endServices();
+    pager.withdraw(hindsight, changeNumber);
+    if (findings.state().withdraw(hindsight, changeNumber)) {
+      retractFrom(now.begun());
+    }
+  }
+
+  private void retractFrom(long window) {
+    findings.retractFrom(window);
+    violations.removeFrom(window);
+    pager.saveAgain();
   }
 
   /** The same for the stays of release 0.2.0, which do not say what is only promised. */

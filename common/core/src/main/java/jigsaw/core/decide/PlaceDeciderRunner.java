@@ -5,8 +5,10 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.verdict.Verdict;
 
 /** Has one place decider at a time decide, and notes what each then waits for. */
@@ -15,6 +17,7 @@ final class PlaceDeciderRunner {
   private final LimitsDecider limits;
   private final WorkQueue workQueue;
   private final Archive archive;
+  private final Supplier<Hindsight> hindsight;
   private final BitSet foreseen = new BitSet();
   private final BitSet pendingRequest = new BitSet();
 
@@ -25,7 +28,12 @@ final class PlaceDeciderRunner {
   private long fenceWindow = Long.MAX_VALUE;
 
   PlaceDeciderRunner(
-      PlaceDeciders placeDeciders, LimitsDecider limits, WorkQueue workQueue, Archive archive) {
+      PlaceDeciders placeDeciders,
+      LimitsDecider limits,
+      WorkQueue workQueue,
+      Archive archive,
+      Supplier<Hindsight> hindsight) {
+    this.hindsight = hindsight;
     this.placeDeciders = placeDeciders;
     this.limits = limits;
     this.workQueue = workQueue;
@@ -61,7 +69,9 @@ final class PlaceDeciderRunner {
     for (Recall recall = placeDecider.recall();
         archive instanceof MemoryArchive memory && recall != null;
         recall = placeDecider.recall()) {
-      recall.read(memory::read, List::of).forEach(placeDecider::accept);
+      recall
+          .read(memory::read, List::of)
+          .forEach(part -> placeDecider.accept(part, hindsight.get()));
       placeDecider.decide(fenced, false, limits, records);
       placeDecider.tidy(fenced);
     }

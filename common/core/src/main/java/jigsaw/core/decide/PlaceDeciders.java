@@ -14,6 +14,7 @@ import jigsaw.core.geo.Box;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
@@ -108,17 +109,18 @@ final class PlaceDeciders {
     return onlyLiveFacts.get(number) && toChange(number).findings().staysUnbroken(now.foreseen());
   }
 
-  void accept(Fact fact) {
-    int number = numberOf(fact.rule(), fact.place());
-    if (number != NOT_OWNED) {
-      boolean live = toChange(number).accept(fact);
+  void accept(Fact reported, Hindsight hindsight, long shownTo) {
+    int number = numberOf(reported.rule(), reported.place());
+    Fact fact = number == NOT_OWNED ? null : reported.standing(hindsight);
+    if (fact != null) {
+      boolean live = toChange(number).accept(fact, shownTo);
       onlyLiveFacts.set(number, live && (onlyLiveFacts.get(number) || !touched.get(number)));
       touched.set(number);
     }
   }
 
-  void accept(Recall.Part part) {
-    touch(numberOf(part.rule(), part.place())).accept(part);
+  void accept(Recall.Part part, Hindsight hindsight) {
+    touch(numberOf(part.rule(), part.place())).accept(part, hindsight);
   }
 
   void accept(EventResponse eventResponse) {

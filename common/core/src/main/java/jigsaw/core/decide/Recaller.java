@@ -1,6 +1,8 @@
 package jigsaw.core.decide;
 
+import java.util.Optional;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.rule.Rule;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +51,9 @@ final class Recaller {
     return past.recall(breaches.abandoned());
   }
 
-  void accept(Recall.Part part) {
-    past.accept(part, breaches::recall);
+  void accept(Recall.Part part, Hindsight hindsight) {
+    past.accept(
+        part, fact -> Optional.ofNullable(fact.standing(hindsight)).ifPresent(breaches::recall));
   }
 
   /** Returns the answer that has come, if one has. */

@@ -43,6 +43,8 @@ final class SquadCoverage {
   /** One replica's word that an agent has strayed counts in every view that has not sealed it. */
   private final NavigableMap<Integer, Long> strayedSeqs = new TreeMap<>();
 
+  private SealMarks marks;
+
   SquadCoverage(Rulebook rulebook, int squad) {
     this.rulebook = rulebook;
     this.squad = squad;
@@ -59,6 +61,20 @@ final class SquadCoverage {
             .max()
             .orElse(-1);
     this.views = new SquadView[] {newView()};
+    this.marks = new SealMarks(roster.size());
+  }
+
+  SealMarks marks() {
+    return marks;
+  }
+
+  /** Starts the marks from the views, which all members have alike when a release is upgraded. */
+  void markAnew(long nowMs) {
+    marks = new SealMarks(roster.size());
+    for (SquadView view : views) {
+      view.reported()
+          .forEach(entry -> marks.accept(rulebook.roster().slotOf(entry.agent()), entry, nowMs));
+    }
   }
 
   boolean hasLosses() {
@@ -109,7 +125,7 @@ final class SquadCoverage {
     return Collections.min(views[0].agents(), Comparator.comparingInt(Coverage::pastChangeNumber));
   }
 
-  void accept(long stream, Coverage coverage) {
+  void accept(long stream, Coverage coverage, long nowMs) {
     if (coverage.outrunsItsChangeNumber(rulebook.mission())) {
       return;
     }
@@ -122,6 +138,7 @@ final class SquadCoverage {
       }
     }
     view.put(coverage.strayedAt(strayedSeqs.getOrDefault(agent, 0L)));
+    marks.accept(rulebook.roster().slotOf(agent), view.of(agent), nowMs);
   }
 
   void accept(long stream, Outline outline) {
@@ -250,9 +267,10 @@ final class SquadCoverage {
             to.int64(entry.getKey())
                 .list(entry.getValue().reported(), Coverage::write)
                 .list(Stream.ofNullable(entry.getValue().outline()).toList(), Outline::write));
+    marks.write(out);
   }
 
-  void restore(ByteReader in, boolean withOutlines) {
+  void restore(ByteReader in, int version) {
     for (int left = in.count(); left > 0; left--) {
       strayedSeqs.put(member(in.index()), in.varint());
     }
@@ -265,11 +283,14 @@ final class SquadCoverage {
           view.put(coverage);
         }
       }
-      if (withOutlines) {
+      if (version > 1) {
         in.list(Outline::read).forEach(view::put);
       }
     }
     listViews();
+    if (version > 4) {
+      marks.restore(in);
+    }
   }
 
   private int member(int agent) {

@@ -42,6 +42,7 @@ final class AgentFold {
   private final List<Reducer> reducers;
   private final AgentTracks tracks;
   private final EventSource source;
+  private final TrustedMarkers trusted;
   private final FoldSink sink;
   private final FoldedLog log = new FoldedLog();
   private final RangeSet windows = new RangeSet();
@@ -60,7 +61,13 @@ final class AgentFold {
   private long prefetched;
 
   AgentFold(
-      Rulebook rulebook, int agent, List<Reducer> reducers, SquadEvents stored, FoldSink sink) {
+      Rulebook rulebook,
+      int agent,
+      List<Reducer> reducers,
+      SquadEvents stored,
+      TrustedMarkers trusted,
+      FoldSink sink) {
+    this.trusted = trusted;
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.agent = agent;
@@ -143,6 +150,11 @@ final class AgentFold {
   void fold(Marker marker) {
     prefetch();
     if (windows.contains(marker.window())) {
+      if (mission.endOf(marker.window()) == markedEndMs()
+          && mission.history().revocations().containsKey(agent)) {
+        // A good key may now have signed it, and the coverage would then count.
+        reportSealedStay();
+      }
       return;
     }
     windows.add(marker.window(), marker.window());
@@ -335,7 +347,7 @@ final class AgentFold {
   /** No gap holds up a Violation. With none, the digest can be compared, and that comes first. */
   private void reportStayBeyondGap(@Nullable EventView last, Marker marker) {
     if (last != null && !log.numbers().containsAll(1, last.seq())) {
-      tracks.stayed(last, mission.endOf(marker.window()));
+      tracks.stayed(last, trusted.promise(agent, mission.endOf(marker.window()), 0));
     }
   }
 
@@ -368,9 +380,13 @@ final class AgentFold {
   }
 
   private void reportSealedStay() {
-    long untilMs = Math.max(sealer.markedEndMs(), sealer.sealed().offUntilMs());
-    tracks.sealed(sealer.sealed().last(), untilMs);
-    checks.positionTracker.sealed(sealer.sealed().seq(), sealer.markedEndMs(), untilMs);
+    Boundary sealed = sealer.sealed();
+    // Once the next event is known, it says how long an off lasted.
+    long offUntilMs = log.numbers().contains(sealed.seq() + 1) ? 0 : sealed.offUntilMs();
+    long untilMs = Math.max(markedEndMs(), offUntilMs);
+    tracks.sealed(sealed.last(), trusted.promise(agent, markedEndMs(), offUntilMs), untilMs);
+    checks.positionTracker.sealed(
+        sealed.seq(), markedEndMs(), Math.max(markedEndMs(), sealed.offUntilMs()));
   }
 
   void write(ByteWriter out) {

@@ -3,6 +3,7 @@ package jigsaw.core.fold;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
+import jigsaw.core.rule.Promise;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
@@ -59,19 +60,21 @@ final class AgentTracks {
     }
   }
 
-  /** A marker says that no event follows this one before that time. */
-  void stayed(@Nullable EventView last, long untilMs) {
+  /** A marker says that no event follows this one for so long. */
+  void stayed(@Nullable EventView last, Promise promise) {
     Event held = last == null ? null : last.toEvent().carriedTo(countsFromMs);
     if (held != null) {
       for (Track track : tracks) {
-        track.stayed(held, Math.min(untilMs, leavesMs));
+        track.stayed(held, promise.endingBy(leavesMs));
       }
     }
   }
 
-  /** The same, once that marker has sealed the log. */
-  void sealed(@Nullable Event last, long untilMs) {
-    stayed(last, untilMs);
+  /**
+   * The same, once that marker has sealed the log. Whoever signed it, it claims {@code untilMs}.
+   */
+  void sealed(@Nullable Event last, Promise promise, long untilMs) {
+    stayed(last, promise);
     path.sealed(last, Math.min(untilMs, leavesMs));
   }
 

@@ -165,7 +165,7 @@ final class OrderedChecks {
 
   private void breached(Breach breach, EventView event) {
     if (!skipping) {
-      sink.breach(breach);
+      sink.breach(breach.under(mission));
       strayCheck.breached(breach.limit(), event);
     }
   }

@@ -75,7 +75,9 @@ public final class SquadFold {
     this.reducers = rulebook.rules().stream().map(rule -> rule.newReducer(squad, sink)).toList();
     this.agents =
         roster.members(squad).stream()
-            .map(agent -> new AgentFold(rulebook, agent, reducers, stored, trusted.before(sink)))
+            .map(
+                agent ->
+                    new AgentFold(rulebook, agent, reducers, stored, trusted, trusted.before(sink)))
             .toArray(AgentFold[]::new);
     this.markedMs = new long[agents.length];
   }

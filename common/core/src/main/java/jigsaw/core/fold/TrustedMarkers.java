@@ -13,12 +13,15 @@ import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Outline;
+import jigsaw.core.rule.Promise;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Revocation;
 
 /**
  * For the agents that have had a key revoked, the windows whose markers are still good. A stored
  * marker may have been taken before the revocation, or by a node that had not heard of it. It is
- * replicated and folded like any other, but the shards are not told that it seals anything.
+ * replicated and folded like any other, but the shards are not told that it seals or proves
+ * anything after the theft.
  */
 final class TrustedMarkers {
   private final Mission mission;
@@ -41,10 +44,27 @@ final class TrustedMarkers {
 
   /** What the shards may be told. A digest covers the whole log, so only the last seal matters. */
   Coverage limit(Coverage coverage) {
-    RangeSet trusted = windows.isEmpty() ? null : windows.get(coverage.agent());
-    return trusted != null && trusted.contains(mission.windowOf(coverage.markedEndMs() - 1))
+    return isTrusted(coverage.agent(), coverage.markedEndMs())
         ? coverage
         : coverage.beforeTheft(mission);
+  }
+
+  /** What the marker that ends then proves, with the off that it has sealed, if any. */
+  Promise promise(int agent, long markedMs, long offUntilMs) {
+    long untilMs = Math.max(markedMs, offUntilMs);
+    Promise whole = new Promise(markedMs, untilMs, 0);
+    Revocation revocation = mission.history().revocations().get(agent);
+    if (revocation == null || untilMs <= mission.trustedUntilMs(agent)) {
+      return whole;
+    }
+    return isTrusted(agent, markedMs)
+        ? new Promise(markedMs, untilMs, revocation.changeNumber())
+        : whole.endingBy(mission.trustedUntilMs(agent));
+  }
+
+  private boolean isTrusted(int agent, long markedMs) {
+    RangeSet trusted = windows.isEmpty() ? null : windows.get(agent);
+    return trusted != null && trusted.contains(mission.windowOf(markedMs - 1));
   }
 
   /** A sink that passes on coverage only as far as it is trusted. */

@@ -3,17 +3,53 @@ package jigsaw.core.report;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
 
-/** An agent broke one of its own limits in a window, as the events show. */
-public record Breach(int agent, long window, Limit limit, List<EventRange> events) {
+/**
+ * An agent broke one of its own limits in a window, as the events show.
+ *
+ * @param changeNumber the version of the mission that states the limit
+ */
+public record Breach(
+    int agent, long window, Limit limit, List<EventRange> events, int changeNumber) {
+  /** Added to the stored limit if a version follows it. */
+  private static final int VERSIONED = 0x40;
+
+  public Breach(int agent, long window, Limit limit, List<EventRange> events) {
+    this(agent, window, limit, events, Hindsight.ANY_VERSION);
+  }
+
+  public Breach under(Mission mission) {
+    return new Breach(agent, window, limit, events, mission.changeNumber());
+  }
+
+  /** Whether a change that its replica did not know applies to its window. */
+  public boolean isOutdatedIn(Mission mission) {
+    return mission.startOf(window) >= mission.history().agreesWithUntilMs(changeNumber);
+  }
+
   public void write(ByteWriter out) {
-    out.varint(agent).varint(window).choice(limit).list(events, EventRange::write);
+    out.varint(agent).varint(window);
+    if (changeNumber == Hindsight.ANY_VERSION) {
+      out.choice(limit);
+    } else {
+      out.u8(limit.ordinal() | VERSIONED).varint(changeNumber);
+    }
+    out.list(events, EventRange::write);
   }
 
   public static Breach read(ByteReader in) {
+    int agent = in.index();
+    long window = in.varint();
+    int code = in.u8();
+    if ((code & ~VERSIONED) >= Limit.values().length) {
+      throw new MalformedException("a breach is of the unknown limit " + code);
+    }
+    int changeNumber = (code & VERSIONED) == 0 ? Hindsight.ANY_VERSION : in.index();
     return new Breach(
-        in.index(), in.varint(), in.choice(Limit.values()), in.list(EventRange::read));
+        agent, window, Limit.values()[code & ~VERSIONED], in.list(EventRange::read), changeNumber);
   }
 }

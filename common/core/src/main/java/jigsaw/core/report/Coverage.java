@@ -2,13 +2,11 @@ package jigsaw.core.report;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Revocation;
 import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
@@ -112,13 +110,7 @@ public record Coverage(
    * the theft is not kept, so if it has been sealed since, it could be anywhere.
    */
   public Coverage beforeTheft(Mission mission) {
-    Map<Integer, Revocation> revocations = mission.history().revocations();
-    Revocation revocation = revocations.isEmpty() ? null : revocations.get(agent);
-    if (revocation == null) {
-      return this;
-    }
-    long trustedMs =
-        Math.max(mission.joinsMs(agent), mission.startOf(mission.windowOf(revocation.stolenMs())));
+    long trustedMs = mission.trustedUntilMs(agent);
     if (Math.max(markedEndMs, offUntilMs) <= trustedMs) {
       return this;
     }

@@ -58,6 +58,19 @@ public record Doubt(
     return cause == RULED_OUT || (cause == Missing.Cause.EXPIRED && anchor != null);
   }
 
+  public Doubt endingBefore(long timeMs) {
+    return new Doubt(
+        rule,
+        agent,
+        seq,
+        cause,
+        fromMs,
+        Math.min(throughMs, timeMs - 1),
+        anchor,
+        earlierAnchors,
+        place);
+  }
+
   public void write(ByteWriter out) {
     out.varint(rule).varint(agent).varint(seq);
     if (place == ANY_PLACE) {

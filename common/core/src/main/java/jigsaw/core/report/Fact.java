@@ -2,6 +2,7 @@ package jigsaw.core.report;
 
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A piece of one place's partial state. Facts merge in any order, any number of times. */
 public interface Fact {
@@ -30,6 +31,16 @@ public interface Fact {
 
   /** One fact that says as much as this and another of the same rule, place and key. */
   Fact merge(Fact other);
+
+  /** The same, saying by which version of the mission it holds, if that matters to it. */
+  default Fact under(int changeNumber) {
+    return this;
+  }
+
+  /** What still holds of it, if anything. */
+  default @Nullable Fact standing(Hindsight hindsight) {
+    return this;
+  }
 
   /** Writes all but the rule and the place. */
   void write(Columns columns, ByteWriter out);

@@ -1,6 +1,7 @@
 package jigsaw.core.report;
 
 import jigsaw.core.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fact that the log does not prove, but that may be true within the mission's tolerance. It can
@@ -40,6 +41,17 @@ public record Near(Fact fact) implements Fact {
   @Override
   public Fact merge(Fact other) {
     return new Near(fact.merge(((Near) other).fact));
+  }
+
+  @Override
+  public Fact under(int changeNumber) {
+    return new Near(fact.under(changeNumber));
+  }
+
+  @Override
+  public @Nullable Fact standing(Hindsight hindsight) {
+    Fact left = fact.standing(hindsight.ignoringKeys());
+    return left == null ? null : left.equals(fact) ? this : new Near(left);
   }
 
   @Override

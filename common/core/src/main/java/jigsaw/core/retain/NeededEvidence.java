@@ -11,10 +11,20 @@ import jigsaw.core.verdict.EventRange;
 /** The evidence that verdicts rest on, or may yet. It is filled by its maker and then only read. */
 public final class NeededEvidence {
   private long fromMs = Mission.NO_END;
+  private int changeNumber = Integer.MAX_VALUE;
   private long youngFromMs = Mission.NO_END;
   private final RangeSet seconds = new RangeSet();
   private final Map<Integer, RangeSet> named = new TreeMap<>();
   private final Map<Integer, Long> fromSeqs = new TreeMap<>();
+
+  /** It says nothing of what a later version of the mission needs. */
+  public void limitTo(int missionChangeNumber) {
+    changeNumber = Math.min(changeNumber, missionChangeNumber);
+  }
+
+  public boolean holdsFor(Mission mission) {
+    return mission.changeNumber() <= changeNumber;
+  }
 
   /** All that is dated from this time on is needed for now. */
   public long fromMs() {
@@ -63,6 +73,7 @@ public final class NeededEvidence {
 
   public NeededEvidence addAll(NeededEvidence other) {
     holdFrom(other.fromMs);
+    limitTo(other.changeNumber);
     seconds.addAll(other.seconds);
     other.named.forEach(
         (agent, numbers) -> named.computeIfAbsent(agent, _ -> new RangeSet()).addAll(numbers));
@@ -71,7 +82,7 @@ public final class NeededEvidence {
   }
 
   public void write(ByteWriter out) {
-    seconds.write(out.varint(fromMs));
+    seconds.write(out.varint(fromMs).varint(changeNumber));
     out.list(named.entrySet(), (own, to) -> own.getValue().write(to.varint(own.getKey())));
     out.list(fromSeqs.entrySet(), (own, to) -> to.varint(own.getKey()).varint(own.getValue()));
   }
@@ -79,6 +90,7 @@ public final class NeededEvidence {
   public static NeededEvidence read(ByteReader in) {
     NeededEvidence needs = new NeededEvidence();
     needs.holdFrom(in.varint());
+    needs.limitTo((int) in.varint());
     needs.seconds.addAll(RangeSet.read(in));
     for (int left = in.count(); left > 0; left--) {
       needs.named.put(in.index(), RangeSet.read(in));

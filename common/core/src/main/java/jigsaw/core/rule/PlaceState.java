@@ -9,6 +9,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
@@ -23,6 +24,20 @@ public interface PlaceState {
 
   /** Whether merging the fact would add nothing. */
   boolean knows(Fact fact);
+
+  /** Whether merging the fact would take back some of what it holds. */
+  default boolean isShortenedBy(Fact fact) {
+    return false;
+  }
+
+  /**
+   * Drops what no longer holds since the mission has changed, and says whether there was any.
+   *
+   * @param changeNumber the version by which all of it held
+   */
+  default boolean withdraw(Hindsight hindsight, int changeNumber) {
+    return false;
+  }
 
   /**
    * Drops what agents promised for a time that a change has since put after their service, and says
@@ -54,6 +69,11 @@ public interface PlaceState {
    * toMs)}.
    */
   boolean atRisk(long fromMs, long toMs, List<Suspect> suspects);
+
+  /** The same for making those windows too close to call. */
+  default boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects) {
+    return false;
+  }
 
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);

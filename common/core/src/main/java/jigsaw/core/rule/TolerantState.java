@@ -13,6 +13,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.report.Near;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
@@ -38,6 +39,9 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
 
   @Override
   public abstract void tooClose(long fromWindow, long toWindow, int version, CloseWindows found);
+
+  @Override
+  public abstract boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects);
 
   /**
    * Names the pieces for those windows of {@code [fromWindow, toWindow)} that hold an instant from
@@ -82,6 +86,19 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   @Override
   public boolean knows(Fact fact) {
     return fact instanceof Near(Fact possible) ? near.knows(possible) : logged.knows(fact);
+  }
+
+  @Override
+  public boolean isShortenedBy(Fact fact) {
+    return fact instanceof Near(Fact possible)
+        ? near.isShortenedBy(possible)
+        : logged.isShortenedBy(fact);
+  }
+
+  @Override
+  public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    boolean withdrawn = near.withdraw(hindsight.ignoringKeys(), changeNumber);
+    return logged.withdraw(hindsight, changeNumber) || withdrawn;
   }
 
   @Override

@@ -22,8 +22,8 @@ public interface Track {
     return 0;
   }
 
-  /** A marker proves that the agent had no event after this one and before the given time. */
-  default void stayed(Event last, long untilMs) {}
+  /** A marker proves that the agent had no event after this one for so long. */
+  default void stayed(Event last, Promise promise) {}
 
   /**
    * Under a tolerance, takes consecutive events as a path that the agent may have strayed from.

@@ -99,6 +99,15 @@ public record Mission(
     return Math.max(startsMs, service(agent).joinsMs());
   }
 
+  /** The end of the last window that a revoked key of the agent can seal, or {@link #NO_END}. */
+  public long trustedUntilMs(int agent) {
+    Revocation revocation =
+        history.revocations().isEmpty() ? null : history.revocations().get(agent);
+    return revocation == null
+        ? NO_END
+        : Math.max(joinsMs(agent), startOf(windowOf(revocation.stolenMs())));
+  }
+
   public Mission endingAt(long newEndsMs) {
     return new Mission(
         name,

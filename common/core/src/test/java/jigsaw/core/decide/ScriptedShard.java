@@ -95,6 +95,25 @@ public final class ScriptedShard implements EventSource {
     folds.forEach(SquadFold::reportAllCoverage);
   }
 
+  /** The same for a change that the squads have folded past. */
+  void followByFoldingAnew(Amendment change) {
+    rulebook = new Rulebook(change.mission());
+    ByteWriter saved = new ByteWriter();
+    decider.write(saved);
+    decider = newDecider();
+    decider.restore(new ByteReader(saved.toBytes()));
+    decider.fence(Mission.NO_END);
+    refill();
+  }
+
+  /** Another replica begins to fold anew, and gets as far as the agent's first marker. */
+  void refoldOnly(int agent, int events) {
+    stream++;
+    folds = newFolds();
+    IntStream.rangeClosed(1, events).forEach(seq -> deliver(agent, seq));
+    foldOf(agent).fold(markers.getOrDefault(agent, List.of()).getFirst());
+  }
+
   /** Goes on from the saved state of the shard and the squads, and returns its size. */
   public int restart() {
     ByteWriter saved = new ByteWriter();
@@ -110,7 +129,11 @@ public final class ScriptedShard implements EventSource {
 
   /** Lets all expire that neither the shard needs nor the feed names. */
   void expire() {
-    NeededEvidence needs = decider.view().needs();
+    expire(decider.view().needs());
+  }
+
+  /** The same by what the shard needed at some time. */
+  void expire(NeededEvidence needs) {
     feed.forEach(record -> record.events().forEach(needs::keep));
     for (int agent = 0; agent < mission().agents().size(); agent++) {
       LogBase next =

@@ -1,6 +1,7 @@
 package jigsaw.core.decide;
 
 import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
 import static jigsaw.core.decide.ScriptedShard.at;
 import static jigsaw.core.sample.Field.agent;
 import static jigsaw.core.sample.Field.lat;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
+import jigsaw.core.retain.NeededEvidence;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Limit;
@@ -116,6 +119,30 @@ class StoredPastTest {
 
     assertThat(shard.verdict(NEW_VERSION, 210).answer()).isEqualTo(Answer.VIOLATION);
     assertThat(shard.verdict(NEW_VERSION, 1, 210).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  /** A replica that has not heard of the change may let them expire. */
+  @Test
+  void aZoneWhoseEmissionsExpireOnceTheyAreCountedGoesOnGettingVerdicts() {
+    shard.record(1, Event.emit(at(1), lat(0), lon(0), 60));
+    shard.record(1, Event.emit(at(8), lat(0), lon(0), 60));
+    for (long second = 20; second <= 380; second += 10) {
+      shard.record(1, Event.position(at(second - 5), lat(0), lon(30)));
+      shard.run(second, second, 0, 1);
+    }
+    NeededEvidence before = shard.decider().view().needs();
+    shard.follow(
+        Amendment.apply(
+            shard.mission(),
+            Edits.withRule(shard.mission(), ZONES, rule -> Edits.within(rule, 400_000)),
+            at(390)));
+    shard.decide(384);
+    shard.expire(before);
+    assertThat(shard.expired(1).within(1, 2)).isEqualTo(RangeSet.of(1, 2));
+    shard.run(390, 430, 0, 1);
+
+    assertThat(shard.verdict(NEW_VERSION, 390).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(NEW_VERSION, 420).answer()).isEqualTo(Answer.CLEAR);
   }
 
   @Test

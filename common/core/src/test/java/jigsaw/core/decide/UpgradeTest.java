@@ -211,7 +211,15 @@ class UpgradeTest {
     for (int stay = 0; stay < stays; stay++) {
       out.varint(in.varint()).varint(in.varint());
       long lengthMs = in.varint();
-      out.varint(lengthMs > 0 ? lengthMs : in.varint() + in.varint()).varint(in.varint());
+      if (lengthMs == 0) {
+        long promisedMs = in.varint();
+        if (promisedMs == 0) {
+          long _ = in.varint();
+          promisedMs = in.varint() + in.varint();
+        }
+        lengthMs = promisedMs + in.varint();
+      }
+      out.varint(lengthMs).varint(in.varint());
     }
     return rules.readFact(CELLS, presence.place(), new Columns(), new ByteReader(out.toBytes()));
   }

@@ -24,7 +24,8 @@ public final class MissionChanges {
 
   public static Administration.Change end(String agent, long fromMs, boolean lost) {
     return amending(
-        (mission, nowMs) -> Amendment.end(mission, agent, fromMs == SOON ? nowMs : fromMs, lost));
+        (mission, nowMs) ->
+            Amendment.end(mission, agent, fromMs == SOON ? soonMs(mission, nowMs) : fromMs, lost));
   }
 
   public static Administration.Change enrolAgain(
@@ -35,10 +36,14 @@ public final class MissionChanges {
   }
 
   /** Shards judge a window from the middle of the one before. */
+  private static long soonMs(Mission mission, long nowMs) {
+    return nowMs + LEAD_MS + mission.windowMs() / 2;
+  }
+
   private static long at(long fromMs, Mission mission, long nowMs) {
     return fromMs != SOON
         ? fromMs
-        : Math.max(nowMs + LEAD_MS + mission.windowMs() / 2, mission.history().latestFromMs());
+        : Math.max(soonMs(mission, nowMs), mission.history().latestFromMs());
   }
 
   static Administration.Change amending(BiFunction<Mission, Long, Amendment> amend) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
+import jigsaw.core.decide.DeciderView;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
@@ -154,11 +155,17 @@ final class PageBuilder {
 
     ServicePeriod service = mission.service(span.place());
     long toMs = Math.min(span.toMs(), service.leavesMs());
-    long clearToMs = mission.startOf(mission.windowOf(Math.min(coverage.sealedThroughMs(), nowMs)));
+    DeciderView.Sealed sealed = decider.view().sealed(span.place());
+    long clearToMs = mission.startOf(mission.windowOf(Math.min(sealed.throughMs(), nowMs)));
+    long markedToMs =
+        Math.max(clearToMs, mission.startOf(mission.windowOf(sealed.revokedThroughMs())));
     Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
-    Verdict.Subject unsealed = agent.over(clearToMs, toMs);
+    Verdict.Subject unsealed = agent.over(markedToMs, toMs);
     return List.of(
         Verdict.clear(agent.over(span.fromMs(), Math.min(clearToMs, toMs)), false),
+        Verdict.questionedClear(
+            agent.over(clearToMs, Math.min(markedToMs, toMs)),
+            List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY))),
         service.lost()
             ? Verdict.unknown(
                 unsealed,

@@ -72,7 +72,11 @@ final class RollupSweep {
 
   void add(Verdict verdict) {
     Verdict.Subject about = verdict.subject();
-    count(about, Count.CLEAR, verdict.isAllClear());
+    // An agent's Clear that a revoked key sealed stays one, and its lost evidence marks it.
+    count(
+        about,
+        Count.CLEAR,
+        verdict.rule() == Verdict.LIMITS ? verdict.answer() == Answer.CLEAR : verdict.isAllClear());
     count(about, Count.SETTLED, verdict.settled() && verdict.broke() == null);
     count(about, Count.VIOLATION, verdict.answer() == Answer.VIOLATION);
     count(about, Count.OPEN, !verdict.settled());

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored events that are known here to be durable. A snapshot from another replica may have
- * folded numbers under which this store still has another account, and no fold may read that.
+ * folded numbers under which this store still has another account, and no fold may read that. Nor
+ * may it count what is about to expire, so {@code bases} includes those that are still being
+ * synced.
  */
-record DurableEvents(EventSource store, IntFunction<RangeSet> durable) implements EventSource {
+record DurableEvents(
+    EventSource store, IntFunction<RangeSet> durable, IntFunction<@Nullable LogBase> bases)
+    implements EventSource {
   @Override
   public @Nullable EventBatch read(int agent, long fromSeq, long throughSeq) {
     long through = Math.min(throughSeq, durable.apply(agent).nextAbsent(fromSeq) - 1);
@@ -40,6 +44,6 @@ record DurableEvents(EventSource store, IntFunction<RangeSet> durable) implement
 
   @Override
   public @Nullable LogBase base(int agent) {
-    return store.base(agent);
+    return bases.apply(agent);
   }
 }

@@ -69,7 +69,8 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
     return new SquadFold(
         stripe.rulebook(),
         squad.index,
-        new DurableEvents(logs.store(), agent -> durableOf(squad, agent)),
+        new DurableEvents(
+            logs.store(), agent -> durableOf(squad, agent), logs.store().expiry()::latestBase),
         squad.reports,
         signatures::isSignedByUnrevoked);
   }

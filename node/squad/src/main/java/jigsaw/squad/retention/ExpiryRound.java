@@ -65,6 +65,11 @@ public final class ExpiryRound {
     while (agent != null && !mayCut(agent)) {
       agent = left.poll();
     }
+    if (!terms.needs().holdsFor(stripe.mission())) {
+      // A fold may already have counted, for an added place, what the round would let expire.
+      finish();
+      return;
+    }
     if (agent == null) {
       expiry.adopt(found, () -> expiry.reclaim(terms.nowMs() - 2 * terms.keepMs(), this::finish));
       return;

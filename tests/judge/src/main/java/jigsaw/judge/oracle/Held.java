@@ -19,6 +19,39 @@ public interface Held {
     return true;
   }
 
+  /** Whether the monitor has heard of this event, which ends the off before it. */
+  default boolean endsOff(int agent, int seq) {
+    return event(agent, seq);
+  }
+
+  /**
+   * The same evidence, for a Violation that may have been given before an early return was heard.
+   */
+  default Held beforeAnyReturn() {
+    Held all = this;
+    return new Held() {
+      @Override
+      public boolean event(int agent, int seq) {
+        return all.event(agent, seq);
+      }
+
+      @Override
+      public boolean marker(int agent, long window) {
+        return all.marker(agent, window);
+      }
+
+      @Override
+      public boolean sealed(int agent, long window) {
+        return all.sealed(agent, window);
+      }
+
+      @Override
+      public boolean endsOff(int agent, int seq) {
+        return false;
+      }
+    };
+  }
+
   /** The events that a record names, with all the agents' markers. */
   static Held named(List<EventRange> ranges) {
     Map<Integer, List<EventRange>> byAgent =

@@ -129,7 +129,7 @@ public final class Pieces {
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {
     WeightedSpans alone = new WeightedSpans();
-    weigh(visit, Held.EVERYTHING, alone);
+    weigh(visit, Held.EVERYTHING.beforeAnyReturn(), alone);
     long fromMs = Long.MAX_VALUE;
     long toMs = Long.MIN_VALUE;
     for (WeightedSpans.Span span : alone.spans()) {
@@ -189,7 +189,9 @@ public final class Pieces {
       if (held.marker(agent, w)) {
         untilMs = Math.max(untilMs, mission.endOf(w));
       }
-      if (event.type() == EventType.OFF && held.sealed(agent, w)) {
+      if (event.type() == EventType.OFF
+          && held.sealed(agent, w)
+          && !(seq < trace.log(agent).size() && held.endsOff(agent, seq + 1))) {
         untilMs = Math.max(untilMs, event.value());
       }
     }

@@ -63,6 +63,19 @@ final class TolerantZone extends TolerantState<ZoneState> {
     }
   }
 
+  @Override
+  public boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects) {
+    long unseen = logged.mostUnseen(rule.lookbackMs(), toMs, suspects);
+    for (long last = fromMs / 1000 - 1;
+        last < toMs / 1000;
+        last = Math.min(logged.nextSecond(last), near.nextSecond(last))) {
+      if (Amounts.plus(unseen, sum(last + 1 - lookbackSeconds, last + 1)) >= rule.limit(zone)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The last second before {@code to} whose lookback holds enough of what was emitted by then. */
   private long lastReaching(long emittedThrough, long to) {
     long low = emittedThrough;
@@ -78,7 +91,11 @@ final class TolerantZone extends TolerantState<ZoneState> {
   }
 
   private boolean reaches(long from, long to) {
-    return Amounts.plus(logged.sum(from, to), near.sum(from, to)) >= rule.limit(zone);
+    return sum(from, to) >= rule.limit(zone);
+  }
+
+  private long sum(long from, long to) {
+    return Amounts.plus(logged.sum(from, to), near.sum(from, to));
   }
 
   private List<Missing> piecesIn(long from, long to) {

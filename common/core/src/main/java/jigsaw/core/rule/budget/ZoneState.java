@@ -154,7 +154,13 @@ final class ZoneState implements PlaceState {
 
   @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
-    long windowsInLookback = Math.ceilDiv(rule.spec().withinMs() - 1000, mission.windowMs()) + 1;
+    long unseen = mostUnseen(rule.spec().withinMs(), toMs, suspects);
+    return unseen >= budget || firstSecondReaching(budget - unseen, fromMs, toMs) != NO_SECOND;
+  }
+
+  /** The most that the suspects can have emitted in a lookback of that length before that time. */
+  long mostUnseen(long lookbackMs, long toMs, List<Suspect> suspects) {
+    long windowsInLookback = Math.ceilDiv(lookbackMs - 1000, mission.windowMs()) + 1;
     long unseen = 0;
     for (Suspect suspect : suspects) {
       long windowsUnseen = mission.windowOf(toMs - 1) - mission.windowOf(suspect.sinceMs()) + 1;
@@ -164,7 +170,7 @@ final class ZoneState implements PlaceState {
           Amounts.plus(
               unseen, Amounts.times(maxEmit, Math.clamp(windowsUnseen, 0, windowsInLookback)));
     }
-    return unseen >= budget || firstSecondReaching(budget - unseen, fromMs, toMs) != NO_SECOND;
+    return unseen;
   }
 
   @Override

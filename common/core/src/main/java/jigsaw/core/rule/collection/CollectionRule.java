@@ -135,10 +135,7 @@ public final class CollectionRule extends Rule {
 
   @Override
   public Fact readFact(int place, Columns columns, ByteReader in) {
-    int kind = in.index(spec().kinds().size());
-    Sighting first = Sighting.read(columns, in);
-    Sighting last = in.bool() ? Sighting.read(columns, in) : first;
-    return new Sightings(index(), place, kind, periodOf(first.timeMs()), first, last);
+    return Sightings.read(this, place, columns, in);
   }
 
   int kindOf(EventView event) {

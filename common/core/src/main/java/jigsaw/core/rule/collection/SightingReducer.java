@@ -70,13 +70,9 @@ final class SightingReducer implements Reducer {
     Arrays.sort(shown);
     for (int site : near) {
       if (added.test(site) && Arrays.binarySearch(shown, site) < 0) {
-        sink.fact(new Near(fact(site, kind, seen)));
+        sink.fact(new Near(Sightings.of(rule, site, kind, seen, rule.mission().changeNumber())));
       }
     }
-  }
-
-  private Fact fact(int site, int kind, Sighting seen) {
-    return new Sightings(rule.index(), site, kind, rule.periodOf(seen.timeMs()), seen, seen);
   }
 
   private boolean isRepeat(int site, int kind, long timeMs) {
@@ -88,7 +84,7 @@ final class SightingReducer implements Reducer {
 
   private void report(int site, int kind, Sighting seen) {
     long timeMs = seen.timeMs();
-    Fact fact = fact(site, kind, seen);
+    Fact fact = Sightings.of(rule, site, kind, seen, rule.mission().changeNumber());
     if (isRepeat(site, kind, timeMs)) {
       sink.continuation(fact);
     } else {

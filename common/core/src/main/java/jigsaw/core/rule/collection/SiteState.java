@@ -6,6 +6,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.SortedLongMap;
 import jigsaw.core.spec.AgentSpec;
@@ -43,6 +44,18 @@ final class SiteState implements PlaceState {
     return covers(held, sightings.first().timeMs()) && covers(held, sightings.last().timeMs());
   }
 
+  /** A replica that had folded any of them folds anew, and reports those that still count. */
+  @Override
+  public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    boolean withdrawn = false;
+    for (SortedLongMap<Sighting> held : kinds) {
+      int first = held.ceiling(hindsight.outdatedFromMs(changeNumber));
+      withdrawn |= first < held.size();
+      held.remove(first, held.size());
+    }
+    return withdrawn;
+  }
+
   /** Whether the sightings on either side of the time are no more than a lookback apart. */
   private boolean covers(SortedLongMap<Sighting> held, long timeMs) {
     int later = held.ceiling(timeMs);
@@ -70,17 +83,17 @@ final class SiteState implements PlaceState {
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
     List<SortedLongMap<Sighting>> needed = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {
-      if (!isCarried(rule.spec().kinds().get(kind), suspects)) {
+      if (!isCarried(kind, suspects)) {
         needed.add(kinds.get(kind));
       }
     }
     return firstInstantWithAll(needed, fromMs, toMs) != NO_INSTANT;
   }
 
-  private boolean isCarried(String kind, List<Suspect> suspects) {
+  boolean isCarried(int kind, List<Suspect> suspects) {
     for (Suspect suspect : suspects) {
       AgentSpec limits = mission.rosterHistory(suspect.agent()).loosestSince(suspect.sinceMs());
-      if (Unicode.contains(limits.kinds(), kind)) {
+      if (Unicode.contains(limits.kinds(), rule.spec().kinds().get(kind))) {
         return true;
       }
     }
@@ -129,8 +142,7 @@ final class SiteState implements PlaceState {
       held.putAll(all, all.ceiling(fromMs), all.ceiling(toMs));
       thin(held, fromMs, toMs);
       for (int i = 0; i < held.size(); i++) {
-        Sighting seen = held.valueAt(i);
-        facts.add(new Sightings(ruleIndex, place, kind, rule.periodOf(seen.timeMs()), seen, seen));
+        facts.add(Sightings.of(rule, place, kind, held.valueAt(i), Hindsight.ANY_VERSION));
       }
     }
     return facts;

@@ -60,6 +60,14 @@ final class TolerantSite extends TolerantState<SiteState> {
     }
   }
 
+  @Override
+  public boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects) {
+    return IntStream.range(0, kindCount)
+        .allMatch(
+            kind ->
+                nextMs(kind, fromMs - lookbackMs - 2) < toMs || logged.isCarried(kind, suspects));
+  }
+
   private long nextSightingMs(long afterMs) {
     return IntStream.range(0, kindCount)
         .mapToLong(kind -> nextMs(kind, afterMs))

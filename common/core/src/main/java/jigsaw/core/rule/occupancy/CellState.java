@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -15,6 +17,7 @@ import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
@@ -63,13 +66,38 @@ final class CellState implements PlaceState {
   }
 
   @Override
+  public boolean isShortenedBy(Fact fact) {
+    Presence presence = (Presence) fact;
+    List<Stay> held = agents.getOrDefault(presence.agent(), List.of());
+    for (Stay stay : presence.stays()) {
+      for (int i = held.size() - 1; i >= 0 && held.get(i).toMs() > stay.toMs(); i--) {
+        if (held.get(i).isCutShortBy(stay)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean withdraw(Hindsight hindsight, int changeNumber) {
+    return shorten(
+        mission.history().revocations()::containsKey,
+        (agent, stay) -> stay.standing(agent, hindsight));
+  }
+
+  @Override
   public boolean endServices() {
+    return shorten(agent -> mission.service(agent).leaves(), this::inService);
+  }
+
+  private boolean shorten(IntPredicate concerned, BiFunction<Integer, Stay, Stay> left) {
     boolean shortened = false;
     for (Map.Entry<Integer, List<Stay>> entry : agents.entrySet()) {
-      if (mission.service(entry.getKey()).leaves()) {
+      if (concerned.test(entry.getKey())) {
         List<Stay> stays = new ArrayList<>();
         for (Stay held : entry.getValue()) {
-          Stay stay = inService(entry.getKey(), held);
+          Stay stay = left.apply(entry.getKey(), held);
           shortened |= !stay.equals(held);
           Stay.addTo(stays, stay);
         }
@@ -89,7 +117,7 @@ final class CellState implements PlaceState {
   }
 
   private Stay inService(int agent, Stay stay) {
-    return stay.inServiceUntil(mission.service(agent).leavesMs());
+    return stay.promisedOnlyUntil(mission.service(agent).leavesMs());
   }
 
   @Override

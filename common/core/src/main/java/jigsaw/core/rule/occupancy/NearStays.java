@@ -9,6 +9,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 
@@ -52,12 +53,11 @@ final class NearStays {
    */
   void fold(int agent, List<EventView> events, long untilMs, boolean opening) {
     long firstMs = events.getFirst().timeMs();
-    double metresPerMs =
+    AgentSpec limits =
         mission
-                .rosterHistory(agent)
-                .loosestDuring(firstMs, Math.max(untilMs, events.getLast().timeMs()))
-                .maxSpeedMps()
-            / 1000;
+            .rosterHistory(agent)
+            .loosestDuring(firstMs, Math.max(untilMs, events.getLast().timeMs()));
+    double metresPerMs = limits.maxSpeedMps() / 1000;
     int south = Integer.MAX_VALUE;
     int north = Integer.MIN_VALUE;
     int west = Integer.MAX_VALUE;
@@ -87,7 +87,7 @@ final class NearStays {
     for (int cell : rule.places().touching(flown, firstMs)) {
       List<Stay> stays =
           new Walk(agent, cell, metresPerMs, radiusM).along(events, untilMs, opening);
-      if (!stays.isEmpty()) {
+      if (!stays.isEmpty() && !rule.isFencedOff(cell, limits, events)) {
         sink.fact(new Near(new Presence(rule.index(), cell, agent, stays)));
       }
     }
@@ -117,6 +117,9 @@ final class NearStays {
     private long firstSeq;
     private long lastSeq;
 
+    /** Whether it has come to the end of a path that ends with an off. */
+    private boolean parked;
+
     Walk(int agent, int place, double metresPerMs, double radiusM) {
       this.cell = rule.places().shape(place);
       this.surroundings = cell.box().grown(radiusM);
@@ -145,6 +148,7 @@ final class NearStays {
       }
       if (untilMs > from.timeMs() && from.hasFix()) {
         firstSeq = lastSeq;
+        parked = isOff(from);
         addTail(from, fromLagMs, untilMs);
       }
       return stays;
@@ -227,8 +231,11 @@ final class NearStays {
       if (Math.floor(earliestMs) <= latestMs && latestMs >= (double) countsFromMs) {
         long fromMs = Math.max(countsFromMs, (long) earliestMs);
         long toMs = (long) latestMs + 1;
+        long seenToMs = promised ? fromMs + 1 : toMs;
         Stay.addTo(
-            stays, new Stay(fromMs, promised ? fromMs + 1 : toMs, toMs, firstSeq, lastSeq, false));
+            stays,
+            new Stay(
+                fromMs, seenToMs, parked ? seenToMs : toMs, toMs, firstSeq, lastSeq, false, 0));
       }
     }
   }

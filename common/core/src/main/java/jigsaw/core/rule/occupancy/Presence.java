@@ -5,6 +5,7 @@ import java.util.List;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.spec.Mission;
 
 /** Some of one agent's stays in one cell, in order of their ends. */
@@ -43,6 +44,18 @@ record Presence(int rule, int place, int agent, List<Stay> stays) implements Fac
     List<Stay> merged = new ArrayList<>(stays);
     ((Presence) other).stays.forEach(stay -> Stay.addTo(merged, stay));
     return new Presence(rule, place, agent, merged);
+  }
+
+  @Override
+  public Fact standing(Hindsight hindsight) {
+    for (Stay stay : stays) {
+      if (!stay.standing(agent, hindsight).equals(stay)) {
+        List<Stay> left = new ArrayList<>();
+        stays.forEach(each -> Stay.addTo(left, each.standing(agent, hindsight)));
+        return new Presence(rule, place, agent, left);
+      }
+    }
+    return this;
   }
 
   @Override

@@ -5,21 +5,35 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Hindsight;
 import jigsaw.core.spec.Fix;
 
 /**
  * An agent's proved presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
  *
  * @param seenToMs the end of what its events show. The rest rests on a marker or on an `off`
+ * @param provedToMs the end of what no later event can take back. The rest is the word of an `off`
  * @param open whether the agent was still inside at the last of the events
+ * @param vouchedIn see {@link jigsaw.core.rule.Promise}
  */
-record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, boolean open) {
+record Stay(
+    long fromMs,
+    long seenToMs,
+    long provedToMs,
+    long toMs,
+    long firstSeq,
+    long lastSeq,
+    boolean open,
+    int vouchedIn) {
   /** No stay is this long, so in place of a length it says that two follow. */
   private static final int TWO_LENGTHS = 0;
 
+  /** Nor is the first of those two, so there it says that a version and three lengths follow. */
+  private static final int THREE_LENGTHS = 0;
+
   /** One that events show from end to end. */
   Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
-    this(fromMs, toMs, toMs, firstSeq, lastSeq, open);
+    this(fromMs, toMs, toMs, toMs, firstSeq, lastSeq, open, 0);
   }
 
   /** Adds the stay to a list in time order, joined with those that the same events continue. */
@@ -38,14 +52,37 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
   }
 
   Stay prolongedTo(long untilMs) {
-    return new Stay(fromMs, seenToMs, untilMs, firstSeq, lastSeq, open);
+    return new Stay(fromMs, seenToMs, untilMs, untilMs, firstSeq, lastSeq, open, vouchedIn);
   }
 
-  /** Without what was only promised for the time after the agent's service. */
-  Stay inServiceUntil(long leavesMs) {
-    return toMs <= leavesMs
+  /** Without what was only promised for that time or later. */
+  Stay promisedOnlyUntil(long timeMs) {
+    long endMs = Math.max(seenToMs, timeMs);
+    return toMs <= endMs
         ? this
-        : new Stay(fromMs, seenToMs, Math.max(seenToMs, leavesMs), firstSeq, lastSeq, open);
+        : new Stay(
+            fromMs,
+            seenToMs,
+            Math.min(provedToMs, endMs),
+            endMs,
+            firstSeq,
+            lastSeq,
+            open,
+            vouchedIn);
+  }
+
+  /** Without the word of a revoked key, or of an off whose end the shard has been told. */
+  Stay standing(int agent, Hindsight hindsight) {
+    if (seenToMs == toMs) {
+      return this;
+    }
+    long endMs = lastSeq < hindsight.sealedSeq(agent) ? provedToMs : toMs;
+    return promisedOnlyUntil(Math.min(endMs, hindsight.revokedFromMs(agent, vouchedIn)));
+  }
+
+  /** Whether the other shows that the agent came back before its off was over. */
+  boolean isCutShortBy(Stay other) {
+    return provedToMs < toMs && touches(other) && joined(other).toMs < toMs;
   }
 
   /** A sealed event is older than its marker, and the last one is no later than the anchor. */
@@ -60,7 +97,15 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
     }
     return boundMs >= seenToMs
         ? this
-        : new Stay(fromMs, Math.max(fromMs + 1, boundMs), toMs, firstSeq, lastSeq, open);
+        : new Stay(
+            fromMs,
+            Math.max(fromMs + 1, boundMs),
+            provedToMs,
+            toMs,
+            firstSeq,
+            lastSeq,
+            open,
+            vouchedIn);
   }
 
   /**
@@ -70,7 +115,7 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
   boolean eclipses(Stay other) {
     return !touches(other)
         && fromMs <= other.fromMs
-        && other.toMs <= toMs
+        && other.toMs <= provedToMs
         && other.seenToMs <= seenToMs
         && (!other.open || other.lastSeq < firstSeq);
   }
@@ -86,7 +131,13 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
   void write(Columns columns, ByteWriter out) {
     columns.timeMs.write(fromMs, out);
     columns.seq.write(firstSeq, out);
-    if (seenToMs < toMs) {
+    if (provedToMs < toMs || vouchedIn > 0) {
+      out.varint(TWO_LENGTHS)
+          .varint(THREE_LENGTHS)
+          .varint(vouchedIn)
+          .varint(toMs - provedToMs)
+          .varint(provedToMs - seenToMs);
+    } else if (seenToMs < toMs) {
       out.varint(TWO_LENGTHS).varint(toMs - seenToMs);
     }
     out.varint(seenToMs - fromMs).varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
@@ -97,8 +148,15 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
     long firstSeq = columns.seq.read(in);
     long lengthMs = in.varint();
     long promisedMs = 0;
+    long offMs = 0;
+    int vouchedIn = 0;
     if (lengthMs == TWO_LENGTHS) {
       promisedMs = in.varint();
+      if (promisedMs == THREE_LENGTHS) {
+        vouchedIn = in.index();
+        offMs = in.varint();
+        promisedMs = in.varint();
+      }
       lengthMs = in.varint();
     }
     long seenToMs = fromMs + lengthMs;
@@ -107,9 +165,11 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
         fromMs,
         seenToMs,
         seenToMs + promisedMs,
+        seenToMs + promisedMs + offMs,
         firstSeq,
         firstSeq + (rest >>> 1),
-        (rest & 1) != 0);
+        (rest & 1) != 0,
+        vouchedIn);
   }
 
   private boolean endsAfter(Stay other) {
@@ -123,13 +183,27 @@ record Stay(long fromMs, long seenToMs, long toMs, long firstSeq, long lastSeq, 
         && other.firstSeq <= lastSeq + 1;
   }
 
+  /**
+   * The end of what is proved, once the other is known too. A later key's word replaces its own.
+   */
+  private long provedBeside(Stay other) {
+    return vouchedIn < other.vouchedIn ? seenToMs : provedToMs;
+  }
+
+  /** The same for all of it. Any later event ends an off. */
+  private long endBeside(Stay other) {
+    return lastSeq < other.lastSeq || vouchedIn < other.vouchedIn ? provedBeside(other) : toMs;
+  }
+
   private Stay joined(Stay other) {
     return new Stay(
         Math.min(fromMs, other.fromMs),
         Math.max(seenToMs, other.seenToMs),
-        Math.max(toMs, other.toMs),
+        Math.max(provedBeside(other), other.provedBeside(this)),
+        Math.max(endBeside(other), other.endBeside(this)),
         Math.min(firstSeq, other.firstSeq),
         Math.max(lastSeq, other.lastSeq),
-        (open && lastSeq >= other.lastSeq) || (other.open && other.lastSeq >= lastSeq));
+        (open && lastSeq >= other.lastSeq) || (other.open && other.lastSeq >= lastSeq),
+        Math.max(vouchedIn, other.vouchedIn));
   }
 }

@@ -11,6 +11,7 @@ import jigsaw.core.log.EventView;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
+import jigsaw.core.rule.Promise;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.spec.Tolerance;
@@ -82,11 +83,20 @@ final class StayTrack implements Track {
   }
 
   @Override
-  public void stayed(Event last, long untilMs) {
-    if (!last.hidesPosition() && untilMs > last.timeMs()) {
+  public void stayed(Event last, Promise promise) {
+    if (!last.hidesPosition() && promise.untilMs() > last.timeMs()) {
+      long seenToMs = last.timeMs() + 1;
       report(
           locator.holding(last),
-          new Stay(last.timeMs(), last.timeMs() + 1, untilMs, last.seq(), last.seq(), true),
+          new Stay(
+              last.timeMs(),
+              seenToMs,
+              Math.max(seenToMs, promise.markedMs()),
+              promise.untilMs(),
+              last.seq(),
+              last.seq(),
+              true,
+              promise.vouchedIn()),
           true);
     }
   }

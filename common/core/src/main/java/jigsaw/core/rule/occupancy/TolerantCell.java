@@ -48,6 +48,11 @@ final class TolerantCell extends TolerantState<CellState> {
     }
   }
 
+  @Override
+  public boolean mayComeClose(long fromMs, long toMs, List<Suspect> suspects) {
+    return near.atRisk(fromMs, toMs, suspects);
+  }
+
   private boolean isCrowd(List<Visit> inside) {
     return inside.size() > atMost
         && inside.stream().mapToInt(Visit::agent).distinct().count() > atMost;

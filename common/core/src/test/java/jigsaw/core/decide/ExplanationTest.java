@@ -1,0 +1,156 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Limit;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an Unknown or a contradiction says of its causes is true. */
+class ExplanationTest {
+  private static final Tolerance TOLERANCE = new Tolerance(250, 5, 3000);
+
+  @Test
+  void aContradictionIsLaidToTheAgentWhoseBreachHidItsPiece() {
+    ScriptedShard shard = new ScriptedShard(agent("cheat", 3000), agent("other", 0));
+    shard.record(1, Event.position(at(1), lat(0), lon(0)));
+    shard.run(10, 20, 1);
+    shard.record(1, Event.emit(at(25), lat(0), lon(0), 1001));
+    shard.run(30, 30, 1);
+    shard.record(0, Event.position(at(5), lat(0), lon(0)));
+    shard.decide(34);
+
+    assertThat(shard.feed())
+        .filteredOn(record -> !record.contradicts().isEmpty())
+        .extracting(Verdict::place)
+        .containsExactly(0);
+  }
+
+  @Test
+  void evenIfThatBreachIsDatedAfterTheMission() {
+    ScriptedShard shard = new ScriptedShard(Field.mission(agent("a", 0), agent("b", 0)));
+    shard.follow(Amendment.end(shard.mission(), "a", at(10), false));
+    shard.record(0, Event.position(at(1), lat(0), lon(0)));
+    shard.record(1, Event.position(at(15), lat(0), lon(0)));
+    shard.seal(10, 0);
+    shard.run(20, 40, 1);
+    shard.record(0, Event.position(at(41), lat(0), lon(0)));
+    shard.decide(44);
+
+    assertThat(shard.verdict(CELLS, 20).contradicted()).isTrue();
+    assertThat(shard.feed())
+        .filteredOn(record -> !record.contradicts().isEmpty())
+        .extracting(Verdict::broke)
+        .containsOnly(Limit.RETIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlindEndsWithItsAgentsService(boolean heardFirst) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.record(0, Event.blind(at(1), lat(0), lon(0), at(86_400)));
+    shard.seal(20, 0);
+    if (heardFirst) {
+      shard.decide(23);
+    }
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), false));
+    shard.decide(1003);
+
+    assertThat(shard.verdict(SITES, 20).answer()).isEqualTo(Answer.UNKNOWN);
+    assertThat(shard.verdict(SITES, 30).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(SITES, 1, 900).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 30})
+  void aZoneIsAtRiskIfItsBlockerCouldMakeItTooCloseToCall(int eastM) {
+    AgentSpec jammed =
+        new AgentSpec(
+            "b", "s", "r", agent("b", 0).start(), 1, List.of(), 50, 20, AgentSpec.NO_AREA, "");
+    ScriptedShard shard =
+        new ScriptedShard(Edits.endless(agent("a", eastM), jammed).withTolerance(TOLERANCE));
+    shard.record(0, Event.emit(at(1), lat(0), lon(eastM), 90));
+    shard.run(10, 10, 0);
+
+    assertThat(shard.verdict(ZONES, 0).atRisk()).isEqualTo(eastM == 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {62, 80})
+  void andSoIsASite(int eastM) {
+    AgentSpec jammed =
+        new AgentSpec(
+            "b", "s", "r", agent("b", 0).start(), 1, List.of("b"), 50, 0, AgentSpec.NO_AREA, "");
+    ScriptedShard shard =
+        new ScriptedShard(Edits.endless(agent("a", eastM), jammed).withTolerance(TOLERANCE));
+    shard.record(0, Event.collect(at(1), lat(0), lon(eastM), "a", ""));
+    shard.run(10, 10, 0);
+
+    assertThat(shard.verdict(SITES, 0).atRisk()).isEqualTo(eastM == 62);
+  }
+
+  /** Were it jammed, its geofence would excuse it, so its events must leave the cell Clear too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGeofenceThatExcusesAnAgentAlsoKeepsItFromBeingTooClose(boolean fenced) {
+    AgentSpec hovering =
+        new AgentSpec(
+            "a",
+            "s",
+            "r",
+            agent("a", 40).start(),
+            30,
+            List.of(),
+            0,
+            0,
+            fenced ? 0 : AgentSpec.NO_AREA,
+            "");
+    Mission field = Field.mission(hovering);
+    List<RuleSpec> rules =
+        List.of(
+            new RuleSpec(
+                "crowding",
+                "occupancy",
+                RuleSpec.Scope.REACH,
+                List.of(Edits.site("cell", 0)),
+                0,
+                List.of()));
+    ScriptedShard shard =
+        new ScriptedShard(
+            new Mission(
+                    "m",
+                    1,
+                    field.startsMs(),
+                    field.endsMs(),
+                    field.windowMs(),
+                    5,
+                    field.agents(),
+                    List.of(Edits.site("yard", 49)),
+                    rules)
+                .withTolerance(TOLERANCE));
+    for (int second = 0; second < 10; second += 2) {
+      shard.record(0, Event.position(at(second), lat(0), lon(40)));
+    }
+    shard.run(10, 10, 0);
+
+    assertThat(shard.verdict(0, 0).answer()).isEqualTo(fenced ? Answer.CLEAR : Answer.UNKNOWN);
+  }
+}

@@ -1,0 +1,140 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.change.KeyTheft;
+import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fact stops proving Violations once what it rested on is known not to hold. */
+class WithdrawnFactTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlyReturnEndsTheStayThatTheOffPromised(boolean tolerant) {
+    Mission mission = Edits.endless(agent("a", 0), agent("b", 100));
+    ScriptedShard shard =
+        new ScriptedShard(tolerant ? mission.withTolerance(new Tolerance(250, 1, 3000)) : mission);
+    shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.record(1, Event.off(at(1), lat(0), lon(100), at(11)));
+    shard.run(10, 10, 0, 1);
+    shard.record(1, Event.off(at(21), lat(0), lon(0), at(3600)));
+    shard.run(30, 30, 1);
+    // The next window has been proved ahead of its start.
+    shard.decide(36);
+    shard.record(0, Event.off(at(37), lat(0), lon(200), at(3600)));
+    shard.decide(38);
+    shard.run(40, 60, 0);
+
+    assertThat(shard.verdict(CELLS, 30).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(CELLS, 40).answer()).isEqualTo(Answer.CLEAR);
+    assertThat(shard.verdict(CELLS, 50).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void aReplicaThatFoldsAnewDoesNotBringThatStayBack() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.run(10, 10, 0, 1);
+    shard.record(0, Event.position(at(15), lat(0), lon(50)));
+    shard.run(20, 300, 0, 1);
+    shard.record(1, Event.position(at(301), lat(0), lon(0)));
+    shard.run(310, 310, 0, 1);
+    shard.refoldOnly(0, 1);
+    shard.decide(323);
+
+    assertThat(shard.verdict(CELLS, 300).isAllClear()).isTrue();
+    assertThat(shard.feed())
+        .noneMatch(record -> record.rule() == CELLS && record.answer() == Answer.VIOLATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedKeysMarkersProveNoStayAfterTheTheft(boolean onTheirWay) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 100));
+    shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.seal(10, 0);
+    shard.seal(40, 0);
+    if (!onTheirWay) {
+      shard.decide(43);
+    }
+    shard.follow(new KeyTheft(0, at(25)).amend(shard.mission()));
+    shard.record(1, Event.off(at(15), lat(0), lon(0), at(3600)));
+    shard.run(50, 50, 1);
+
+    assertThat(shard.verdict(CELLS, 10).answer()).isEqualTo(Answer.VIOLATION);
+    for (int second = 20; second <= 40; second += 10) {
+      assertThat(shard.verdict(CELLS, second).answer()).isEqualTo(Answer.UNKNOWN);
+    }
+
+    // Its new key says the same.
+    shard.run(60, 60, 0);
+    assertThat(shard.verdict(CELLS, 20).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(shard.verdict(CELLS, 60).answer()).isEqualTo(Answer.VIOLATION);
+  }
+
+  /** After 200 windows the sighting is in the archive. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 2000})
+  void aChangeThatIsDatedEarlierTakesBackASightingByNearness(int heardAt) {
+    Mission before =
+        Edits.withRule(
+            Edits.endless(agent("a", 20), agent("b", 0)),
+            SITES,
+            rule -> rule.withPlaces(List.of(Edits.site("depot", 0))));
+    ScriptedShard shard = new ScriptedShard(before);
+    shard.run(10, 10, 0, 1);
+    shard.record(0, Event.collect(at(21), lat(0), lon(20), "a", "quay"));
+    for (int second = 30; second <= heardAt; second += 10) {
+      shard.record(0, Event.collect(at(second - 1), lat(0), lon(20), "a", "quay"));
+      shard.run(second, second, 0);
+    }
+    shard.followByFoldingAnew(
+        Amendment.apply(
+            before,
+            Edits.withRule(
+                before,
+                SITES,
+                rule -> rule.withPlaces(List.of(Edits.site("depot", 0), Edits.site("quay", 40)))),
+            at(20)));
+    shard.record(1, Event.collect(at(22), lat(0), lon(0), "b", "depot"));
+    shard.run(heardAt + 40, heardAt + 40, 0, 1);
+
+    assertThat(shard.verdict(SITES, 20).answer()).isEqualTo(Answer.CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andABreachOfTheLimitsThatItReplaces(boolean onItsWay) {
+    ScriptedShard shard = new ScriptedShard(Edits.harmless("a", 0));
+    shard.run(10, 10, 0);
+    shard.decider().fence(at(20));
+    shard.record(0, Event.emit(at(15), lat(0), lon(0), 1));
+    shard.record(0, Event.emit(at(21), lat(0), lon(0), 1));
+    if (!onItsWay) {
+      shard.decide(23);
+    }
+    shard.followByFoldingAnew(
+        Amendment.apply(
+            shard.mission(), shard.mission().withAgents(List.of(agent("a", 0))), at(20)));
+    shard.run(30, 30, 0);
+
+    assertThat(shard.feed())
+        .filteredOn(record -> record.broke() != null)
+        .extracting(Verdict::fromMs)
+        .containsExactly(at(10));
+  }
+}

@@ -1,0 +1,16 @@
+# A contradicted Clear had no `limits` record
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A retired agent's next event, dated after `ends`, proved a stay. The Clear was marked, and nothing named the agent.
+
+**Cause.** A breach after the last window was dropped.
+
+**Fix.** It is kept, and shown in the last window if it contradicts a Clear.
+
+**Test.** `ExplanationTest.evenIfThatBreachIsDatedAfterTheMission`.
+
+**Cost.** None.
+
+**Options and wrong guesses.** Still open: an agent whose last fix before `starts` lies in a cell far from its roster position breaks no limit, so
+that contradiction has no record. Calling it a breach of speed would convict robots that are driven to their start.

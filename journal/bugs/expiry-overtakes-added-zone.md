@@ -1,0 +1,21 @@
+# Expiry overtook a change of the mission (K12, K49)
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `within` was lengthened during a round of expiry. The zone's total counted emissions that the round then deleted, so no squad could
+name them. The zone never got a verdict again, and nothing more expired. With a short lookback the Violation named expired events, as in seed
+700200912.
+
+**Cause.** A round acted on what the shards had needed at its start.
+
+**Fix.** What is needed says for which version of the mission, and a round that finds a later one adopts nothing. A fold takes a base that is still
+being synced as adopted. If events expire all the same, by a replica that has not heard of the change, an overdue window's totals are its proof, with
+the events that remain.
+
+**Test.** `SquadExpiryTest.aRoundThatAChangeOfTheMissionOvertakesLetsNothingExpire` and
+`StoredPastTest.aZoneWhoseEmissionsExpireOnceTheyAreCountedGoesOnGettingVerdicts`.
+
+**Cost.** Each change of the mission can cost a round.
+
+**Options and wrong guesses.** In that last case the Violation is true but cannot be exported as a proof. Closing it would need each base to carry a
+version, and replicas to refuse one that a peer has already acted on.

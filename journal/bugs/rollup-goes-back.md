@@ -1,0 +1,16 @@
+# A region's Clear went back to Unknown after a restart
+
+**Found by** an independent tester (a model).
+
+**How it showed.** For up to 70 ms after all nodes restarted, one with an empty disk, whole missions read Unknown.
+
+**Cause.** An agent's Clear was computed from the views of the streams that were open, and a new stream's first report closed the old one.
+
+**Fix.** The shard keeps how far each agent has ever been sealed (`SealMarks`). An `off` that is broken keeps what had passed of it.
+
+**Test.** `MissionTierTest.aRollupStaysClearWhileItsReplicasReportFromEmptyStores`.
+
+**Cost.** About five bytes for each agent in a shard's snapshot.
+
+**Options and wrong guesses.** Not covered: a roster change that is dated in the past can add an agent to windows of a region that were Clear, and a
+`limits` Violation that arrives for a sealed window replaces the roll-up's Clear.

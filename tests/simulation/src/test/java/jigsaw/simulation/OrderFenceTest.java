@@ -1,0 +1,59 @@
+package jigsaw.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.World;
+import jigsaw.mission.control.Administration;
+import jigsaw.mission.control.MissionChanges;
+import jigsaw.mission.control.Order;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An end of service reaches every shard before the window from which it counts is judged. */
+class OrderFenceTest {
+  private final World world = new World(1);
+  private final Setup setup = Setup.draw(new Random(1));
+  private final SimNodes cluster = new SimNodes(Stage.of(world, setup));
+  private final Mission mission = setup.mission();
+
+  @BeforeEach
+  void awaitServing() {
+    for (int looks = 0; looks < 100 && !cluster.awaited().isEmpty(); looks++) {
+      world.runFor(100);
+    }
+    assertThat(cluster.awaited()).isEmpty();
+  }
+
+  @Test
+  void itCountsFromAWindowThatNoShardHasLookedAt() {
+    long givenMs = world.wallMs();
+    assertThat(commits(MissionChanges.SOON)).isTrue();
+    assertThat(orders().current().mission().service(0).leavesMs())
+        .isGreaterThanOrEqualTo(givenMs + 3000 + mission.windowMs() / 2);
+  }
+
+  @Test
+  void itWaitsForAShardThatCannotFenceThatWindowUnlessItIsAboutThePast() {
+    world.network().dropIf((_, _, topic, _) -> topic.startsWith("raft-shard"));
+    assertThat(commits(MissionChanges.SOON)).isFalse();
+    assertThat(commits(mission.startsMs())).isTrue();
+  }
+
+  private boolean commits(long fromMs) {
+    CompletableFuture<?> order =
+        orders()
+            .commit(
+                new Order("from " + fromMs, "operator", "agent-retire", "a test"),
+                MissionChanges.end(mission.agents().getFirst().name(), fromMs, false));
+    return world.runUntil(order::isDone, 20_000) && !order.isCompletedExceptionally();
+  }
+
+  private Administration orders() {
+    return Objects.requireNonNull(cluster.node(cluster.placement().controlMembers().getFirst()))
+        .administration();
+  }
+}

@@ -11,6 +11,3 @@
 **Test.** `MissionTierTest.aRollupStaysClearWhileItsReplicasReportFromEmptyStores`.
 
 **Cost.** About five bytes for each agent in a shard's snapshot.
-
-**Options and wrong guesses.** Not covered: a roster change that is dated in the past can add an agent to windows of a region that were Clear, and a
-`limits` Violation that arrives for a sealed window replaces the roll-up's Clear.

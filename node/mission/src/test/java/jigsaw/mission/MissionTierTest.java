@@ -145,6 +145,19 @@ class MissionTierTest {
   }
 
   @Test
+  void theMissionsRollupWaitsForAnAgentThatBlocksNoPlace() {
+    ShardCluster cluster = new ShardCluster(2, 1, 10);
+    runTo(cluster, 4500);
+    cluster.fleet.jammed.add(2);
+    runTo(cluster, 13_000);
+    Selection onlyLimits = new Selection(Verdict.LIMITS, "", 0, START_MS + 10_000);
+
+    assertThat(cluster.await(cluster.queries().rollups(Rollup.Level.MISSION, onlyLimits)))
+        .extracting(run -> run.toMs() - START_MS, Rollup::answer)
+        .containsExactly(tuple(4000L, Answer.CLEAR), tuple(10_000L, Answer.UNKNOWN));
+  }
+
+  @Test
   void anUnreachableShardIsUnavailableEverywhere() {
     ShardCluster cluster = new ShardCluster(3, 2, 3);
     runTo(cluster, 5000);

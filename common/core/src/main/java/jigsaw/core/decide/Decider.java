@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventRequest;
@@ -107,7 +108,7 @@ public final class Decider {
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
-    report.breaches().forEach(limits::accept);
+    report.breaches().forEach(this::accept);
     for (Doubt doubt : report.doubts()) {
       if (doubt.isOfKnownPiece()) {
         question(doubt);
@@ -126,8 +127,14 @@ public final class Decider {
 
   /** Takes facts and breaches, which count once and in any order, ahead of their stream. */
   public void acceptUrgent(Report report) {
-    report.breaches().forEach(limits::accept);
+    report.breaches().forEach(this::accept);
     report.facts().forEach(fact -> placeDeciders.accept(fact, hindsight, shownTo));
+  }
+
+  private void accept(Breach breach) {
+    DeciderView.Sealed sealed = coverage.sealed(breach.agent());
+    limits.accept(
+        breach, Math.min(now.nowMs(), Math.max(sealed.throughMs(), sealed.revokedThroughMs())));
   }
 
   private AgentSpec limitsDuring(Doubt doubt) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Fact;
@@ -82,8 +83,14 @@ public final class DeciderView {
 
   public Sealed sealed(int agent) {
     Sealed ever = coverage.sealed(agent);
-    return new Sealed(
-        Math.max(ever.throughMs, coverage.of(agent).sealedThroughMs()), ever.revokedThroughMs);
+    long throughMs = Math.max(ever.throughMs, coverage.of(agent).sealedThroughMs());
+    // A fence holds breaches back, and not the seals that follow them.
+    return new Sealed(Math.min(throughMs, limits.unpublishedFromMs(agent)), ever.revokedThroughMs);
+  }
+
+  /** The windows in which the agent was Clear before a breach of its limits came. */
+  public RangeSet overturned(int agent) {
+    return limits.overturned(agent);
   }
 
   /** The most that any replica has reported of the agent. */

@@ -37,6 +37,9 @@ final class LimitsDecider {
    */
   private final SequencedMap<Integer, Verdict> excusing = new LinkedHashMap<>();
 
+  /** By agent, the windows of its breaches that came after it had been Clear in them. */
+  private final NavigableMap<Integer, RangeSet> overturned = new TreeMap<>();
+
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
   private final List<Contradiction> unblamed = new ArrayList<>();
@@ -64,7 +67,8 @@ final class LimitsDecider {
         : windows != null && windows.contains(breach.window());
   }
 
-  void accept(Breach breach) {
+  /** {@code clearToMs} is how far readers can have seen the agent as Clear. */
+  void accept(Breach breach, long clearToMs) {
     if (knows(breach) || breach.isOutdatedIn(mission)) {
       return;
     }
@@ -76,6 +80,11 @@ final class LimitsDecider {
           .computeIfAbsent(breach.agent(), _ -> new RangeSet())
           .add(breach.window(), breach.window());
       unpublished.add(breach);
+      if (blamesByCause && mission.endOf(breach.window()) <= clearToMs) {
+        overturned
+            .computeIfAbsent(breach.agent(), _ -> new RangeSet())
+            .add(breach.window(), breach.window());
+      }
     }
   }
 
@@ -88,6 +97,18 @@ final class LimitsDecider {
   void addNeeds(NeededEvidence needs) {
     unpublished.forEach(breach -> breach.events().forEach(needs::keep));
     unblamed.forEach(contradiction -> contradiction.events().forEach(needs::keep));
+  }
+
+  RangeSet overturned(int agent) {
+    return overturned.getOrDefault(agent, new RangeSet()).copy();
+  }
+
+  /** The start of the agent's first window whose breach waits to be published, if any. */
+  long unpublishedFromMs(int agent) {
+    return unpublished.stream()
+        .filter(breach -> breach.agent() == agent)
+        .mapToLong(breach -> mission.startOf(breach.window()))
+        .reduce(Mission.NO_END, Math::min);
   }
 
   /** The window after the last one with a published breach. */
@@ -177,7 +198,10 @@ final class LimitsDecider {
               contradiction.clear().write(to);
               to.list(contradiction.events(), EventRange::write);
             })
-        .list(excusing.values(), Verdict::write);
+        .list(excusing.values(), Verdict::write)
+        .list(
+            overturned.entrySet(),
+            (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
   }
 
   void restore(ByteReader in, int version) {
@@ -198,6 +222,9 @@ final class LimitsDecider {
             from -> new Contradiction(Verdict.Subject.read(from), from.list(EventRange::read))));
     if (version > 4) {
       in.list(Verdict::read).forEach(record -> excusing.put(record.place(), record));
+      for (int left = in.count(); left > 0; left--) {
+        overturned.put(in.index(), RangeSet.read(in));
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -152,5 +153,31 @@ class ExplanationTest {
     shard.run(10, 10, 0);
 
     assertThat(shard.verdict(0, 0).answer()).isEqualTo(fenced ? Answer.CLEAR : Answer.UNKNOWN);
+  }
+
+  @Test
+  void anAgentIsNotClearInAWindowWhoseBreachAFenceHoldsBack() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.decider().fence(at(10));
+    shard.record(0, Event.emit(at(25), lat(0), lon(0), 1001));
+    shard.run(30, 30, 0);
+
+    assertThat(shard.decider().view().sealed(0).throughMs()).isEqualTo(at(20));
+  }
+
+  @Test
+  void aBreachMarksOnlyTheWindowsInWhichItsAgentHadBeenClear() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    shard.record(0, Event.emit(at(1), lat(0), lon(0), 1001));
+    shard.record(0, Event.off(at(2), lat(0), lon(0), at(3600)));
+    shard.run(10, 10, 0);
+    shard.decide(33);
+    shard.record(0, Event.position(at(25), lat(0), lon(0)));
+    shard.record(0, Event.position(at(32), lat(0), lon(0)));
+    shard.decide(34);
+    shard.restart();
+
+    long window = shard.mission().windowOf(at(25));
+    assertThat(shard.decider().view().overturned(0)).isEqualTo(RangeSet.of(window, window));
   }
 }

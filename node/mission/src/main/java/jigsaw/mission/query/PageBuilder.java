@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.decide.DeciderView;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.ServicePeriod;
@@ -161,18 +162,31 @@ final class PageBuilder {
         Math.max(clearToMs, mission.startOf(mission.windowOf(sealed.revokedThroughMs())));
     Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());
     Verdict.Subject unsealed = agent.over(markedToMs, toMs);
-    return List.of(
-        Verdict.clear(agent.over(span.fromMs(), Math.min(clearToMs, toMs)), false),
-        Verdict.questionedClear(
-            agent.over(clearToMs, Math.min(markedToMs, toMs)),
-            List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY))),
-        service.lost()
-            ? Verdict.unknown(
-                unsealed,
-                Evidence.LOST,
-                List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
-                true)
-            : Verdict.unknown(unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true));
+    List<Verdict> records =
+        new ArrayList<>(
+            List.of(
+                Verdict.clear(agent.over(span.fromMs(), Math.min(clearToMs, toMs)), false),
+                Verdict.questionedClear(
+                    agent.over(clearToMs, Math.min(markedToMs, toMs)),
+                    List.of(coverage.missingAs(Missing.Cause.REVOKED_KEY))),
+                service.lost()
+                    ? Verdict.unknown(
+                        unsealed,
+                        Evidence.LOST,
+                        List.of(coverage.missingAs(Missing.Cause.DECLARED_LOST)),
+                        true)
+                    : Verdict.unknown(
+                        unsealed, Evidence.INCOMPLETE, coverage.missingThrough(toMs), true)));
+    if (scan.detail() == ShardQuery.Detail.WITH_SEALS) {
+      RangeSet overturned = decider.view().overturned(span.place());
+      for (int i = 0; i < overturned.rangeCount(); i++) {
+        records.add(
+            Verdict.clear(
+                agent.over(mission.startOf(overturned.first(i)), mission.endOf(overturned.last(i))),
+                true));
+      }
+    }
+    return records;
   }
 
   /** The span's last part, which may be empty or all of it. */

@@ -103,7 +103,8 @@ public final class QueryService implements MissionQueries {
         ofAgents
             ? new Selection(Verdict.LIMITS, "", selection.fromMs(), selection.toMs())
             : selection;
-    ShardQuery.Detail detail = ofAgents ? ShardQuery.Detail.WITH_SEALS : ShardQuery.Detail.FULL;
+    ShardQuery.Detail detail =
+        Rollups.awaitsSeals(level) ? ShardQuery.Detail.WITH_SEALS : ShardQuery.Detail.FULL;
     CompletableFuture<List<Rollup>> rollups = new CompletableFuture<>();
     summarise(selector -> new Rollups(selector, level, chosen), detail, rollups);
     return rollups;

@@ -76,7 +76,9 @@ final class RollupSweep {
     count(
         about,
         Count.CLEAR,
-        verdict.rule() == Verdict.LIMITS ? verdict.answer() == Answer.CLEAR : verdict.isAllClear());
+        verdict.rule() == Verdict.LIMITS
+            ? verdict.answer() == Answer.CLEAR && !verdict.contradicted()
+            : verdict.isAllClear());
     count(about, Count.SETTLED, verdict.settled() && verdict.broke() == null);
     count(about, Count.VIOLATION, verdict.answer() == Answer.VIOLATION);
     count(about, Count.OPEN, !verdict.settled());

@@ -24,7 +24,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
     for (int shard = 0; shard < selector.placement().shardCount(); shard++) {
       for (Selector.Place place : selector.chosen(selection, shard)) {
         if (selector.isOwner(shard, place)
-            && (place.rule() != Verdict.LIMITS || isOfAgents(level))) {
+            && (place.rule() != Verdict.LIMITS || awaitsSeals(level))) {
           long toMs =
               place.rule() == Verdict.LIMITS
                   ? mission.service(place.place()).leavesMs()
@@ -33,6 +33,11 @@ final class Rollups implements ScanReducer<List<Rollup>> {
         }
       }
     }
+  }
+
+  /** A roll-up that any agent's breach would make a Violation is Clear only once all are sealed. */
+  static boolean awaitsSeals(Rollup.Level level) {
+    return level != Rollup.Level.RULE;
   }
 
   static boolean isOfAgents(Rollup.Level level) {

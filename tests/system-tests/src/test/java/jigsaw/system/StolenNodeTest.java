@@ -41,10 +41,11 @@ class StolenNodeTest {
   private LocalCluster cluster;
 
   @BeforeEach
-  void start() {
+  void start() throws Exception {
     dir = temp.resolve("cluster");
     cluster = LocalCluster.create(dir, mission, 3, 0);
     cluster.up();
+    Jigsaw.succeed("cluster", "ready", "--cluster", dir);
   }
 
   @AfterEach

@@ -28,6 +28,7 @@ final class ProvableLog {
   private int linesThroughSignedBase;
   private @Nullable Marker lastSeal;
   private long lastWindow = -1;
+  private boolean lastBaseUnsigned;
 
   /** After a base that no good key signed, nothing can be chained until the next base. */
   private boolean unchained;
@@ -47,6 +48,11 @@ final class ProvableLog {
         || (lastSeal != null
             && lastSeal.window() >= neededWindow
             && lastSeal.lastSeq() >= neededSeq);
+  }
+
+  /** Whether the windows that were asked for have expired, or more expired while it was read. */
+  boolean endsOnUnsignedBase() {
+    return lastBaseUnsigned;
   }
 
   /** Clears begin at the base that the cluster signed, and Violations need all that is kept. */
@@ -89,6 +95,7 @@ final class ProvableLog {
 
   private void take(LogBase base, String line) {
     lastWindow = base.marker().window();
+    lastBaseUnsigned = !Witnesses.hasSignature(line);
     unchained = !signed.test(base.marker());
     if (!unchained) {
       unsealed.clear();
@@ -96,7 +103,7 @@ final class ProvableLog {
       fold.skipTo(LogBase.bare(base.marker()));
       lines.add(LogLines.of(LogBase.bare(base.marker())));
       lastSeal = base.marker();
-      if (Witnesses.hasSignature(line)) {
+      if (!lastBaseUnsigned) {
         signedBase = line;
         linesThroughSignedBase = lines.size();
       }

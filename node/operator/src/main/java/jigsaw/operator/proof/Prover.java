@@ -84,7 +84,8 @@ public final class Prover {
           for (long ahead = 0; ; ahead = 2 * ahead + 1) {
             ProvableLog log =
                 new ProvableLog(rulebook, signed, agent, logs.signedLog(agent, window + ahead));
-            if (log.isEnough(window, seq, window + ahead)) {
+            boolean worthRereading = claims.anyClear() && log.endsOnUnsignedBase() && ahead == 0;
+            if (!worthRereading && log.isEnough(window, seq, window + ahead)) {
               log.linesFor(claims.anyClear(), anyViolation).forEach(lines);
               return;
             }

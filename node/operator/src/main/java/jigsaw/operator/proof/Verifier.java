@@ -165,6 +165,10 @@ public final class Verifier {
       starts.put(base.agent(), base.marker());
       clears.skipTo(base);
     } else if (clears != null && followsStart(base.marker())) {
+      // Nodes sign only a log's latest base, so a log that ends before that has an unsigned one.
+      if (witnesses != null) {
+        throw new ExpiredException();
+      }
       throw new MalformedException(
           "a Clear cannot rest on a base that the cluster has not signed; make the proof again");
     } else {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.log.LogBase;
@@ -89,6 +91,26 @@ class ProverTest {
     NodeIdentity stranger = Authority.create().issue("n1", "localhost");
     assertThatThrownBy(() -> assertProves(terms, expired(stranger)))
         .hasMessageContaining("no node of the cluster");
+  }
+
+  @Test
+  void aClearHasExpiredOnlyIfItsLogsKeepComingWithoutASignedBase() {
+    Authority authority = Authority.create();
+    Witnesses witnesses = new Witnesses(authority.trust().certificate().getPublicKey(), List.of());
+    ProofTerms terms = new ProofTerms(MISSION, KeyRing.NONE, witnesses);
+    Prover.Logs signed = expired(authority.issue("n1", "localhost"));
+    Prover.Logs unsigned =
+        (agent, window) -> {
+          List<String> lines = signed.signedLog(agent, window);
+          lines.set(0, LogLines.of(LogBase.bare(flight.leg(agent, FIRST).marker())));
+          return lines;
+        };
+    assertThatThrownBy(() -> assertProves(terms, unsigned))
+        .isInstanceOf(Verifier.ExpiredException.class);
+
+    Set<Integer> asked = new HashSet<>();
+    assertProves(
+        terms, (agent, window) -> (asked.add(agent) ? unsigned : signed).signedLog(agent, window));
   }
 
   /** Logs whose first window has expired. */

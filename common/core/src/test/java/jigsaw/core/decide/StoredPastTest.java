@@ -127,6 +127,8 @@ class StoredPastTest {
     shard.record(1, Event.emit(at(1), lat(0), lon(0), 60));
     shard.record(1, Event.emit(at(8), lat(0), lon(0), 60));
     for (long second = 20; second <= 380; second += 10) {
+      // Later emissions push the first two out of the replica's memory.
+      shard.record(1, Event.emit(at(second - 9), lat(0), lon(0), second == 380 ? 1 : 0));
       shard.record(1, Event.position(at(second - 5), lat(0), lon(30)));
       shard.run(second, second, 0, 1);
     }

@@ -10,6 +10,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.AgentMonitor;
 import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -50,6 +51,7 @@ public final class Agent {
   private final Feeds feeds;
   private final ClusterTime time;
   private final Alarm stagedAlarm;
+  private final SyncedAnswers syncedAnswers;
   private final MarkerSigner markerSigner;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
@@ -59,7 +61,7 @@ public final class Agent {
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
 
-  private Mission known;
+  private volatile Mission known;
 
   /** The signing thread's. It is null once a mission update could not be followed. */
   private @Nullable Rulebook updated;
@@ -100,8 +102,12 @@ public final class Agent {
     time =
         clock == null
             ? ClusterTime.OF_A_TRACE
-            : new Timekeeper(group.loop(), clock, log.staging(), feeds, recorder);
-    stagedAlarm = new Alarm(group.loop(), () -> group.spool().whenSynced(false, () -> {}));
+            : new Timekeeper(group.loop(), clock, log, feeds, recorder);
+    if (clock == null) {
+      feeds.restart(log.staging().takeUncleanStop(), group.clockMs().getAsLong());
+    }
+    syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
+    stagedAlarm = new Alarm(group.loop(), this::tendStaged);
     markerSigner =
         new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
@@ -114,7 +120,7 @@ public final class Agent {
     return log.agent();
   }
 
-  /** The latest version that it has heard of. Other agents' roster rows are not kept up. */
+  /** On any thread: the latest version that it has heard of. Other agents' rows are not kept up. */
   public Mission mission() {
     return known;
   }
@@ -132,30 +138,49 @@ public final class Agent {
     if (defect != null) {
       throw new IllegalArgumentException(name + " cannot record an event: " + defect);
     }
-    feeds.hear(Math.min(event.timeMs(), group.clockMs().getAsLong()));
-    Event recorded = recorder.record(event);
+    Event recorded = feeds.recordTrace(event);
     noteRoom(recorded == null);
     return recorded;
   }
 
   /** Takes a robot's line, whose times are on its steady clock. */
-  void take(Line line, Consumer<Receipt> answer) {
-    // A restart takes an off at its word, so the robot must not hear that it has ended too soon.
-    boolean endsOff = log.isOff() && line.kind() == Line.Kind.EVENT;
+  Receipt take(Line line) {
     boolean wasSure = time.isSure();
     Receipt receipt = time.take(line);
     noteRoom(receipt.equals(Receipt.FULL));
-    if (!log.staging().isEmpty()) {
-      stagedAlarm.ringWithin(log.isOff() ? 0 : STAGED_SYNC_MS);
+    if (hasStagedLines()) {
+      // A robot often cuts its power right after an off.
+      stagedAlarm.ringWithin(line.event().type() == EventType.OFF ? 0 : STAGED_SYNC_MS);
     }
     if (!wasSure) {
       markerAlarm.ringWithin(ASK_TIME_MS);
     }
-    if (endsOff && receipt.refusal() == null) {
-      group.spool().whenSynced(true, () -> answer.accept(receipt));
+    return receipt;
+  }
+
+  /** The same, but an event is answered as recorded only once it is synced. */
+  void takeDurably(Line line, Consumer<Receipt> answer) {
+    Receipt receipt = take(line);
+    if (line.hasEvent() && receipt.refusal() == null) {
+      syncedAnswers.add(receipt, answer);
     } else {
       answer.accept(receipt);
     }
+  }
+
+  /** The spool has closed or failed. */
+  void spoolStopped(boolean stored) {
+    syncedAnswers.stop(stored);
+  }
+
+  private void tendStaged() {
+    if (time.isSure()) {
+      feeds.release();
+      if (hasStagedLines()) {
+        stagedAlarm.ringWithin(STAGED_SYNC_MS);
+      }
+    }
+    group.spool().whenSynced(false, () -> {});
   }
 
   /** Whether lines wait for the cluster's time or for another feed. */
@@ -173,7 +198,7 @@ public final class Agent {
   /** Says that the trace has nothing more up to now. */
   public void alive() {
     long nowMs = group.clockMs().getAsLong();
-    feeds.hear(nowMs);
+    feeds.hearTrace(nowMs);
     recorder.markComplete(nowMs, true);
   }
 
@@ -183,7 +208,10 @@ public final class Agent {
       uplink.askTime();
     }
     if (time.isSure()) {
-      feeds.release();
+      if (hasStagedLines()) {
+        feeds.release();
+        stagedAlarm.ringWithin(STAGED_SYNC_MS);
+      }
       recorder.markEndedWindows();
       scheduleMarker();
     } else {
@@ -261,6 +289,7 @@ public final class Agent {
     known = next.mission();
     monitor.follow(next);
     recorder.follow(known);
+    feeds.follow(known);
     long endsMs = Math.min(known.endsMs(), group.stopsMs());
     group.clusterCache().keepEnd(known.version(), endsMs);
     log.endAt(endsMs);

@@ -108,11 +108,6 @@ public final class AgentGroup {
     return spool.accepting();
   }
 
-  /** On the loop: runs the task once all that is recorded is synced, as a return from off needs. */
-  public void whenSynced(Runnable task) {
-    spool.whenSynced(true, task);
-  }
-
   /** On the loop: begins marking, and connects the agents one by one over the given time. */
   public void start(long connectOverMs) {
     for (int i = 0; i < agents.size(); i++) {
@@ -123,11 +118,16 @@ public final class AgentGroup {
   /** On the loop: closes the links and stores what is held, then runs the task. */
   public void close(Runnable closed) {
     agents.forEach(Agent::close);
-    spool.close(closed);
+    spool.close(
+        () -> {
+          agents.forEach(agent -> agent.spoolStopped(true));
+          closed.run();
+        });
   }
 
   private void diskFailed(UncheckedIOException cause) {
     for (Agent agent : agents) {
+      agent.spoolStopped(false);
       agent.report(Trouble.Kind.FAILED, "the spool's disk failed: " + cause.getMessage());
     }
   }

@@ -1,106 +1,144 @@
 package jigsaw.agent;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.LongSupplier;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
-import jigsaw.agent.spool.Staging.Feed;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Mission;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Merges an agent's feeds into one log in time order, and tells delay from loss. The log goes no
- * further than the slowest numbered feed, so whatever a feed says late still finds its place.
+ * Merges an agent's lines into one log in time order, and gives each its fate: it is stored, or a
+ * blind stands for it. The log goes no further than its {@link Sources} have vouched.
  */
 final class Feeds {
   /** One stuck feed keeps the others' events from the cluster for this long, and is then blind. */
   static final long PATIENCE_MS = 30_000;
 
-  /**
-   * A stuck feed's blind covers this much of the future, so that the other feeds' events do not
-   * each need a new one.
-   */
-  private static final long BLIND_AHEAD_MS = 2000;
+  /** At a late first start, the first feed to speak waits this long for others. */
+  private static final long GATHER_MS = 3000;
 
-  private static final int MAX_FEEDS = 64;
+  /** After a stall, what has queued up on every connection is read within this. */
+  private static final long DRAIN_MS = 500;
 
   /** Stands in the queue for a line that says that the robot has not moved. */
   private static final String STILL = "alive";
 
+  /** An event of that time has been in the queue since then. */
+  private record Wait(long timeMs, long sinceMs) {}
+
   private final Recorder recorder;
   private final SpooledLog log;
   private final Staging staging;
+  private final OffPromise off;
+  private final Sources sources;
   private final LongSupplier clockMs;
-  private final long silenceMs;
+  private final LongSupplier presentMs;
   private final long countsFromMs;
-  private final Set<String> stuck = new HashSet<>();
-  private long startMs;
+  private final Deque<Wait> waits = new ArrayDeque<>(0);
   private boolean heard;
-  private boolean hungUp;
-  private long waitingSinceMs;
+  private long heardMs;
+  private long gathersUntilMs;
+  private long drainsUntilMs;
+  private long nextWaitingMs = Long.MAX_VALUE;
+
+  /** The latest fix, if it could not be dated. It holds once the robot says that it has stayed. */
+  private @Nullable Event undatedFix;
 
   Feeds(GroupParts group, SpooledLog log, Recorder recorder) {
     this.recorder = recorder;
     this.log = log;
     staging = log.staging();
     clockMs = group.clockMs();
-    silenceMs = group.settings().silenceMs();
+    presentMs = group::presentMs;
     countsFromMs = group.mission().countsFromMs(log.agent());
-    begin(clockMs.getAsLong());
+    off = new OffPromise(log);
+    sources = new Sources(group, log, recorder, off, this::doubt);
   }
 
-  /** The library began to listen at that time. */
-  void begin(long timeMs) {
-    startMs = timeMs;
+  void follow(Mission latest) {
+    sources.follow(latest);
+  }
+
+  /** A run began to listen at that time, or before. */
+  void restart(boolean afterUncleanStop, long timeMs) {
+    off.restart(afterUncleanStop, timeMs);
+    sources.restart(timeMs);
     heard = false;
-    waitingSinceMs = clockMs.getAsLong();
+    undatedFix = null;
+    waits.clear();
+    staging.queued().forEach(this::await);
   }
 
-  /** An unnumbered feed has spoken, at that time. */
-  void hear(long timeMs) {
+  /** A trace has spoken, at that time. It is the only source, and its events are in order. */
+  void hearTrace(long timeMs) {
     if (!heard) {
-      hearFirst(false, timeMs);
+      heard = true;
+      sources.hear(Line.of(Line.Kind.VOUCH, timeMs), false);
     }
   }
 
+  /** Returns the event as stamped and numbered, or null if there is no room for it. */
+  @Nullable Event recordTrace(Event event) {
+    long timeMs = Math.min(event.timeMs(), clockMs.getAsLong());
+    hearTrace(timeMs);
+    Event recorded = recorder.record(event);
+    if (recorded == null) {
+      off.end(timeMs);
+    } else {
+      off.hear(recorded, recorded.timeMs());
+    }
+    return recorded;
+  }
+
+  /** Takes a line that has just come. */
   Receipt take(Line line) {
-    if (!line.isNumbered() && line.kind() == Line.Kind.END) {
-      hungUp = true;
-      return Receipt.NOTED;
+    if (recorder.hasRoom() || line.isHangUp() || line.kind() == Line.Kind.FINAL) {
+      return admit(line);
     }
-    if (!recorder.hasRoomFor(line.event())) {
-      // A numbered feed may send the line again, and its next number shows if it has not. Any other
-      // feed's line is lost now.
-      if (!line.isNumbered() && (line.kind() == Line.Kind.EVENT || line.kind() == Line.Kind.LOST)) {
-        recorder.refuse(
-            line.kind() == Line.Kind.LOST ? Concerns.ALL : Concerns.of(line.event()),
-            line.timeMs());
+    // A numbered feed may send the line again, and its next number shows if it has not. Any other
+    // line is lost now.
+    boolean unread = line.kind() == Line.Kind.LOST;
+    if (unread || (line.hasEvent() && (!line.isNumbered() || line.kind() == Line.Kind.FIX))) {
+      off.end(line.earliestMs());
+      recorder.refuse(unread ? Concerns.ALL : Concerns.of(line.event()), line.timeMs());
+    }
+    return Receipt.FULL;
+  }
+
+  /** Takes a line that has been answered already, and so must not be refused for lack of room. */
+  Receipt admit(Line line) {
+    Receipt receipt = Receipt.NOTED;
+    if (line.isHangUp()) {
+      sources.hangUp(line);
+    } else if (line.kind() == Line.Kind.LOST || line.kind() == Line.Kind.FINAL) {
+      receipt = lose(line);
+    } else {
+      if (isFirstOfLateStart(line) && line.isNumbered()) {
+        gathersUntilMs = presentMs.getAsLong() + GATHER_MS;
       }
-      return Receipt.FULL;
+      heard = true;
+      sources.hear(line, presentMs.getAsLong() < gathersUntilMs);
+      releaseThrough(Math.min(horizonMs(), line.earliestMs()));
+      receipt = line.hasEvent() ? place(line) : noteSignOfLife(line);
+      heardMs = Math.max(heardMs, line.earliestMs());
     }
-    if (!heard && line.kind() != Line.Kind.LOST) {
-      hearFirst(line.isNumbered(), line.timeMs());
-    }
-    Receipt receipt =
-        line.kind() == Line.Kind.LOST
-            ? lose(line.timeMs())
-            : line.isNumbered() ? takeNumbered(line) : takeUnnumbered(line);
     release();
     return receipt;
   }
 
-  /** Anything may have gone unrecorded before the library began to listen. */
-  void doubtBeforeStart() {
-    heard = true;
-    long fromMs = recorder.completeMs();
-    long untilMs = Math.min(startMs, clockMs.getAsLong());
-    if (fromMs < untilMs) {
-      doubt(Event.blind(fromMs, 0, 0, untilMs));
-    }
+  /** Lines that waited are still to come, and the earliest of them has that time. */
+  void expect(long timeMs) {
+    nextWaitingMs = timeMs;
+  }
+
+  /** The agent has stood still, so one client's lines must not overtake another's unread ones. */
+  void drain() {
+    drainsUntilMs = staging.sources().size() > 1 ? presentMs.getAsLong() + DRAIN_MS : 0;
   }
 
   /** Nothing from the last complete moment until that time can be relied on. */
@@ -108,204 +146,171 @@ final class Feeds {
     doubt(Event.blind(Math.min(recorder.completeMs(), untilMs), 0, 0, untilMs));
   }
 
+  boolean isOff() {
+    return off.lasts();
+  }
+
+  /** The number after which this line's event will probably come. */
+  long forecastSeq(Line line) {
+    boolean blind =
+        !heard
+            && !line.isNumbered()
+            && !off.lasts()
+            && (log.floorMs() > 0 || isFirstOfLateStart(line));
+    return log.lastSeq() + staging.queuedEvents() + (blind ? 1 : 0);
+  }
+
+  /** Logs what every source has passed, and gives up on a feed that holds the others too long. */
+  void release() {
+    long throughMs = sources.throughMs();
+    while (!waits.isEmpty() && waits.getFirst().timeMs <= throughMs) {
+      waits.removeFirst();
+    }
+    if (!waits.isEmpty() && recorder.hasRoom()) {
+      if (presentMs.getAsLong() - waits.getFirst().sinceMs >= PATIENCE_MS) {
+        sources.giveUpBefore(waits.getFirst().timeMs);
+      }
+      sources.passStuckFeeds(waits.getLast().timeMs);
+    }
+    long horizonMs = horizonMs();
+    releaseThrough(horizonMs);
+    Event next = staging.first();
+    long completeMs = Math.min(Math.min(horizonMs, heardMs), clockMs.getAsLong());
+    if (completeMs > log.completeMs() && (next == null || next.timeMs() > completeMs)) {
+      requireReporters(completeMs);
+      recorder.markComplete(completeMs, false);
+    }
+    if (next != null) {
+      // The until of an off or a blind must not let a marker pass what still waits.
+      log.retract(Math.max(next.timeMs(), log.floorMs()));
+    }
+  }
+
+  private boolean isFirstOfLateStart(Line line) {
+    return !heard
+        && log.floorMs() == 0
+        && Math.max(line.timeMs(), clockMs.getAsLong()) > countsFromMs;
+  }
+
+  private Receipt lose(Line line) {
+    long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
+    undatedFix = null;
+    // Once a log's service has ended its clock stands still, and a later loss is outside the log.
+    if (line.timeMs() - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
+      long earliestMs = Math.min(line.earliestMs(), untilMs);
+      off.end(earliestMs);
+      log.retract(Math.max(earliestMs, log.floorMs()));
+      long fromMs = recorder.completeMs();
+      doubt(Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs)));
+    }
+    sources.passAll(untilMs);
+    if (line.kind() == Line.Kind.FINAL) {
+      sources.giveUpBefore(staging.lastQueuedMs());
+      sources.passStuckFeeds(staging.lastQueuedMs());
+    }
+    return Receipt.of(log.lastSeq() + staging.queuedEvents());
+  }
+
+  private Receipt noteSignOfLife(Line line) {
+    if (line.kind() == Line.Kind.ALIVE && line.isDated() && !off.lasts() && sources.locates(line)) {
+      Event fix = undatedFix;
+      undatedFix = null;
+      store(
+          fix != null && line.timeMs() >= fix.timeMs()
+              ? Event.position(line.timeMs(), fix.latE7(), fix.lonE7())
+              : new Event(0, line.timeMs(), EventType.OTHER, 0, 0, 0, STILL, "", ""));
+    }
+    return Receipt.NOTED;
+  }
+
+  private Receipt place(Line line) {
+    Event event = line.event();
+    undatedFix = null;
+    if (log.floorMs() - event.timeMs() > RobotClock.SLACK_MS) {
+      return takeLate(line);
+    }
+    if (line.isDated()) {
+      return Receipt.of(store(event));
+    }
+    undatedFix = event.hasFix() && event.type() != EventType.BLIND ? event : null;
+    long fromMs = Math.max(line.earliestMs(), Math.min(countsFromMs, event.timeMs()));
+    return Receipt.undated(store(Doubts.of(event, fromMs, event.timeMs())));
+  }
+
+  /** The one place for an event that is dated behind the log's last event or marker. */
+  private Receipt takeLate(Line line) {
+    Event event = line.event();
+    long lateMs = log.floorMs() - event.timeMs();
+    boolean outdatedFix =
+        !Doubts.isAction(event)
+            && event.type() != EventType.BLIND
+            && event.timeMs() <= recorder.fixedMs();
+    if (!outdatedFix) {
+      doubt(Doubts.of(event, log.floorMs(), clockMs.getAsLong()));
+    }
+    return Receipt.late(lateMs);
+  }
+
   /** Records a blind as soon as its turn comes. */
   private void doubt(Event blind) {
-    if (staging.first() == null && blind.timeMs() <= throughMs()) {
+    if (staging.first() == null && blind.timeMs() <= horizonMs()) {
       recorder.record(blind);
     } else {
       enqueue(blind);
     }
   }
 
-  /** The blind that stands for an event which cannot be recorded at its own time. */
-  static Event doubtOf(Event event, long fromMs, long untilMs) {
-    Concerns concerns =
-        switch (event.type()) {
-          case COLLECT -> Concerns.collect(event.label());
-          case EMIT -> Concerns.EMIT;
-          default -> Concerns.of(event);
-        };
-    long ownUntilMs = event.type() == EventType.BLIND ? event.value() : 0;
-    return Event.blind(fromMs, 0, 0, Math.max(untilMs, ownUntilMs), concerns);
-  }
-
-  /** The number after which this line's event will probably come. */
-  long forecastSeq(Line line) {
-    boolean blind = !heard && missedStart(line.isNumbered(), line.timeMs());
-    return log.lastSeq() + staging.queuedEvents() + (blind ? 1 : 0);
-  }
-
-  /** Logs what every feed has passed, and gives up on a feed that has held the others too long. */
-  void release() {
-    releaseThrough(throughMs());
-    Event first = staging.first();
-    if (first == null || first.type() == EventType.OFF || !recorder.hasRoomFor(first)) {
-      return;
+  /** Returns the event's number, which is a forecast if it has to wait. */
+  private long store(Event event) {
+    if (staging.first() == null && event.timeMs() <= horizonMs() && recorder.hasRoom()) {
+      record(event);
+    } else {
+      enqueue(event);
     }
-    long nowMs = clockMs.getAsLong();
-    boolean overdue = nowMs - waitingSinceMs >= PATIENCE_MS;
-    for (Feed feed : List.copyOf(staging.feeds())) {
-      if (feed.throughMs() < first.timeMs() && (overdue || stuck.contains(feed.name()))) {
-        stuck.add(feed.name());
-        long untilMs = nowMs + BLIND_AHEAD_MS;
-        enqueue(Event.blind(feed.throughMs(), 0, 0, untilMs, feed.concerns()));
-        staging.put(new Feed(feed.name(), feed.number(), untilMs, feed.concerns()));
-      }
-    }
-    releaseThrough(throughMs());
-  }
-
-  private void hearFirst(boolean numbered, long timeMs) {
-    heard = true;
-    if (missedStart(numbered, timeMs)) {
-      blindUntil(Math.min(Math.max(timeMs, startMs), clockMs.getAsLong()));
-    }
-    staging.setUnnumbered(!numbered);
-  }
-
-  /**
-   * Whether events may have gone unrecorded before this run. Only numbered lines, or an off that is
-   * known to have been kept, rule that out.
-   */
-  private boolean missedStart(boolean numbered, long timeMs) {
-    if (log.floorMs() == 0) {
-      return !numbered && Math.max(startMs, timeMs - silenceMs) > countsFromMs;
-    }
-    boolean unnumbered = !numbered || staging.unnumbered() || staging.feeds().isEmpty();
-    return unnumbered && !log.isOff();
-  }
-
-  private void blindUntil(long untilMs) {
-    long fromMs = recorder.completeMs();
-    // A clock that has stepped back must not hide the gap.
-    if (untilMs >= log.completeMs() || fromMs == log.floorMs()) {
-      doubt(Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs)));
-    }
-  }
-
-  private Receipt lose(long timeMs) {
-    long untilMs = Math.min(timeMs, clockMs.getAsLong());
-    // Once a log's service has ended its clock stands still, and a later loss is outside the log.
-    if (timeMs - untilMs <= RobotClock.SLACK_MS || recorder.completeMs() < untilMs) {
-      // What was lost may have broken an off.
-      log.retract(Math.max(untilMs, log.floorMs()));
-      blindUntil(untilMs);
-    }
-    for (Feed feed : List.copyOf(staging.feeds())) {
-      long throughMs = Math.max(feed.throughMs(), untilMs);
-      staging.put(new Feed(feed.name(), feed.number(), throughMs, feed.concerns()));
-    }
-    return Receipt.of(log.lastSeq() + staging.queuedEvents());
-  }
-
-  private Receipt takeUnnumbered(Line line) {
-    staging.setUnnumbered(true);
-    // Its program may have died, so this silence is no mere pause.
-    if (hungUp && !log.isOff() && line.timeMs() - recorder.completeMs() > silenceMs) {
-      blindUntil(line.timeMs());
-    }
-    hungUp = false;
-    if (line.kind() != Line.Kind.EVENT && staging.feeds().isEmpty()) {
-      if (line.kind() == Line.Kind.ALIVE) {
-        recorder.repeatFix(line.timeMs());
-      }
-      recorder.markComplete(line.timeMs(), line.kind() == Line.Kind.ALIVE);
-      return Receipt.NOTED;
-    }
-    return accept(line, Concerns.ALL);
-  }
-
-  private Receipt takeNumbered(Line line) {
-    Feed feed = staging.feed(line.feed());
-    if (feed == null && staging.feeds().size() >= MAX_FEEDS) {
-      doubt(Event.blind(recorder.completeMs(), 0, 0, line.timeMs()));
-      return Receipt.refused("an agent follows " + MAX_FEEDS + " feeds at most");
-    }
-    if (feed == null) {
-      feed = new Feed(line.feed(), 0, Math.min(recorder.completeMs(), line.timeMs()), Concerns.ALL);
-    }
-    long before = line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0);
-    // A feed that counts from 1 again repeats its numbers too, but at later times.
-    if (before < feed.number()
-        && line.ownTime()
-        && line.timeMs() <= feed.throughMs() + RobotClock.SLACK_MS
-        && !stuck.contains(feed.name())) {
-      return Receipt.REPEAT;
-    }
-    stuck.remove(feed.name());
-    Concerns concerns = Objects.requireNonNullElse(line.concerns(), feed.concerns());
-    if (before != feed.number()) {
-      long fromMs = Math.min(feed.throughMs(), line.timeMs());
-      Concerns lost = feed.number() == 0 ? concerns : concerns.and(feed.concerns());
-      enqueue(Event.blind(fromMs, 0, 0, line.timeMs() + 1, lost));
-    }
-    long throughMs = Math.max(feed.throughMs(), line.timeMs());
-    staging.put(new Feed(feed.name(), line.number(), throughMs, concerns));
-    releaseThrough(Math.min(throughMs(), line.timeMs()));
-    Receipt receipt = accept(line, concerns);
-    if (line.kind() == Line.Kind.END) {
-      staging.remove(feed.name());
-    }
-    return receipt;
-  }
-
-  private Receipt accept(Line line, Concerns reported) {
-    Event event = line.event();
-    if (line.kind() != Line.Kind.EVENT) {
-      if (line.kind() == Line.Kind.ALIVE && reported.position()) {
-        enqueue(new Event(0, event.timeMs(), EventType.OTHER, 0, 0, 0, STILL, "", ""));
-      }
-      return Receipt.NOTED;
-    }
-    long lateMs = log.floorMs() - event.timeMs();
-    if (lateMs > RobotClock.SLACK_MS) {
-      if (event.type() == EventType.COLLECT
-          || event.type() == EventType.EMIT
-          || event.type() == EventType.BLIND) {
-        recorder.record(doubtOf(event, log.floorMs(), clockMs.getAsLong()));
-      }
-      return Receipt.late(lateMs);
-    }
-    if (staging.first() == null && event.timeMs() <= throughMs()) {
-      Event recorded = recorder.record(event);
-      return recorded == null ? Receipt.FULL : Receipt.of(recorded.seq());
-    }
-    enqueue(event);
-    return Receipt.of(log.lastSeq() + staging.queuedEvents());
+    return log.lastSeq() + staging.queuedEvents();
   }
 
   private void enqueue(Event event) {
-    if (staging.first() == null) {
-      waitingSinceMs = clockMs.getAsLong();
-    }
     staging.enqueue(event);
+    await(event);
+  }
+
+  /** An off is in no hurry: the feed that it waits for may only have been shut down first. */
+  private void await(Event event) {
+    if (event.type() != EventType.OFF
+        && (waits.isEmpty() || event.timeMs() > waits.getLast().timeMs)) {
+      waits.add(new Wait(event.timeMs(), presentMs.getAsLong()));
+    }
   }
 
   private void releaseThrough(long throughMs) {
-    for (Event next; (next = staging.first()) != null && next.timeMs() <= throughMs; ) {
-      if (!recorder.hasRoomFor(next)) {
-        return;
-      }
+    for (Event next;
+        (next = staging.first()) != null && next.timeMs() <= throughMs && recorder.hasRoom(); ) {
       staging.dequeue();
-      waitingSinceMs = clockMs.getAsLong();
-      if (next.type() == EventType.OTHER && next.label().equals(STILL)) {
-        recorder.repeatFix(next.timeMs());
-        recorder.markComplete(next.timeMs(), true);
-      } else {
-        recorder.record(next);
-      }
-    }
-    if (heard && !staging.feeds().isEmpty()) {
-      recorder.markComplete(Math.min(throughMs, clockMs.getAsLong()), false);
+      record(next);
     }
   }
 
-  /** The time that every numbered feed has reached. */
-  private long throughMs() {
-    long throughMs = Long.MAX_VALUE;
-    for (Feed feed : staging.feeds()) {
-      throughMs = Math.min(throughMs, feed.throughMs());
+  private void record(Event event) {
+    requireReporters(event.timeMs());
+    if (event.type() == EventType.OTHER && event.label().equals(STILL) && !event.hasFix()) {
+      recorder.repeatFix(event.timeMs());
+      recorder.markComplete(event.timeMs(), true);
+    } else {
+      recorder.admit(event);
     }
-    return throughMs;
+  }
+
+  private void requireReporters(long timeMs) {
+    Event blind = sources.doubtOfUnreported(timeMs);
+    if (blind != null) {
+      recorder.record(blind);
+    }
+  }
+
+  /** No line that is dated before this is still expected. */
+  private long horizonMs() {
+    boolean holds = presentMs.getAsLong() < Math.max(gathersUntilMs, drainsUntilMs);
+    return holds ? Long.MIN_VALUE : Math.min(nextWaitingMs, sources.throughMs());
   }
 }

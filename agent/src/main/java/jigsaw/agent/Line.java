@@ -11,20 +11,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thing that a robot's feed says.
  *
- * @param event of a line that is no event, only the time counts
- * @param ownTime false if it happens as it arrives
+ * @param event of a line that tells of no event, only the time counts
  * @param feed the name of a feed that numbers its events, or {@link #UNNUMBERED}
  * @param number an event's number in that feed, from 1; for other lines, that of its last event
- * @param concerns what that feed reports, or null to leave it as it was; at first it is everything
+ * @param concerns what that feed reports, or null to leave it as it was; at first it is every
+ *     action
+ * @param client the socket's connection that it came on, from 1, or {@link #SOLE_CLIENT}
  */
 public record Line(
     Kind kind,
     Event event,
-    boolean ownTime,
+    Timing timing,
     String feed,
     long number,
-    @Nullable Concerns concerns) {
+    @Nullable Concerns concerns,
+    int client) {
   public static final String UNNUMBERED = "";
+
+  /** Standard input, the library or MAVLink, beside which there is no other connection. */
+  public static final int SOLE_CLIENT = 0;
 
   private static final int MAX_NAME_CHARS = 64;
 
@@ -40,15 +45,28 @@ public record Line(
     /** Markers need not wait for this feed again. A feed with no numbers has only hung up. */
     END,
     /** Anything may have gone unrecorded up to this time. */
-    LOST
+    LOST,
+    /** An {@link #ALIVE} that says where the robot is. It takes no number of its feed. */
+    FIX,
+    /** A client with no numbers has reported all, and its hanging up loses nothing. */
+    LEAVE,
+    /** A {@link #LOST} after which no feed will ever speak again. */
+    FINAL
+  }
+
+  /**
+   * How the line's time is known.
+   *
+   * @param own false if it happens as it is written
+   * @param saidMs the time by the robot's system clock, which no conversion changes
+   * @param spreadMs it happened at most this long before its event's time
+   */
+  public record Timing(boolean own, long saidMs, long spreadMs) {
+    private static final Timing WHEN_TAKEN = new Timing(false, -1, 0);
   }
 
   /** Throws IllegalArgumentException with the cause. */
   public Line {
-    String defect = event.defect();
-    if (defect != null) {
-      throw new IllegalArgumentException("the event cannot be recorded: " + defect);
-    }
     if (feed.length() > MAX_NAME_CHARS) {
       throw new IllegalArgumentException(
           "a feed's name has " + MAX_NAME_CHARS + " characters at most");
@@ -60,36 +78,85 @@ public record Line(
 
   /** An event at its own time. */
   public static Line of(Event event) {
-    return new Line(Kind.EVENT, event, true, UNNUMBERED, 0, null);
+    return of(Kind.EVENT, event);
   }
 
   public static Line of(Kind kind, long timeMs) {
-    return new Line(kind, Event.position(timeMs, 0, 0), true, UNNUMBERED, 0, null);
+    return of(kind, Event.position(timeMs, 0, 0));
+  }
+
+  public static Line of(Kind kind, Event event) {
+    return new Line(
+        kind, event, new Timing(true, event.timeMs(), 0), UNNUMBERED, 0, null, SOLE_CLIENT);
   }
 
   /** The same, happening when the agent takes it. */
   public Line onArrival() {
-    return new Line(kind, event, false, feed, number, concerns);
+    return with(Timing.WHEN_TAKEN);
+  }
+
+  /** The same, happening at some moment between two times of {@link RobotAgent#steadyMs}. */
+  public Line writtenBetween(long fromMs, long untilMs) {
+    return at(untilMs).with(new Timing(false, 0, Math.max(0, untilMs - fromMs)));
   }
 
   public Line numbered(String name, long newNumber) {
-    return new Line(kind, event, ownTime, name, newNumber, concerns);
+    return new Line(kind, event, timing, name, newNumber, concerns, client);
   }
 
   public Line concerning(Concerns reported) {
-    return new Line(kind, event, ownTime, feed, number, reported);
+    return new Line(kind, event, timing, feed, number, reported, client);
+  }
+
+  public Line from(int newClient) {
+    return new Line(kind, event, timing, feed, number, concerns, newClient);
+  }
+
+  public boolean ownTime() {
+    return timing.own;
   }
 
   boolean isNumbered() {
     return !feed.equals(UNNUMBERED);
   }
 
+  boolean hasEvent() {
+    return kind == Kind.EVENT || kind == Kind.FIX;
+  }
+
+  boolean isHangUp() {
+    return kind == Kind.END && !isNumbered();
+  }
+
+  /** The latest that it can have happened. */
   long timeMs() {
     return event.timeMs();
   }
 
+  long earliestMs() {
+    return Math.max(0, timeMs() - timing.spreadMs);
+  }
+
+  boolean isDated() {
+    return timing.spreadMs == 0;
+  }
+
   Line at(long timeMs) {
     return with(event.stamped(0, timeMs));
+  }
+
+  Line spread(long spreadMs) {
+    return with(new Timing(timing.own, timing.saidMs, spreadMs));
+  }
+
+  /** The same, with its times carried from the system clock to the steady one. */
+  Line onSteadyClock(RobotClock clock) {
+    long gapMs = clock.steadyMinusSystemMs();
+    if (timing.own) {
+      return shifted(gapMs);
+    }
+    long atMs = timing.equals(Timing.WHEN_TAKEN) ? clock.steadyMs() : timeMs();
+    return shifted(gapMs).at(atMs).with(new Timing(false, atMs - gapMs, timing.spreadMs));
   }
 
   /** The same on a clock that is ahead by so much. */
@@ -113,26 +180,36 @@ public record Line(
             event.extra()));
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter().choice(kind).bool(ownTime).text(feed).varint(number);
+  /** It leaves out {@link Timing#saidMs}, which has served by then. */
+  void write(ByteWriter out) {
+    out.choice(kind).bool(timing.own).text(feed).varint(number);
     EventCodec.write(event, EventCodec.ORIGIN, out);
     out.bool(concerns != null);
     if (concerns != null) {
       out.text(concerns.label());
     }
-    return out.toBytes();
+    out.varint(client).varint(timing.spreadMs);
   }
 
   static Line read(ByteReader in) {
-    Kind kind = in.choice(Kind.values());
-    boolean ownTime = in.bool();
+    return readOld(in.choice(Kind.values()), in).from(in.index()).spread(in.varint());
+  }
+
+  /** The rest of a line as releases up to 0.4.0 wrote it. */
+  static Line readOld(Kind kind, ByteReader in) {
+    Timing timing = new Timing(in.bool(), 0, 0);
     String feed = in.text();
     long number = in.varint();
     Event event = EventCodec.read(0, EventCodec.ORIGIN, in);
-    return new Line(kind, event, ownTime, feed, number, in.bool() ? new Concerns(in.text()) : null);
+    Concerns concerns = in.bool() ? new Concerns(in.text()) : null;
+    return new Line(kind, event, timing, feed, number, concerns, SOLE_CLIENT);
   }
 
   Line with(Event other) {
-    return new Line(kind, other, ownTime, feed, number, concerns);
+    return new Line(kind, other, timing, feed, number, concerns, client);
+  }
+
+  private Line with(Timing other) {
+    return new Line(kind, event, other, feed, number, concerns, client);
   }
 }

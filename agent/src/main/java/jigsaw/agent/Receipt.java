@@ -7,20 +7,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seq the number of its event, or 0 if it gave none. While the event waits for the cluster's
  *     time or for another feed, the number is a forecast: others may yet be put before it
+ * @param undated its time is not known within the tolerance, so its event is a blind that quotes it
  * @param refusal why it is not recorded, or null. If it told of an action, doubt is recorded
  *     instead
  */
-public record Receipt(long seq, boolean repeat, @Nullable String refusal) {
+public record Receipt(long seq, boolean repeat, boolean undated, @Nullable String refusal) {
   static final Receipt NOTED = of(0);
-  static final Receipt REPEAT = new Receipt(0, true, null);
+  static final Receipt REPEAT = new Receipt(0, true, false, null);
   static final Receipt FULL = refused("the spool is full or has failed");
 
   public static Receipt of(long seq) {
-    return new Receipt(seq, false, null);
+    return new Receipt(seq, false, false, null);
+  }
+
+  static Receipt undated(long seq) {
+    return new Receipt(seq, false, true, null);
   }
 
   static Receipt refused(String cause) {
-    return new Receipt(0, false, cause);
+    return new Receipt(0, false, false, cause);
   }
 
   static Receipt late(long byMs) {

@@ -47,6 +47,9 @@ final class Recorder {
   /** The robot was where the log last put it until then. */
   private long placedMs;
 
+  /** When the robot itself last gave a fix in this run. */
+  private long fixedMs;
+
   Recorder(
       GroupParts group, SpooledLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
     mission = group.mission();
@@ -67,15 +70,22 @@ final class Recorder {
 
   /** Returns the event as stamped and numbered, or null if there is no room for it. */
   @Nullable Event record(Event event) {
-    long timeMs = Math.clamp(event.timeMs(), log.floorMs(), nowMs());
-    if (!hasRoomFor(event)) {
-      refuse(Concerns.of(event), timeMs);
+    if (!hasRoom()) {
+      refuse(Concerns.of(event), stampOf(event));
+      refusedMs = Math.max(refusedMs, event.type() == EventType.BLIND ? event.value() : 0);
       return null;
     }
+    return admit(event);
+  }
+
+  /** Records an event for which room was found before. */
+  Event admit(Event event) {
+    long timeMs = stampOf(event);
     declareRefusals(timeMs);
     if (!event.hidesPosition() || timeMs > completeMs()) {
       declareSilence(timeMs);
     }
+    fixedMs = event.hasFix() && event.type() != EventType.BLIND ? timeMs : fixedMs;
     return append(event, timeMs);
   }
 
@@ -121,6 +131,10 @@ final class Recorder {
     }
   }
 
+  long fixedMs() {
+    return fixedMs;
+  }
+
   /** The earliest time at which new doubt can begin. */
   long completeMs() {
     return Math.max(log.completeMs(), log.floorMs());
@@ -133,21 +147,16 @@ final class Recorder {
     }
   }
 
-  /** The event that ends an off always fits, since a restart takes an off at its word. */
-  boolean hasRoomFor(Event event) {
-    return hasRoom() || (spool.accepting() && log.isOff() && event.type() != EventType.OFF);
-  }
-
   boolean hasRoomToWait() {
     return spool.accepting() && log.heldBytes() < settings.spoolBytes();
   }
 
-  private boolean hasRoom() {
+  boolean hasRoom() {
     return spool.accepting() && (log.heldBytes() < settings.spoolBytes() || log.allAcknowledged());
   }
 
-  private long nowMs() {
-    return Math.max(stampsMs.getAsLong(), log.floorMs());
+  private long stampOf(Event event) {
+    return Math.max(Math.min(event.timeMs(), stampsMs.getAsLong()), log.floorMs());
   }
 
   private static boolean isPlaced(Event last) {
@@ -177,8 +186,9 @@ final class Recorder {
     Event last = log.last();
     if (event.type() == EventType.BLIND && !event.hasFix() && !event.hidesPosition()) {
       // A blind without a fix would put the position in doubt too. So it is moved back to a time at
-      // which the position is known, which is safe since doubt may always begin early.
-      if (isPlaced(last) && log.floorMs() <= placedMs) {
+      // which the position is known, which is safe since doubt may always begin early. But
+      // the agent's own blind must not break an off, as one with a fix would.
+      if (isPlaced(last) && last.type() != EventType.OFF && log.floorMs() <= placedMs) {
         timeMs = log.floorMs();
         event = Event.blind(timeMs, last.latE7(), last.lonE7(), event.value(), Concerns.of(event));
       }
@@ -186,8 +196,8 @@ final class Recorder {
     markThrough(timeMs);
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
-    if (event.type() == EventType.OFF || last.type() == EventType.OFF) {
-      // A restart takes an off at its word, and a robot often cuts its power right after one.
+    if (event.type() == EventType.OFF) {
+      // A robot often cuts its power right after an off, so this one cannot wait for a batch.
       spool.whenSynced(true, () -> {});
     }
     appended.accept(numbered, monitor.observe(numbered));

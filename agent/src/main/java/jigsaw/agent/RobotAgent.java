@@ -1,14 +1,21 @@
 package jigsaw.agent;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
@@ -31,14 +38,19 @@ import jigsaw.wire.keys.SigningKey;
  * call waits for the disk or the radio, except {@link #awaitAcknowledged} and {@link #close}.
  *
  * <p>Each recording call stamps the event with the cluster's time and returns its number, as in a
- * {@link Receipt}, or throws {@link NotRecordedException}. Degrees of 0, 0 mean that there is no
- * fix.
+ * {@link Receipt}, or throws {@link NotRecordedException}. Degrees of 0, 0 or NaN mean that there
+ * is no fix.
  */
 public final class RobotAgent implements AutoCloseable {
   /** The spool's name within the robot's folder. */
   public static final String SPOOL = "spool";
 
   private static final Duration POLL = Duration.ofMillis(10);
+
+  private static final long CLOSE_SECONDS = 60;
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private record Kinds(Mission of, Set<String> names) {}
 
   /** Who the robot is, and for which cluster. */
   public record Enrolment(
@@ -47,13 +59,15 @@ public final class RobotAgent implements AutoCloseable {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final String name;
-  private final Set<String> kinds;
+  private final Map<Long, CompletableFuture<?>> unanswered = new ConcurrentHashMap<>();
+  private final AtomicLong calls = new AtomicLong();
   private final SpoolLock lock;
   private final RobotClock clock;
   private final NettyHost host;
   private final Loop loop;
   private final AgentGroup group;
   private final Agent agent;
+  private volatile Kinds kinds;
 
   /**
    * Recovers the spool in the folder, or makes one, and starts to connect.
@@ -82,7 +96,7 @@ public final class RobotAgent implements AutoCloseable {
     AgentSettings roomy =
         new AgentSettings(AgentSettings.MAX_SPOOL_BYTES, AgentSettings.DEFAULT.silenceMs());
     RobotAgent agent = new RobotAgent(enrolment, log, folder, roomy, listener, leavesMs);
-    agent.take(Line.of(Line.Kind.LOST, 0).onArrival());
+    agent.tell(Line.of(Line.Kind.FINAL, 0).onArrival());
     return agent;
   }
 
@@ -95,7 +109,7 @@ public final class RobotAgent implements AutoCloseable {
       long stopsMs)
       throws IOException {
     name = enrolment.name();
-    kinds = Names.kindsOf(enrolment.mission());
+    kinds = new Kinds(enrolment.mission(), Names.kindsOf(enrolment.mission()));
     Rulebook rulebook = new Rulebook(enrolment.mission());
     if (index < 0) {
       throw new IllegalArgumentException("the roster has no agent named " + name);
@@ -113,7 +127,7 @@ public final class RobotAgent implements AutoCloseable {
             });
     try {
       loop = host.newLoop("jigsaw-agent");
-      RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance());
+      RobotClock robotClock = new RobotClock(loop, enrolment.mission().tolerance(), boot());
       clock = robotClock;
       Dialer dialer = new TlsDialer(enrolment.trust(), enrolment.placement().nodes());
       group =
@@ -135,30 +149,36 @@ public final class RobotAgent implements AutoCloseable {
       throw e;
     }
     agent = group.agents().getFirst();
+    var _ = stopped.whenComplete((_, _) -> unanswered.values().forEach(this::abandon));
     loop.execute(() -> group.start(0));
   }
 
+  /** The latest version that it has heard of. Other agents' roster rows are not kept up. */
+  public Mission mission() {
+    return agent.mission();
+  }
+
   public long position(double lat, double lon) {
-    return recordNow(Event.position(0, e7(lat), e7(lon)));
+    return recordNow(lat, lon, (latE7, lonE7) -> Event.position(0, latE7, lonE7));
   }
 
   /** A collection of one kind of data. An empty {@code site} means all within sensor range. */
   public long collect(double lat, double lon, String kind, String site) {
-    return recordNow(Event.collect(0, e7(lat), e7(lon), kind, site));
+    return recordNow(lat, lon, (latE7, lonE7) -> Event.collect(0, latE7, lonE7, kind, site));
   }
 
   public long emit(double lat, double lon, long amount) {
-    return recordNow(Event.emit(0, e7(lat), e7(lon), amount));
+    return recordNow(lat, lon, (latE7, lonE7) -> Event.emit(0, latE7, lonE7, amount));
   }
 
   /** Promises to stay here and do nothing until then. Keep running until this window is marked. */
   public long off(double lat, double lon, Instant until) {
-    return recordNow(Event.off(0, e7(lat), e7(lon), until.toEpochMilli()));
+    return recordNow(lat, lon, (latE7, lonE7) -> Event.off(0, latE7, lonE7, until.toEpochMilli()));
   }
 
-  /** Promises to stay here and do nothing until the next event, even across a restart. */
+  /** Promises to stay here and do nothing until the next event, also after {@link #close}. */
   public long off(double lat, double lon) {
-    return recordNow(Event.off(0, e7(lat), e7(lon), Event.NO_UNTIL));
+    return recordNow(lat, lon, (latE7, lonE7) -> Event.off(0, latE7, lonE7, Event.NO_UNTIL));
   }
 
   /** Any event, with its own time by the system clock. */
@@ -173,7 +193,15 @@ public final class RobotAgent implements AutoCloseable {
 
   /** Any line of any feed, with times by the system clock. A refusal is in the receipt. */
   public Receipt tell(Line line) {
-    return take(line.shifted(clock.steadyMinusSystemMs()));
+    return join(take(line.client(), () -> checked(line).onSteadyClock(clock), false));
+  }
+
+  /**
+   * The same without waiting. An event is answered once it is synced. If the agent stops first, the
+   * answer is a {@link NotRecordedException}.
+   */
+  public CompletableFuture<Receipt> submit(Line line) {
+    return take(line.client(), () -> checked(line).onSteadyClock(clock), true);
   }
 
   /** A clock that never steps, for a feed that holds events back for a while. */
@@ -183,12 +211,12 @@ public final class RobotAgent implements AutoCloseable {
 
   /** An event whose times are by {@link #steadyMs}. */
   public long recordSteady(Event event) {
-    return seqOf(take(Line.of(event)));
+    return seqOf(join(take(Line.SOLE_CLIENT, () -> checked(Line.of(event)), false)));
   }
 
   /** Says that nothing went unrecorded up to that time by {@link #steadyMs}. */
   public void vouchSteady(long throughMs) {
-    take(Line.of(Line.Kind.VOUCH, throughMs));
+    join(take(Line.SOLE_CLIENT, () -> checked(Line.of(Line.Kind.VOUCH, throughMs)), false));
   }
 
   /** Sends what has gathered, and returns whether everything was acknowledged within the time. */
@@ -210,26 +238,56 @@ public final class RobotAgent implements AutoCloseable {
       try (lock;
           host) {
         loop.execute(() -> group.close(() -> stopped.complete(null)));
-        stopped.join();
+        stopped.orTimeout(CLOSE_SECONDS, TimeUnit.SECONDS).join();
       } catch (CompletionException e) {
         throw new IOException(name + " had failed", e.getCause());
       }
     }
   }
 
-  private long recordNow(Event event) {
-    return seqOf(take(Line.of(event).shifted(clock.steadyMinusSystemMs()).at(clock.steadyMs())));
+  private long recordNow(double lat, double lon, BiFunction<Integer, Integer, Event> at) {
+    boolean fixed = !Double.isNaN(lat) && !Double.isNaN(lon);
+    Supplier<Line> line =
+        () -> {
+          Event event = fixed ? at.apply(e7(lat), e7(lon)) : at.apply(0, 0);
+          return checked(Line.of(event).onArrival()).onSteadyClock(clock);
+        };
+    return seqOf(join(take(Line.SOLE_CLIENT, line, false)));
   }
 
-  private Receipt take(Line line) {
+  private CompletableFuture<Receipt> take(int client, Supplier<Line> steady, boolean durably) {
+    Line line;
     try {
-      ActionLookalikes.refuse(line.event(), kinds);
-    } catch (IllegalArgumentException e) {
+      line = steady.get();
+    } catch (RuntimeException e) {
       // It may have told of an action, so no later marker may say that the log is whole.
-      take(Line.of(Line.Kind.LOST, 0).onArrival());
-      return Receipt.refused(String.valueOf(e.getMessage()));
+      Line lost = Line.of(Line.Kind.LOST, 0).from(client).onArrival().onSteadyClock(clock);
+      return post(
+          answer -> {
+            agent.take(lost);
+            answer.accept(Receipt.refused(String.valueOf(e.getMessage())));
+          });
     }
-    return await(answer -> agent.take(line, answer));
+    return post(
+        durably
+            ? answer -> agent.takeDurably(line, answer)
+            : answer -> answer.accept(agent.take(line)));
+  }
+
+  /** Throws IllegalArgumentException with the cause. */
+  private Line checked(Line line) {
+    String defect = line.event().defect();
+    if (defect != null) {
+      throw new IllegalArgumentException("the event cannot be recorded: " + defect);
+    }
+    Kinds known = kinds;
+    Mission latest = mission();
+    if (known.of.version() != latest.version()) {
+      known = new Kinds(latest, Names.kindsOf(latest));
+      kinds = known;
+    }
+    ActionLookalikes.refuse(line.event(), known.names);
+    return line;
   }
 
   private long seqOf(Receipt receipt) {
@@ -247,23 +305,46 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   private <T> T ask(Supplier<T> question) {
-    return await(answer -> answer.accept(question.get()));
+    return join(post(answer -> answer.accept(question.get())));
   }
 
-  private <T> T await(Consumer<Consumer<T>> question) {
+  /** The result always completes, also if the agent stops first. */
+  private <T> CompletableFuture<T> post(Consumer<Consumer<T>> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
+    long call = calls.incrementAndGet();
+    unanswered.put(call, answer);
+    var _ = answer.whenComplete((_, _) -> unanswered.remove(call));
+    if (stopped.isDone()) {
+      abandon(answer);
+    } else {
+      loop.execute(() -> question.accept(answer::complete));
+    }
+    return answer;
+  }
+
+  private void abandon(CompletableFuture<?> answer) {
+    String cause =
+        stopped.isCompletedExceptionally()
+            ? " has failed: " + stopped.exceptionNow()
+            : " is closed";
+    answer.completeExceptionally(new NotRecordedException(name + cause));
+  }
+
+  private static <T> T join(CompletableFuture<T> answer) {
     try {
-      if (!stopped.isDone()) {
-        loop.execute(() -> question.accept(answer::complete));
-      }
-      CompletableFuture.anyOf(answer, stopped).join();
+      return answer.join();
     } catch (CompletionException e) {
-      throw new NotRecordedException(name + " has failed: " + e.getCause());
+      throw e.getCause() instanceof NotRecordedException cause ? cause : e;
     }
-    if (!answer.isDone()) {
-      throw new NotRecordedException(name + " is closed");
+  }
+
+  /** Linux names each boot. Elsewhere no run can tell that it has the clock of the one before. */
+  private static long boot() {
+    try {
+      return UUID.fromString(Files.readString(BOOT_ID).strip()).getLeastSignificantBits();
+    } catch (IOException | IllegalArgumentException _) {
+      return RobotClock.UNKNOWN_BOOT;
     }
-    return answer.join();
   }
 
   private static int e7(double degrees) {

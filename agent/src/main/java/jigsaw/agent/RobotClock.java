@@ -32,6 +32,15 @@ public final class RobotClock {
   /** The steady clock is taken to drift by at most one part in so many: 50 in a million. */
   private static final long MS_PER_DRIFT_MS = 20_000;
 
+  /** No machine sleeps for a year, so a longer leap of its system clock has only set that clock. */
+  private static final long LONGEST_SLEEP_MS = 365L * 86_400_000;
+
+  /** A sleep is timed by a clock of whole seconds, which may drift by one part in a thousand. */
+  private static final long SLEEP_ERROR_MS = 2000;
+
+  /** Stands for a boot that cannot be told from any other. */
+  static final long UNKNOWN_BOOT = 0;
+
   private static final long NEVER = Long.MIN_VALUE;
 
   /** The offset lay in this range, as one round trip showed. */
@@ -79,6 +88,7 @@ public final class RobotClock {
   private final LongSupplier systemMs;
   private final LongSupplier uptimeMs;
   private final long originMs;
+  private final long boot;
   private final long toleranceMs;
   private final boolean bounded;
   private long offsetMs;
@@ -96,14 +106,22 @@ public final class RobotClock {
   private @Nullable Sample quickest;
   private long systemGapMs;
   private boolean systemLeapt;
+  private long leapSeenMs = NEVER;
+  private long leaptMs;
   private long disputedSinceMs = NEVER;
 
-  RobotClock(Loop loop, Tolerance tolerance) {
-    this(loop::wallMs, () -> Alarm.nowMs(loop), tolerance);
+  RobotClock(Loop loop, Tolerance tolerance, long boot) {
+    this(loop::wallMs, () -> Alarm.nowMs(loop), tolerance, boot);
   }
 
   /** On a machine with these two clocks, of which the second never steps. */
   public RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance) {
+    this(systemMs, uptimeMs, tolerance, UNKNOWN_BOOT);
+  }
+
+  /** The second clock runs on from one process to the next for as long as the boot is the same. */
+  RobotClock(LongSupplier systemMs, LongSupplier uptimeMs, Tolerance tolerance, long boot) {
+    this.boot = boot;
     toleranceMs = Math.max(SLACK_MS, tolerance.clockMs());
     bounded = !tolerance.isNone();
     this.systemMs = systemMs;
@@ -113,6 +131,31 @@ public final class RobotClock {
 
   long steadyMs() {
     return originMs + uptimeMs.getAsLong();
+  }
+
+  long boot() {
+    return boot;
+  }
+
+  long originMs() {
+    return originMs;
+  }
+
+  /** Whether a run that began so had this steady clock, with no sleep between the two starts. */
+  boolean continues(long otherBoot, long otherOriginMs) {
+    return boot != UNKNOWN_BOOT
+        && boot == otherBoot
+        && Math.abs(originMs - otherOriginMs) <= READING_MS;
+  }
+
+  /** The most that the machine can have slept since it was last sure, or since the start. */
+  long leaptMs() {
+    return leaptMs;
+  }
+
+  /** A line whose time is known to within this counts as dated. */
+  long datedWithinMs() {
+    return Math.max(toleranceMs, Tolerance.DEFAULT.clockMs());
   }
 
   long steadyMinusSystemMs() {
@@ -139,6 +182,10 @@ public final class RobotClock {
   public boolean isSure() {
     long gapMs = steadyMinusSystemMs();
     if (Math.abs(gapMs - systemGapMs) > SLACK_MS) {
+      long leapMs = systemGapMs - gapMs;
+      leaptMs += leapMs > 0 && leapMs < LONGEST_SLEEP_MS ? leapMs : 0;
+      leapSeenMs = steadyMs();
+      quickest = null;
       systemGapMs = gapMs;
       systemLeapt = true;
       sure = false;
@@ -171,6 +218,10 @@ public final class RobotClock {
     long leastMs = clusterMs - steadyMs();
     Sample sample = new Sample(leastMs - 1, leastMs + roundTripMs + 1);
     boolean agrees = isSure() && sample.missMs(offsetMs) <= toleranceMs;
+    if (systemLeapt && steadyMs() - roundTripMs < leapSeenMs - 1) {
+      // The pong may have waited out a sleep, which its round trip does not show.
+      return Reading.UNSURE;
+    }
     if (!agrees) {
       sure = false;
       sample = quickestWith(sample, roundTripMs);
@@ -196,6 +247,12 @@ public final class RobotClock {
     long systemOffsetMs = -steadyMinusSystemMs();
     if (systemLeapt && sample.missMs(systemOffsetMs) == 0) {
       return settle(sample, systemOffsetMs, Reading.SURE);
+    }
+    if (leaptMs > 0
+        && sample.leastMs > offsetMs
+        && sample.missMs(offsetMs + leaptMs) <= SLEEP_ERROR_MS + leaptMs / 1000) {
+      // Both clocks have gone on by about as much, so it slept, however wrong its own clock is.
+      return settle(sample, aim(sample, sample.bestMs(offsetMs + leaptMs)), Reading.SURE);
     }
     disputedSinceMs = disputedSinceMs == NEVER ? steadyMs() : disputedSinceMs;
     return steadyMs() - disputedSinceMs < CONFIRM_MS
@@ -236,6 +293,7 @@ public final class RobotClock {
     freshUntilMs = steadyMs() + FRESH_MS;
     systemGapMs = steadyMinusSystemMs();
     systemLeapt = false;
+    leaptMs = 0;
     disputedSinceMs = NEVER;
     return reading;
   }

@@ -1,10 +1,9 @@
 package jigsaw.agent;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.stream.LongStream;
+import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
 
 /**
@@ -23,52 +22,37 @@ final class Timekeeper implements ClusterTime {
 
   private final RobotClock clock;
   private final StallDetector stalls;
+  private final Repeats repeats;
+  private final SpooledLog log;
   private final Staging staging;
   private final Feeds feeds;
   private final Recorder recorder;
   private final long startSteadyMs;
 
-  /** Among the lines that wait, the latest time of each feed. */
-  private final Map<String, Long> latestMs = new HashMap<>();
-
-  /**
-   * How many of the waiting bytes are from earlier runs, whose clocks nobody can check any more.
-   */
+  /** How many of the waiting bytes are from earlier runs. */
   private int earlierBytes;
 
-  private boolean begun;
+  private boolean startNoted;
   private boolean overflowed;
   private long waitingEvents;
   private long lagMs;
   private long looseUntilMs;
 
-  /**
-   * {@code dated} says that its run had had the cluster's time, so it is at least roughly right.
-   */
-  private record Waiting(Line line, boolean dated) {
-    byte[] encode() {
-      return new ByteWriter().raw(line.encode()).bool(dated).toBytes();
-    }
-
-    static Waiting read(ByteReader in) {
-      return new Waiting(Line.read(in), in.bool());
-    }
-  }
-
-  Timekeeper(Loop loop, RobotClock clock, Staging staging, Feeds feeds, Recorder recorder) {
+  Timekeeper(Loop loop, RobotClock clock, SpooledLog log, Feeds feeds, Recorder recorder) {
     this.clock = clock;
-    stalls = new StallDetector(loop, clock);
-    this.staging = staging;
+    this.log = log;
     this.feeds = feeds;
     this.recorder = recorder;
+    staging = log.staging();
+    stalls = new StallDetector(loop, clock, feeds::drain);
+    repeats = new Repeats(staging, clock);
     startSteadyMs = clock.steadyMs();
     earlierBytes = staging.undatedBytes();
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
-      waitingEvents += Waiting.read(in).line.kind() == Line.Kind.EVENT ? 1 : 0;
+      // A start mostly leads to a blind, which takes a number too.
+      boolean sign = Waiting.read(in) instanceof Waiting.Said said && !takesNumber(said.line());
+      waitingEvents += sign ? 0 : 1;
     }
-    // Lines from earlier runs will be logged after a blind, which takes a number too.
-    waitingEvents += earlierBytes > 0 ? 1 : 0;
-    feeds.begin(startSteadyMs);
   }
 
   @Override
@@ -83,26 +67,38 @@ final class Timekeeper implements ClusterTime {
 
   @Override
   public Receipt take(Line line) {
+    if (line.client() != Line.SOLE_CLIENT) {
+      stalls.check();
+    }
     long nowMs = clock.steadyMs();
-    if (line.ownTime() && line.timeMs() > nowMs + RobotClock.SLACK_MS) {
-      if (line.kind() == Line.Kind.EVENT) {
-        pass(doubtOf(line, nowMs, nowMs));
-      }
-      return Receipt.refused("it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock");
+    Repeats.Finding finding = repeats.find(line);
+    if (finding == Repeats.Finding.REPEAT) {
+      return Receipt.REPEAT;
     }
-    long earliestMs = stalls.earliestArrivalMs();
-    if (!line.ownTime()
-        && earliestMs < nowMs - RobotClock.SLACK_MS
-        && line.kind() != Line.Kind.LOST) {
-      return takeUntimely(line, earliestMs, nowMs);
+    if (line.timeMs() > nowMs + RobotClock.SLACK_MS) {
+      String cause = "it is dated " + (line.timeMs() - nowMs) + " ms ahead of the clock";
+      return line.hasEvent() ? refuse(line.at(nowMs), cause) : Receipt.refused(cause);
     }
-    long timeMs = line.ownTime() ? Math.min(line.timeMs(), nowMs) : nowMs;
-    if (!line.isNumbered() && line.kind() == Line.Kind.EVENT) {
-      lagMs = Math.min(nowMs - timeMs, MAX_LAG_MS);
+    long spreadMs = line.timing().spreadMs();
+    Line timed =
+        line.at(Math.clamp(line.timeMs(), 0, Math.max(0, nowMs)))
+            .spread(spreadMs > clock.datedWithinMs() ? spreadMs : 0);
+    if (finding == Repeats.Finding.EITHER) {
+      return refuse(timed, "it has the number and content of an earlier line, and no 't'");
+    }
+    if (!timed.isDated() && line.hasEvent() && Doubts.isAction(line.event())) {
+      return refuse(timed, "it has no time, and waited up to " + spreadMs + " ms; give it a 't'");
+    }
+    if (!line.isNumbered() && line.hasEvent()) {
+      lagMs = line.ownTime() ? Math.min(nowMs - timed.timeMs(), MAX_LAG_MS) : 0;
     } else if (!line.isNumbered() && line.kind() == Line.Kind.ALIVE && !line.ownTime()) {
-      timeMs -= lagMs;
+      timed = timed.at(Math.max(0, timed.timeMs() - lagMs));
     }
-    return pass(line.at(Math.max(0, timeMs)));
+    Receipt receipt = pass(timed);
+    if (receipt.refusal() == null) {
+      repeats.remember(line);
+    }
+    return receipt;
   }
 
   @Override
@@ -110,127 +106,133 @@ final class Timekeeper implements ClusterTime {
     stalls.close();
   }
 
-  /** Takes a line that has no time of its own and was written at an unknown moment of a stall. */
-  private Receipt takeUntimely(Line line, long fromMs, long untilMs) {
-    if (line.kind() != Line.Kind.EVENT) {
-      return pass(line.at(fromMs));
-    }
-    Receipt receipt = pass(doubtOf(line, fromMs, untilMs));
-    return receipt.refusal() != null
-        ? receipt
-        : Receipt.refused("it has no time, and waited up to " + (untilMs - fromMs) + " ms");
-  }
-
   @Override
   public boolean heard(long clusterMs, long roundTripMs) {
-    long oldOffsetMs = clock.offsetMs();
+    // This notices a leap, so that the sample does not take it along unseen.
+    var _ = clock.isSure();
+    boolean everSure = clock.wasEverSure();
+    long offsetMs = clock.offsetMs();
+    long leaptMs = clock.leaptMs();
     long staleFromMs = clock.staleFromMs();
     RobotClock.Reading reading = clock.sample(clusterMs, roundTripMs);
     if (reading == RobotClock.Reading.UNSURE) {
       return false;
     }
     if (reading == RobotClock.Reading.STEPPED) {
-      feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
+      feeds.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
     }
-    if (!begun || staging.undatedBytes() > 0 || overflowed) {
-      release(oldOffsetMs, reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE);
+    noteStart();
+    if (staging.undatedBytes() > 0) {
+      long driftFromMs = reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE;
+      release(new Dating.Before(everSure, offsetMs, leaptMs, driftFromMs));
     }
     return true;
+  }
+
+  /** A blind takes the line's place and its number, so that its feed shows no gap. */
+  private Receipt refuse(Line line, String cause) {
+    Receipt receipt = pass(line.with(Doubts.of(line.event(), line.timeMs(), line.timeMs())));
+    return receipt.equals(Receipt.FULL) ? receipt : Receipt.refused(cause);
   }
 
   private Receipt pass(Line steady) {
     Line line = steady.shifted(clock.offsetMs());
     if (clock.isSure()) {
-      return log(line);
+      doubtIfLoose(line);
+      return feeds.take(line);
     }
-    if (overflowed || !recorder.hasRoomToWait()) {
-      overflowed = true;
+    noteStart();
+    boolean mustFit = line.isHangUp() || line.kind() == Line.Kind.FINAL;
+    if (!mustFit && (overflowed || !recorder.hasRoomToWait())) {
+      if (!overflowed) {
+        overflowed = true;
+        // It ends any off, so that the loss shows even if this run never learns the time.
+        stage(Line.of(Line.Kind.LOST, line.timeMs()));
+      }
       return Receipt.FULL;
     }
-    long floorMs = latestMs.getOrDefault(line.feed(), 0L);
-    if (!line.isNumbered()
-        && line.kind() == Line.Kind.EVENT
-        && line.timeMs() < floorMs - RobotClock.SLACK_MS) {
-      stage(doubtOf(line, floorMs, clock.nowMs()));
-      return Receipt.late(floorMs - line.timeMs());
-    }
-    latestMs.put(line.feed(), Math.max(floorMs, line.timeMs()));
     stage(line);
-    if (line.kind() != Line.Kind.EVENT && line.kind() != Line.Kind.LOST) {
+    if (!takesNumber(line)) {
       return Receipt.NOTED;
     }
-    waitingEvents++;
-    return Receipt.of(feeds.forecastSeq(line) + waitingEvents);
+    long seq = feeds.forecastSeq(line) + ++waitingEvents;
+    return line.isDated() ? Receipt.of(seq) : Receipt.undated(seq);
+  }
+
+  private static boolean takesNumber(Line line) {
+    return line.hasEvent() || line.kind() == Line.Kind.LOST;
+  }
+
+  private void noteStart() {
+    if (!startNoted) {
+      startNoted = true;
+      boolean unclean = staging.takeUncleanStop();
+      staging.addUndated(
+          new Waiting.Started(startSteadyMs, unclean, clock.boot(), clock.originMs()).encode());
+    }
   }
 
   private void stage(Line line) {
-    staging.addUndated(new Waiting(line, clock.wasEverSure()).encode());
+    staging.addUndated(new Waiting.Said(line, clock.wasEverSure(), clock.leaptMs()).encode());
   }
 
-  private Receipt log(Line line) {
+  private void doubtIfLoose(Line line) {
     long looseMs = clock.looseByMs();
-    if (looseMs > 0 && line.kind() != Line.Kind.END && line.timeMs() + looseMs >= looseUntilMs) {
+    boolean needsTime = line.hasEvent() || (line.kind() != Line.Kind.END && !feeds.isOff());
+    if (looseMs > 0 && needsTime && line.timeMs() + looseMs >= looseUntilMs) {
       looseUntilMs = line.timeMs() + looseMs + LOOSE_AHEAD_MS;
       feeds.doubtUntil(looseUntilMs);
     }
-    return feeds.take(line);
   }
 
-  /** A blind in place of a refused line. It keeps that line's number, so the feed shows no gap. */
-  private static Line doubtOf(Line refused, long fromMs, long untilMs) {
-    return refused.with(Feeds.doubtOf(refused.event(), fromMs, untilMs));
-  }
-
-  /**
-   * Logs the waiting lines, with their times corrected. They were dated with the old offset, or
-   * with none at the start of an earlier run. Drift is steady, so the correction for it grows from
-   * zero at {@code driftFromMs} on the steady clock.
-   */
-  private void release(long oldOffsetMs, long driftFromMs) {
-    byte[] lines = staging.undated();
+  /** Logs the waiting lines. None overtakes another, since all have been answered as recorded. */
+  private void release(Dating.Before before) {
+    byte[] waiting = staging.undated();
     staging.clearUndated();
-    if (!begun) {
-      long startMs = startSteadyMs + clock.offsetMs();
-      feeds.begin(startMs);
-      releaseEarlier(new ByteReader(lines, 0, earlierBytes), startMs);
-    }
-    ByteReader in = new ByteReader(lines, earlierBytes, lines.length - earlierBytes);
-    while (in.remaining() > 0) {
-      Line line = Waiting.read(in).line;
-      long byMs = clock.offsetMs() - oldOffsetMs;
-      if (driftFromMs < clock.steadyMs()) {
-        long driftedMs = Math.max(0, line.timeMs() - oldOffsetMs - driftFromMs);
-        byMs = byMs * driftedMs / (clock.steadyMs() - driftFromMs);
-      }
-      log(line.shifted(byMs));
-    }
+    Dating dating = new Dating(clock, before, log.floorMs(), startSteadyMs);
+    long[] earliestMs = earliestFromEachOn(dating, waiting);
+    dating.read(
+        waiting,
+        earlierBytes,
+        new Dating.Listener() {
+          private int next;
+
+          @Override
+          public void started(boolean afterUncleanStop, long timeMs) {
+            feeds.restart(afterUncleanStop, timeMs);
+          }
+
+          @Override
+          public void drifted(long untilMs) {
+            feeds.doubtUntil(untilMs);
+          }
+
+          @Override
+          public void said(Line line) {
+            feeds.expect(earliestMs[++next]);
+            doubtIfLoose(line);
+            feeds.admit(line);
+          }
+        });
     if (overflowed) {
-      feeds.take(Line.of(Line.Kind.LOST, clock.nowMs()));
+      feeds.admit(Line.of(Line.Kind.LOST, clock.nowMs()));
     }
-    begun = true;
     overflowed = false;
     earlierBytes = 0;
     waitingEvents = 0;
-    latestMs.clear();
   }
 
-  /**
-   * Logs the lines of earlier runs, assuming that their clock was as wrong as this run's. If it was
-   * not, even their numbers do not show when something was lost, so all that time is in doubt.
-   */
-  private void releaseEarlier(ByteReader in, long startMs) {
-    if (in.remaining() == 0) {
-      return;
+  /** For each line, the earliest time of an event from that line on. It ends with no bound. */
+  private long[] earliestFromEachOn(Dating dating, byte[] waiting) {
+    LongStream.Builder each = LongStream.builder();
+    dating.read(
+        waiting,
+        earlierBytes,
+        line -> each.add(takesNumber(line) ? line.earliestMs() : Long.MAX_VALUE));
+    long[] timesMs = each.add(Long.MAX_VALUE).build().toArray();
+    for (int i = timesMs.length - 2; i >= 0; i--) {
+      timesMs[i] = Math.min(timesMs[i], timesMs[i + 1]);
     }
-    long fromMs = recorder.completeMs();
-    feeds.doubtBeforeStart();
-    while (in.remaining() > 0) {
-      Waiting waiting = Waiting.read(in);
-      Line line = waiting.line.shifted(waiting.dated ? 0 : clock.offsetMs());
-      if (line.timeMs() >= fromMs && line.timeMs() <= startMs) {
-        feeds.take(line);
-      }
-    }
-    feeds.begin(startMs);
+    return timesMs;
   }
 }

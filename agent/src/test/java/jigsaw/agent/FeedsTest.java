@@ -37,13 +37,9 @@ class FeedsTest {
   }
 
   @Test
-  void aSilenceAfterAFeedWithoutNumbersHungUpIsLoss() {
+  void aSilenceAfterAFeedWithoutNumbersHungUpIsLossHoweverShort() {
     robot.work(8);
     robot.tell(Line.of(Line.Kind.END, 0).onArrival());
-    robot.work(2);
-    assertThat(robot.squad.blinds()).isEmpty();
-    robot.tell(Line.of(Line.Kind.END, 0).onArrival());
-    robot.world.runFor(5000);
     robot.work(10);
 
     assertSomethingLost();
@@ -88,9 +84,10 @@ class FeedsTest {
     robot.rig.robot.pause();
     long pausedMs = robot.world.wallMs();
     List<Receipt> receipts = new ArrayList<>();
-    robot.rig.post(robot.position(0).onArrival(), receipts);
-    robot.rig.post(robot.picture(0).onArrival(), receipts);
+    long fromMs = robot.rig.steadyMs();
     robot.world.runFor(6000);
+    robot.rig.post(robot.position(0).writtenBetween(fromMs, fromMs + 6000), receipts);
+    robot.rig.post(robot.picture(0).writtenBetween(fromMs, fromMs + 6000), receipts);
     robot.rig.robot.resume();
     robot.work(10);
 
@@ -194,11 +191,11 @@ class FeedsTest {
   }
 
   @Test
-  void anOffWithNoUntilCoversAPowerCut() {
+  void anOffWithNoUntilCoversACleanStop() {
     robot.work(8);
     robot.tell(Line.of(Event.off(0, LAT, LON, Event.NO_UNTIL)).onArrival());
     robot.world.runFor(100);
-    robot.reboot(600_000, 0);
+    robot.restart(600_000, true);
     robot.work(12);
 
     assertThat(robot.squad.blinds()).isEmpty();

@@ -1,16 +1,21 @@
 package jigsaw.agent;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import jigsaw.core.check.Checker;
+import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.host.sim.World;
 import org.locationtech.jts.geom.Coordinate;
@@ -77,6 +82,10 @@ final class LineRig {
     return Line.of(Line.Kind.ALIVE, 0).onArrival();
   }
 
+  Line off(long untilMs) {
+    return Line.of(Event.off(rig.systemMs(), LAT, LON, untilMs));
+  }
+
   Line numbered(Line line) {
     number += line.kind() == Line.Kind.EVENT ? 1 : 0;
     return line.numbered("main", number);
@@ -102,12 +111,50 @@ final class LineRig {
   void reboot(long downMs, long clockStepMs) {
     rig.robot.crash();
     world.runFor(downMs);
+    rig.boot++;
     rig.robot.stepClock(clockStepMs);
     rig.robot.restart();
   }
 
+  /** Only the agent's process ends, and begins again. */
+  void restart(long downMs, boolean cleanly) {
+    if (cleanly) {
+      rig.onLoop(() -> rig.group().close(() -> {}));
+      world.runFor(200);
+    }
+    rig.robot.kill();
+    world.runFor(downMs);
+    rig.robot.restart();
+  }
+
+  void sleep(long forMs) {
+    rig.robot.pause();
+    world.runFor(forMs);
+    rig.sleptMs += forMs;
+    rig.robot.resume();
+  }
+
+  /** Whether a blind covers a picture that was taken then. */
+  boolean doubtsPictureAt(long timeMs) {
+    return squad.blinds().stream()
+        .anyMatch(
+            blind ->
+                Concerns.of(blind).collectionOf("imagery")
+                    && blind.timeMs() <= timeMs
+                    && timeMs <= blind.value());
+  }
+
   List<Event> stored(EventType type) {
     return squad.events.values().stream().filter(event -> event.type() == type).toList();
+  }
+
+  void assertAllClear() {
+    assertThat(verdicts()).isNotEmpty().allMatch(record -> record.answer() == Answer.CLEAR);
+  }
+
+  void assertNoViolation() {
+    assertThat(verdicts()).noneMatch(record -> record.answer() == Answer.VIOLATION);
+    assertThat(squad.markers.values()).allMatch(Marker::withinLimits);
   }
 
   /** The collection rule's records for what the squad holds, which must be sealed up to now. */

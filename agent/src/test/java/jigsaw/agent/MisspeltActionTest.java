@@ -30,6 +30,22 @@ class MisspeltActionTest {
     }
   }
 
+  @Test
+  void anActionWithNoFixCountsAndOneThatCannotBeRecordedLeavesDoubt(@TempDir Path spool)
+      throws IOException {
+    RobotAgent.Enrolment enrolment =
+        new RobotAgent.Enrolment(
+            new LineRig().mission, Rig.PLACEMENT, Authority.create().trust(), "robot", Rig.KEY);
+    try (RobotAgent agent = new RobotAgent(enrolment, spool, AgentSettings.DEFAULT, _ -> {})) {
+      long before = agent.collect(Double.NaN, Double.NaN, "imagery", "site");
+
+      assertThatThrownBy(() -> agent.emit(1, 1, -1)).isInstanceOf(NotRecordedException.class);
+      assertThatThrownBy(() -> agent.collect(1, 500, "imagery", ""))
+          .isInstanceOf(NotRecordedException.class);
+      assertThat(agent.position(1, 1)).as("a blind for each refusal").isEqualTo(before + 3);
+    }
+  }
+
   private static Event other(String type, String fields) {
     return new Event(0, System.currentTimeMillis(), EventType.OTHER, 1, 1, 0, type, "", fields);
   }

@@ -2,6 +2,8 @@ package jigsaw.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +18,10 @@ class ReturnFromOffTest {
     robot.tell(Line.of(Event.off(robot.rig.systemMs(), LineRig.LAT, LineRig.LON, Event.NO_UNTIL)));
     robot.world.runFor(5000);
 
-    assertThat(robot.tell(robot.picture(0)).refusal()).isNull();
+    List<Receipt> receipts = new ArrayList<>();
+    robot.rig.submit(robot.picture(0), receipts);
+    robot.world.runUntil(() -> !receipts.isEmpty(), 1000);
+    assertThat(receipts.getFirst().refusal()).isNull();
     robot.reboot(1000, 0);
     robot.work(15);
 

@@ -53,6 +53,15 @@ final class Rig implements GroupListener {
   int refusals;
   boolean inCell;
 
+  /** Which boot of the robot's machine this is. Its uptime goes on from one process to the next. */
+  long boot = 1;
+
+  /** The time that its uptime has not counted. */
+  long sleptMs;
+
+  /** As in {@link RobotAgent#recovered}. */
+  long clockStopsMs = Mission.NO_END;
+
   private @Nullable Loop loop;
   private @Nullable AgentGroup group;
   private @Nullable RobotClock clock;
@@ -74,14 +83,17 @@ final class Rig implements GroupListener {
         host -> {
           Loop agents = host.newLoop("agent");
           loop = agents;
-          RobotClock own = robotClock ? new RobotClock(agents, mission.tolerance()) : null;
+          RobotClock own =
+              robotClock
+                  ? new RobotClock(agents::wallMs, this::uptimeMs, mission.tolerance(), boot)
+                  : null;
           clock = own;
           AgentGroup.Setup setup =
               new AgentGroup.Setup(
                   new Rulebook(mission),
                   PLACEMENT,
                   settings,
-                  own == null ? agents::wallMs : own::nowMs);
+                  own == null ? agents::wallMs : () -> Math.min(own.nowMs(), clockStopsMs));
           List<Member> members = List.of(new Member(0, KEY, host.dialer()));
           AgentGroup opened = new AgentGroup(host, agents, "spool", setup, members, this, own);
           group = opened;
@@ -129,10 +141,24 @@ final class Rig implements GroupListener {
     return Objects.requireNonNull(loop).wallMs();
   }
 
-  /** Leaves the line for a loop that may be standing still. */
+  long uptimeMs() {
+    return world.wallMs() - World.START_MS - sleptMs;
+  }
+
+  long steadyMs() {
+    return Objects.requireNonNull(clock).steadyMs();
+  }
+
+  /** Leaves the line for a loop that may be standing still. It is answered with no sync. */
   void post(Line line, List<Receipt> receipts) {
-    Line steady = line.shifted(Objects.requireNonNull(clock).steadyMinusSystemMs());
-    Objects.requireNonNull(loop).execute(() -> agent().take(steady, receipts::add));
+    Line steady = line.onSteadyClock(Objects.requireNonNull(clock));
+    Objects.requireNonNull(loop).execute(() -> receipts.add(agent().take(steady)));
+  }
+
+  /** The same as for a JSON line. */
+  void submit(Line line, List<Receipt> receipts) {
+    Line steady = line.onSteadyClock(Objects.requireNonNull(clock));
+    Objects.requireNonNull(loop).execute(() -> agent().takeDurably(steady, receipts::add));
   }
 
   /** Takes a line whose times are by the robot's system clock. */

@@ -23,7 +23,7 @@ class RobotClockTest {
   private final LineRig robot = new LineRig();
 
   @ParameterizedTest
-  @ValueSource(longs = {-World.START_MS, -ROLLOVER, -HOUR, -1500, 1500, HOUR, ROLLOVER})
+  @ValueSource(longs = {-World.START_MS, -ROLLOVER, 1500, HOUR, ROLLOVER})
   void aRobotThatBootsOutOfRangeWithAWrongClockIsDatedWhenItActed(long errorMs) {
     robot.rig.robot.radio().jam();
     robot.reboot(0, errorMs);
@@ -58,6 +58,22 @@ class RobotClockTest {
     assertThat(robot.squad.futureRejections).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR, -1500, 1500, HOUR})
+  void aWrongClockThatIsNotSetOutOfRangeMovesNothing(long errorMs) {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, errorMs);
+    robot.work(15);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.picture(0));
+    robot.work(10);
+    robot.rig.robot.radio().up();
+    robot.work(15);
+
+    assertPictureAt(actedMs);
+    assertThat(robot.verdicts()).allMatch(record -> record.answer() == Answer.CLEAR);
+  }
+
   @Test
   void whatARunDidWithoutEverLearningTheTimeIsInDoubt() {
     robot.work(5, robot::numbered);
@@ -88,7 +104,7 @@ class RobotClockTest {
     long actedMs = robot.world.wallMs();
     robot.tell(robot.picture(0));
     robot.work(2);
-    robot.reboot(1000, 0);
+    robot.restart(1000, false);
     robot.rig.robot.radio().up();
     robot.world.runFor(2000);
 

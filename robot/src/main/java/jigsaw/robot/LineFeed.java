@@ -1,21 +1,23 @@
 package jigsaw.robot;
 
-import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jigsaw.agent.Line;
-import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
-import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
@@ -23,6 +25,7 @@ import jigsaw.files.text.Times;
 import jigsaw.files.trace.ConcernsJson;
 import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceReader;
+import jigsaw.robot.TimedLines.Timed;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -31,16 +34,65 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Records trace lines, whose agent and time may be left out, and answers each with one line. */
 public final class LineFeed {
-  private static final int MAX_LINE_BYTES = 64 << 10;
   private static final String DEFAULT_FEED = "main";
 
-  private final Mission mission;
-  private final String name;
-  private final Function<Line, Receipt> agent;
+  /** The mission as the agent knows it, and the same with only this agent on its roster. */
+  private record Known(int version, Mission own) {}
 
-  public LineFeed(Mission whole, AgentSpec spec, Function<Line, Receipt> agent) {
-    // With a roster of one, the trace reader refuses any other agent's line.
-    this.mission =
+  private final String name;
+  private final Supplier<Mission> latest;
+  private final LongSupplier steadyMs;
+  private final Function<Line, CompletableFuture<Receipt>> agent;
+  private volatile Known known;
+
+  /** The last three are a {@link jigsaw.agent.RobotAgent}'s mission, steady clock and submit. */
+  public LineFeed(
+      String name,
+      Supplier<Mission> latest,
+      LongSupplier steadyMs,
+      Function<Line, CompletableFuture<Receipt>> agent) {
+    this.name = name;
+    this.latest = latest;
+    this.steadyMs = steadyMs;
+    this.agent = agent;
+    known = know(latest.get(), name);
+  }
+
+  /** Serves the only stream to its end. Its first lines may have waited for so long. */
+  public void serve(InputStream requests, OutputStream replies, long waitedMs)
+      throws IOException, InterruptedException {
+    serve(requests, replies, Line.SOLE_CLIENT, steadyMs() - waitedMs);
+  }
+
+  /** Serves one of several streams, in which nothing was written before that time. */
+  void serve(InputStream requests, OutputStream out, int client, long sinceMs)
+      throws IOException, InterruptedException {
+    Replies replies = new Replies(out);
+    try (TimedLines lines = new TimedLines(requests, steadyMs, sinceMs)) {
+      for (List<Timed> read = lines.next(); !read.isEmpty(); read = lines.next()) {
+        for (Timed line : read) {
+          if (!new String(line.text(), StandardCharsets.UTF_8).isBlank()) {
+            replies.add(answer(line, client));
+          }
+        }
+      }
+    } finally {
+      if (client != Line.SOLE_CLIENT) {
+        // If the agent has stopped, its next start records the gap.
+        var _ = agent.apply(Line.of(Line.Kind.END, 0).from(client).onArrival());
+      }
+      replies.finish();
+    }
+  }
+
+  long steadyMs() {
+    return steadyMs.getAsLong();
+  }
+
+  /** With a roster of one, the trace reader refuses any other agent's line. */
+  private static Known know(Mission whole, String name) {
+    return new Known(
+        whole.version(),
         new Mission(
             whole.name(),
             whole.version(),
@@ -48,85 +100,94 @@ public final class LineFeed {
             Mission.NO_END,
             whole.windowMs(),
             whole.positionErrorM(),
-            List.of(spec),
+            List.of(whole.agents().get(new Roster(whole).agentNamed(name))),
             whole.areas(),
-            whole.rules());
-    this.name = spec.name();
-    this.agent = agent;
+            whole.rules()));
   }
 
-  /** Serves one stream to its end. Several threads may each serve one. */
-  public void serve(InputStream requests, OutputStream replies) throws IOException {
-    InputStream in = new BufferedInputStream(requests);
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    int next;
-    do {
-      next = in.read();
-      if (next == '\n' || next < 0) {
-        if (!line.toString(StandardCharsets.UTF_8).isBlank()) {
-          replies.write((answer(line.toByteArray()) + "\n").getBytes(StandardCharsets.UTF_8));
-          replies.flush();
-        }
-        line.reset();
-      } else if (line.size() <= MAX_LINE_BYTES) {
-        line.write(next);
-      }
-    } while (next >= 0);
-  }
-
-  /** A stream has ended, and others may follow. */
-  void hungUp() {
-    try {
-      var _ = agent.apply(Line.of(Line.Kind.END, 0).onArrival());
-    } catch (NotRecordedException _) {
-      // The agent has stopped, and its next start records the gap.
+  private Mission mission() {
+    Mission whole = latest.get();
+    if (whole.version() != known.version) {
+      known = know(whole, name);
     }
+    return known.own;
   }
 
-  private ObjectNode answer(byte[] text) {
+  private CompletableFuture<String> answer(Timed timed, int client) {
     ObjectNode reply = Json.MAPPER.createObjectNode().put("recorded", true);
+    String cause;
     try {
-      Receipt receipt = agent.apply(line(parse(text), reply));
-      if (receipt.refusal() != null) {
-        return reply.put("recorded", false).put("error", receipt.refusal());
-      }
-      if (receipt.repeat()) {
-        return reply.put("repeat", true);
-      }
-      return receipt.seq() == 0 ? reply : reply.put("seq", receipt.seq());
-    } catch (NotRecordedException e) {
-      return reply.put("recorded", false).put("error", e.getMessage());
+      Line line = line(parse(timed.text()), timed, reply).from(client);
+      return agent.apply(line).handle((receipt, stop) -> tell(reply, receipt, stop).toString());
     } catch (InputException e) {
-      return refuse(reply, e.problems().getFirst().cause());
+      cause = e.problems().getFirst().cause();
     } catch (JacksonException e) {
-      return refuse(reply, "not valid JSON: " + e.getOriginalMessage());
+      cause = "not valid JSON: " + e.getOriginalMessage();
     } catch (IllegalArgumentException e) {
-      return refuse(reply, String.valueOf(e.getMessage()));
+      cause = String.valueOf(e.getMessage());
     }
+    // The line may have told of an action, so no later marker may say that the log is whole.
+    reply.put("recorded", false).put("error", cause);
+    return agent
+        .apply(
+            Line.of(Line.Kind.LOST, 0).from(client).writtenBetween(timed.fromMs(), timed.untilMs()))
+        .handle(
+            (receipt, stop) ->
+                (stop != null || receipt.seq() == 0 ? reply : reply.put("blind", receipt.seq()))
+                    .toString());
   }
 
-  private Line line(ObjectNode fields, ObjectNode reply) {
+  private static ObjectNode tell(ObjectNode reply, Receipt receipt, @Nullable Throwable stop) {
+    if (stop != null || receipt.refusal() != null) {
+      return reply
+          .put("recorded", false)
+          .put("error", stop != null ? stop.getMessage() : receipt.refusal());
+    }
+    if (receipt.repeat()) {
+      return reply.put("repeat", true);
+    }
+    if (receipt.undated()) {
+      reply.put("note", "it has no 't' and had to wait, so it is kept as undated, with doubt");
+    }
+    return receipt.seq() == 0 ? reply : reply.put("seq", receipt.seq());
+  }
+
+  private Line line(ObjectNode fields, Timed timed, ObjectNode reply) {
     boolean ownTime = fields.hasNonNull("t");
     JsonNode number = fields.remove("feed_seq");
     JsonNode feed = number == null ? null : fields.remove("feed");
-    String type = fields.path("type").asString("");
-    Line.Kind kind =
-        type.equals("alive")
-            ? Line.Kind.ALIVE
-            : number != null && type.equals("end") ? Line.Kind.END : Line.Kind.EVENT;
-    Line line;
-    if (kind == Line.Kind.EVENT) {
-      line = Line.of(event(fields, reply));
-    } else {
-      line = Line.of(kind, ownTime ? timeMs(fields.get("t")) : 0);
-      if (fields.has("concerns")) {
-        line = line.concerning(ConcernsJson.read(fields.get("concerns"), Names.kindsOf(mission)));
-      }
-    }
+    Line line =
+        switch (fields.path("type").asString("")) {
+          case "alive" -> signOfLife(Line.Kind.ALIVE, fields, reply);
+          case "end" -> signOfLife(number == null ? Line.Kind.LEAVE : Line.Kind.END, fields, reply);
+          default -> Line.of(event(fields, reply));
+        };
     if (number != null) {
       line = line.numbered(feedName(feed), count(number, "'feed_seq' must be a whole number"));
     }
-    return ownTime ? line : line.onArrival();
+    // An off that nothing has followed holds now, whenever it was written.
+    boolean holds = line.event().type() == EventType.OFF && timed.newest();
+    return ownTime
+        ? line
+        : line.writtenBetween(holds ? timed.untilMs() : timed.fromMs(), timed.untilMs());
+  }
+
+  private Line signOfLife(Line.Kind kind, ObjectNode fields, ObjectNode reply) {
+    String type = fields.path("type").asString("");
+    boolean placed = fields.has("lat") || fields.has("lon");
+    if (Stream.of("kind", "site", "amount", "until").anyMatch(fields::hasNonNull)
+        || (placed && kind != Line.Kind.ALIVE)) {
+      throw new IllegalArgumentException(
+          "an '%s' cannot tell of an event; send that as a line of its own".formatted(type));
+    }
+    JsonNode concerns = fields.remove("concerns");
+    Line line =
+        placed
+            ? Line.of(Line.Kind.FIX, event(fields.put("type", "position"), reply))
+            : Line.of(kind, fields.hasNonNull("t") ? timeMs(fields.get("t")) : 0);
+    return concerns == null
+        ? line
+        : line.concerning(ConcernsJson.read(concerns, Names.kindsOf(mission())));
   }
 
   private static String feedName(@Nullable JsonNode feed) {
@@ -150,8 +211,9 @@ public final class LineFeed {
   }
 
   private static ObjectNode parse(byte[] line) {
-    if (line.length > MAX_LINE_BYTES) {
-      throw new IllegalArgumentException("the line is longer than " + MAX_LINE_BYTES + " bytes");
+    if (line.length > TimedLines.MAX_LINE_BYTES) {
+      throw new IllegalArgumentException(
+          "the line is longer than " + TimedLines.MAX_LINE_BYTES + " bytes");
     }
     if (Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(line)
         instanceof ObjectNode fields) {
@@ -169,23 +231,11 @@ public final class LineFeed {
     }
     InputStream line = new ByteArrayInputStream(Json.MAPPER.writeValueAsBytes(fields));
     try (TraceReader reader =
-        TraceReader.open(line, name, mission, note -> reply.put("note", note.cause()))) {
+        TraceReader.open(line, name, mission(), note -> reply.put("note", note.cause()))) {
       if (reader.next() instanceof TraceLine.Recorded recorded) {
         return recorded.event();
       }
     }
     throw new IllegalArgumentException("expected an event");
-  }
-
-  /** The line may have told of an action, so no later marker may say that the log is whole. */
-  private ObjectNode refuse(ObjectNode reply, String cause) {
-    reply.put("recorded", false).put("error", cause);
-    try {
-      long seq = agent.apply(Line.of(Line.Kind.LOST, 0).onArrival()).seq();
-      return seq == 0 ? reply : reply.put("blind", seq);
-    } catch (NotRecordedException _) {
-      // The library records its own refusals as blind.
-      return reply;
-    }
   }
 }

@@ -27,28 +27,50 @@ public final class LocalSocket {
   public static void serve(Path path, LineFeed feed, Consumer<String> notes)
       throws IOException, InterruptedException {
     removeIfStale(path);
-    try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+    try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+        InputWatch watch = new InputWatch(feed::steadyMs, feed.steadyMs())) {
       server.bind(UnixDomainSocketAddress.of(path));
       path.toFile().deleteOnExit();
       Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rw-------"));
       notes.accept("Listening for JSON lines on " + path);
       Semaphore seats = new Semaphore(MAX_CLIENTS);
-      while (true) {
+      for (int number = 1; ; number = number % Integer.MAX_VALUE + 1) {
         seats.acquire();
-        SocketChannel client = server.accept();
-        Thread.startVirtualThread(
-            () -> {
-              try (client) {
-                feed.serve(Channels.newInputStream(client), Channels.newOutputStream(client));
-              } catch (IOException e) {
-                notes.accept("A client left: " + e.getMessage());
-              } finally {
-                feed.hungUp();
-                seats.release();
-              }
-            });
+        SocketChannel client = accept(server, watch, feed);
+        long sinceMs = watch.emptyMs();
+        int id = number;
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try (client) {
+                    feed.serve(
+                        Channels.newInputStream(client),
+                        Channels.newOutputStream(client),
+                        id,
+                        sinceMs);
+                  } catch (IOException | InterruptedException e) {
+                    notes.accept("A client left: " + e.getMessage());
+                  } finally {
+                    seats.release();
+                  }
+                });
       }
     }
+  }
+
+  /** It looks first, so that the watch stays current however quickly clients follow each other. */
+  private static SocketChannel accept(ServerSocketChannel server, InputWatch watch, LineFeed feed)
+      throws IOException {
+    long beganMs = feed.steadyMs();
+    server.configureBlocking(false);
+    SocketChannel waiting = server.accept();
+    if (waiting != null) {
+      return waiting;
+    }
+    watch.drained(beganMs);
+    server.configureBlocking(true);
+    return watch.await(server::accept);
   }
 
   /** A crash leaves the socket's file behind. */

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import jigsaw.agent.Line;
 import jigsaw.agent.Receipt;
 import jigsaw.core.log.Event;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class LineFeedTest {
   @Test
-  void answersEachLineAndRecordsARefusalAsBlind() throws IOException {
+  void answersEachLineAndRecordsARefusalAsBlind() throws Exception {
     AgentSpec agent =
         new AgentSpec(
             "d-1",
@@ -46,16 +46,17 @@ class LineFeedTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
 
     new LineFeed(
-            mission,
-            agent,
+            "d-1",
+            () -> mission,
+            () -> 1000,
             line -> {
               if (line.kind() == Line.Kind.ALIVE) {
-                return Receipt.of(0);
+                return CompletableFuture.completedFuture(Receipt.of(0));
               }
               log.add(line);
-              return Receipt.of(log.size());
+              return CompletableFuture.completedFuture(Receipt.of(log.size()));
             })
-        .serve(new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)), out);
+        .serve(new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)), out, 0);
 
     assertThat(out.toString(StandardCharsets.UTF_8).lines())
         .satisfiesExactly(

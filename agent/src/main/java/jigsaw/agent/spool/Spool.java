@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
@@ -55,7 +54,7 @@ public final class Spool {
   private Loop.@Nullable Timer lazyTimer;
   private boolean compacting;
   private boolean stopped;
-  private boolean sound;
+  private int recoveredVersion = SpoolFormat.VERSION;
 
   /**
    * Recovers the folder, blocking the calling thread. The loop must not use the spool meanwhile.
@@ -77,11 +76,14 @@ public final class Spool {
     generation =
         1
             + files.recover(
-                snapshot -> SpoolFormat.restore(mission, logs, snapshot),
+                snapshot -> recoveredVersion = SpoolFormat.restore(mission, logs, snapshot),
                 block -> SpoolFormat.replay(logs, block));
-    sound = files.isSound();
-    if (!sound) {
-      logs.forEach(SpooledLog::doubtOff);
+    if (recoveredVersion < SpoolFormat.VERSION) {
+      logs.forEach(log -> SpoolFormat.upgrade(mission, log));
+      files.removeOldFiles();
+    }
+    if (generation > 1 && files.endedUncleanly()) {
+      logs.forEach(log -> log.staging().noteUncleanStop());
     }
     logs.forEach(log -> log.staging().journalTo(() -> SpoolFormat.beginStaging(log, unwritten)));
     // What was just read may never have been synced, and is about to be sent.
@@ -111,12 +113,6 @@ public final class Spool {
     log.add(numbered, SpoolFormat.beginEvent(log, unwritten));
     if (unwritten.size() >= EAGER_BYTES) {
       syncSoonest();
-    }
-    if (event.type() == EventType.OFF
-        && !sound
-        && logs.stream().noneMatch(SpooledLog::offInDoubt)) {
-      sound = true;
-      writer.execute(() -> attempt(files::declareSound));
     }
     return numbered;
   }
@@ -238,7 +234,8 @@ public final class Spool {
       return false;
     }
     nextCompactionCheckNanos = nowNanos + 1_000_000_000;
-    long heldBytes = logs.stream().mapToLong(SpooledLog::heldBytes).sum();
+    long heldBytes =
+        logs.stream().mapToLong(log -> log.heldBytes() + log.staging().seenBytes()).sum();
     return diskBytes > slackBytes + 4 * heldBytes;
   }
 
@@ -277,11 +274,6 @@ public final class Spool {
 
   /** A disk error stops the spool, not the robot's process. Any thread may call this. */
   private void fail(UncheckedIOException failure) {
-    try {
-      files.declareUnsound();
-    } catch (UncheckedIOException also) {
-      failure.addSuppressed(also);
-    }
     loop.execute(
         () -> {
           stop();

@@ -21,8 +21,8 @@ final class SpoolFiles {
   private static final String SNAPSHOT = "snapshot-";
   private static final String LOG = "log-";
 
-  /** There from an off until a write fails. Even a full disk lets a file be deleted. */
-  private static final String SOUND = "sound";
+  /** Releases up to 0.4.0 kept this file during an off. */
+  private static final String OLD_SOUND = "sound";
 
   /**
    * Overwriting zeros spares a sync the file system's own journal. Large blocks would outrun them.
@@ -97,20 +97,14 @@ final class SpoolFiles {
     file.write(end, Blocks.syncedStamp());
   }
 
-  /** Whether no write has failed since the last off. */
-  boolean isSound() {
-    return disk.list().contains(SOUND);
+  /** Before recovery's own snapshot: only a clean stop leaves a snapshot with no log after it. */
+  boolean endedUncleanly() {
+    return !generations(LOG).tailSet(generations(SNAPSHOT).last()).isEmpty();
   }
 
-  void declareSound() {
-    disk.open(SOUND).close();
-    disk.syncFolder();
-  }
-
-  void declareUnsound() {
-    if (isSound()) {
-      disk.delete(SOUND);
-      disk.syncFolder();
+  void removeOldFiles() {
+    if (disk.list().contains(OLD_SOUND)) {
+      disk.delete(OLD_SOUND);
     }
   }
 

@@ -13,8 +13,11 @@ import jigsaw.core.spec.Mission;
 
 /** What a spool's snapshots and log records hold. */
 final class SpoolFormat {
-  /** Version 1 has only the first two kinds of record, and version 2 no {@link Staging}. */
-  private static final int VERSION = 3;
+  /**
+   * Version 1 has only the first two kinds of record, and version 2 no {@link Staging}. Version 3
+   * knows only numbered feeds, and not which of an agent's logs it holds.
+   */
+  static final int VERSION = 4;
 
   private static final int MARKER = 0;
   private static final int WHOLE_EVENT = 1;
@@ -36,12 +39,14 @@ final class SpoolFormat {
     return () -> {
       ByteWriter out = new ByteWriter().u8(VERSION).text(identity(mission));
       out.list(names(mission, logs), (name, to) -> to.text(name));
+      logs.forEach(log -> out.varint(earlierLogs(mission, log)));
       states.forEach(state -> state.accept(out));
       return out.toBytes();
     };
   }
 
-  static void restore(Mission mission, List<SpooledLog> logs, ByteReader in) {
+  /** Returns the version that it was written in. */
+  static int restore(Mission mission, List<SpooledLog> logs, ByteReader in) {
     int version = in.versionUpTo(VERSION, "the spool");
     String identity = in.text();
     if (!identity.equals(identity(mission))) {
@@ -52,11 +57,40 @@ final class SpoolFormat {
       throw new MalformedException("it belongs to other agents: " + names);
     }
     for (SpooledLog log : logs) {
-      log.restore(in);
-      if (version >= 3) {
-        log.staging().restore(in);
+      if (version >= 4 && in.varint() != earlierLogs(mission, log)) {
+        throw ofAnotherLog(mission, log);
       }
     }
+    for (SpooledLog log : logs) {
+      log.restore(in);
+      if (version >= 3) {
+        log.staging().restore(in, version);
+      }
+    }
+    return version;
+  }
+
+  /** Completes a log that was recovered from an earlier version. */
+  static void upgrade(Mission mission, SpooledLog log) {
+    if (earlierLogs(mission, log) > 0 && log.isMarkedOnlyBefore(mission.joinsMs(log.agent()))) {
+      throw ofAnotherLog(mission, log);
+    }
+    log.staging().upgrade(log);
+  }
+
+  private static int earlierLogs(Mission mission, SpooledLog log) {
+    int count = 0;
+    for (int at = log.agent(); (at = mission.service(at).earlierLog()) >= 0; ) {
+      count++;
+    }
+    return count;
+  }
+
+  private static MalformedException ofAnotherLog(Mission mission, SpooledLog log) {
+    return new MalformedException(
+        ("it holds another log of %s, which has been enrolled again. Move it aside, and start"
+                + " with an empty one; `jigsaw agent import` delivers what an ended log still holds")
+            .formatted(mission.agents().get(log.agent()).name()));
   }
 
   static ByteWriter beginStaging(SpooledLog log, ByteWriter out) {

@@ -42,7 +42,6 @@ public final class SpooledLog {
   private long markedThroughMs;
 
   private long completeMs;
-  private boolean offInDoubt;
 
   SpooledLog(int slot, int agent, Mission mission) {
     this.slot = slot;
@@ -60,18 +59,9 @@ public final class SpooledLog {
     return staging;
   }
 
-  /** Whether the agent has promised to do nothing before its next event. */
-  public boolean isOff() {
-    return last().type() == EventType.OFF && !offInDoubt;
-  }
-
-  /** The event that ended an off may have been lost. */
-  void doubtOff() {
-    offInDoubt = last().type() == EventType.OFF;
-  }
-
-  boolean offInDoubt() {
-    return offInDoubt;
+  /** Whether it has markers, and none for the window of that time or a later one. */
+  boolean isMarkedOnlyBefore(long timeMs) {
+    return lastMarker != null && markedThroughMs <= timeMs;
   }
 
   public boolean allMarked() {
@@ -198,7 +188,6 @@ public final class SpooledLog {
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
     last = event;
-    offInDoubt = false;
     boolean hasUntil =
         event.type() == EventType.OFF
             || (event.type() == EventType.BLIND && Concerns.of(event).isAll());

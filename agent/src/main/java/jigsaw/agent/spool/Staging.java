@@ -4,43 +4,36 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
+import jigsaw.core.log.EventType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an agent has been told and has not logged yet: lines that wait for the cluster's time,
- * events that wait for a slower feed, and how far each feed has got. Each change is a record of the
- * spool's log, so it is durable together with the events of the same task.
+ * events that wait for a slower feed, and what it knows of its sources. Each change is a record of
+ * the spool's log, so it is durable together with the events of the same task.
  */
 public final class Staging {
   /** Roughly what a queued event takes in memory. */
   private static final int EVENT_BYTES = 200;
 
-  /**
-   * A feed that numbers its events.
-   *
-   * @param throughMs it has reported, or is in doubt for, everything up to then
-   */
-  public record Feed(String name, long number, long throughMs, Concerns concerns) {
-    private void write(ByteWriter out) {
-      out.text(name).varint(number).varint(throughMs).text(concerns.label());
-    }
+  /** Of each feed, so many lines are remembered. */
+  public static final int MOST_SEEN = 1024;
 
-    private static Feed read(ByteReader in) {
-      return new Feed(in.text(), in.varint(), in.varint(), new Concerns(in.text()));
-    }
-  }
+  /** And of so many feeds. */
+  private static final int MOST_FEEDS_SEEN = 128;
 
   /** The order is part of the spool's format. */
   private enum Change {
@@ -48,16 +41,25 @@ public final class Staging {
     CLEAR_UNDATED,
     ENQUEUE,
     DEQUEUE,
-    PUT_FEED,
-    REMOVE_FEED,
-    SET_UNNUMBERED
+    OLD_PUT_FEED,
+    OLD_REMOVE_FEED,
+    OLD_SET_UNNUMBERED,
+    PUT_SOURCE,
+    REMOVE_SOURCE,
+    SET_LOCATOR,
+    SET_OFF,
+    TAKE_UNCLEAN_STOP,
+    ADD_SEEN
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
-  private final Map<String, Feed> feeds = new TreeMap<>();
+  private final Map<String, Source> sources = new TreeMap<>();
+  private final SequencedMap<String, SequencedMap<Long, SeenLine>> seen = new LinkedHashMap<>();
   private ByteWriter undated = new ByteWriter(0);
   private int queuedEvents;
-  private boolean unnumbered;
+  private String locator = "";
+  private LastOff lastOff = LastOff.NONE;
+  private boolean uncleanStop;
 
   /** Begins a record. Until recovery is over, the records go nowhere. */
   private Supplier<ByteWriter> journal = ByteWriter::new;
@@ -91,6 +93,15 @@ public final class Staging {
     return queue.isEmpty() ? null : queue.firstEntry().getValue().getFirst();
   }
 
+  /** The time of the latest event in the queue, or 0. */
+  public long lastQueuedMs() {
+    return queue.isEmpty() ? 0 : queue.lastKey();
+  }
+
+  public List<Event> queued() {
+    return queue.values().stream().flatMap(Deque::stream).toList();
+  }
+
   public void enqueue(Event event) {
     EventCodec.write(event, EventCodec.ORIGIN, begin(Change.ENQUEUE));
     queue.computeIfAbsent(event.timeMs(), _ -> new ArrayDeque<>(1)).add(event);
@@ -110,33 +121,73 @@ public final class Staging {
     queuedEvents--;
   }
 
-  public Collection<Feed> feeds() {
-    return Collections.unmodifiableCollection(feeds.values());
+  public Collection<Source> sources() {
+    return Collections.unmodifiableCollection(sources.values());
   }
 
-  public @Nullable Feed feed(String name) {
-    return feeds.get(name);
+  public @Nullable Source source(String key) {
+    return sources.get(key);
   }
 
-  public void put(Feed feed) {
-    feed.write(begin(Change.PUT_FEED));
-    feeds.put(feed.name(), feed);
+  public void put(Source source) {
+    if (!source.equals(sources.put(source.key(), source))) {
+      source.write(begin(Change.PUT_SOURCE));
+    }
   }
 
-  public void remove(String feed) {
-    begin(Change.REMOVE_FEED).text(feed);
-    feeds.remove(feed);
+  public void remove(String key) {
+    begin(Change.REMOVE_SOURCE).text(key);
+    sources.remove(key);
   }
 
-  /** Whether the latest run that heard anything heard a line with no number. */
-  public boolean unnumbered() {
-    return unnumbered;
+  /** The key of the source that gave the latest position, or empty. */
+  public String locator() {
+    return locator;
   }
 
-  public void setUnnumbered(boolean heard) {
-    if (heard != unnumbered) {
-      begin(Change.SET_UNNUMBERED).bool(heard);
-      unnumbered = heard;
+  public void setLocator(String key) {
+    if (!key.equals(locator)) {
+      begin(Change.SET_LOCATOR).text(key);
+      locator = key;
+    }
+  }
+
+  public LastOff lastOff() {
+    return lastOff;
+  }
+
+  public void setLastOff(LastOff off) {
+    if (!off.equals(lastOff)) {
+      off.write(begin(Change.SET_OFF));
+      lastOff = off;
+    }
+  }
+
+  /** Whether a run has ended without storing all that it was told, since this was last asked. */
+  public boolean takeUncleanStop() {
+    boolean was = uncleanStop;
+    if (was) {
+      begin(Change.TAKE_UNCLEAN_STOP);
+      uncleanStop = false;
+    }
+    return was;
+  }
+
+  /** The feed's latest lines by their content, the oldest first. */
+  public SequencedMap<Long, SeenLine> seen(String feed) {
+    return Collections.unmodifiableSequencedMap(seen.getOrDefault(feed, new LinkedHashMap<>()));
+  }
+
+  public void addSeen(String feed, SeenLine line) {
+    line.write(begin(Change.ADD_SEEN).text(feed));
+    SequencedMap<Long, SeenLine> lines = seen.getOrDefault(feed, new LinkedHashMap<>());
+    seen.putLast(feed, lines);
+    lines.putLast(line.content(), line);
+    if (lines.size() > MOST_SEEN) {
+      lines.pollFirstEntry();
+    }
+    if (seen.size() > MOST_FEEDS_SEEN) {
+      seen.pollFirstEntry();
     }
   }
 
@@ -146,6 +197,35 @@ public final class Staging {
 
   long bytes() {
     return undated.size() + (long) queuedEvents * EVENT_BYTES;
+  }
+
+  /** What a snapshot holds beside {@link #bytes}. It takes no room from events. */
+  long seenBytes() {
+    return seen.values().stream().mapToLong(Map::size).sum() * SeenLine.BYTES;
+  }
+
+  /** Only for recovery, whose snapshot stores it. */
+  void noteUncleanStop() {
+    uncleanStop = true;
+  }
+
+  /** Derives from the log what versions before 4 did not store. */
+  void upgrade(SpooledLog log) {
+    if (sources.isEmpty() && log.floorMs() > 0) {
+      setUnnumbered(true);
+    }
+    Event last = log.last();
+    if (last.type() == EventType.OFF && queue.isEmpty()) {
+      lastOff = LastOff.begun(last.timeMs(), last.value());
+    }
+  }
+
+  private void setUnnumbered(boolean heard) {
+    if (heard) {
+      put(Source.of(Source.seatKey(0), 0));
+    } else {
+      remove(Source.seatKey(0));
+    }
   }
 
   void journalTo(Supplier<ByteWriter> records) {
@@ -158,30 +238,49 @@ public final class Staging {
       case CLEAR_UNDATED -> clearUndated();
       case ENQUEUE -> enqueue(EventCodec.read(0, EventCodec.ORIGIN, in));
       case DEQUEUE -> dequeue();
-      case PUT_FEED -> put(Feed.read(in));
-      case REMOVE_FEED -> remove(in.text());
-      case SET_UNNUMBERED -> setUnnumbered(in.bool());
+      case OLD_PUT_FEED -> put(Source.readOld(in));
+      case OLD_REMOVE_FEED -> remove(Source.feedKey(in.text()));
+      case OLD_SET_UNNUMBERED -> setUnnumbered(in.bool());
+      case PUT_SOURCE -> put(Source.read(in));
+      case REMOVE_SOURCE -> remove(in.text());
+      case SET_LOCATOR -> setLocator(in.text());
+      case SET_OFF -> setLastOff(LastOff.read(in));
+      case TAKE_UNCLEAN_STOP -> takeUncleanStop();
+      case ADD_SEEN -> addSeen(in.text(), SeenLine.read(in));
     }
   }
 
   /** Captures the present state; any thread may then write it out. */
   Consumer<ByteWriter> snapshot() {
     byte[] lines = undated();
-    List<Event> events = queue.values().stream().flatMap(Deque::stream).toList();
-    List<Feed> known = List.copyOf(feeds.values());
-    boolean heard = unnumbered;
+    List<Event> events = queued();
+    ByteWriter rest = new ByteWriter().list(sources.values(), Source::write);
+    lastOff.write(rest.text(locator).bool(uncleanStop));
+    rest.list(
+        seen.entrySet(),
+        (feed, to) -> to.text(feed.getKey()).list(feed.getValue().values(), SeenLine::write));
     return out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
-            .list(known, Feed::write)
-            .bool(heard);
+            .raw(rest.array(), 0, rest.size());
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     addUndated(in.blob());
     in.list(from -> EventCodec.read(0, EventCodec.ORIGIN, from)).forEach(this::enqueue);
-    in.list(Feed::read).forEach(this::put);
-    unnumbered = in.bool();
+    if (version < 4) {
+      in.list(Source::readOld).forEach(this::put);
+      setUnnumbered(in.bool());
+      return;
+    }
+    in.list(Source::read).forEach(this::put);
+    locator = in.text();
+    uncleanStop = in.bool();
+    lastOff = LastOff.read(in);
+    for (int left = in.count(); left > 0; left--) {
+      String feed = in.text();
+      in.list(SeenLine::read).forEach(line -> addSeen(feed, line));
+    }
   }
 
   private ByteWriter begin(Change change) {

@@ -37,10 +37,6 @@ final class SimRobot implements GroupListener {
   /** Each action as the library stamped it, or without a number if it never reached the library. */
   private final List<Event> done = new ArrayList<>();
 
-  /** For each return from an off that has no answer yet, the actions that wait for it. */
-  private final Deque<List<Event>> returns = new ArrayDeque<>();
-
-  private boolean off;
   private @Nullable Agent agent;
   private SigningKey key;
   private boolean keyMayBeRevoked;
@@ -165,16 +161,17 @@ final class SimRobot implements GroupListener {
     }
   }
 
+  /** A dishonest script acts before an off's until, which a restart takes at its word. */
   private static boolean spans(Event event, long timeMs) {
-    return event.type() == EventType.BLIND && event.timeMs() <= timeMs && timeMs <= event.value();
+    return event.timeMs() <= timeMs
+        && ((event.type() == EventType.BLIND && timeMs <= event.value())
+            || (event.type() == EventType.OFF && timeMs < event.value()));
   }
 
   /** A dishonest script dates some actions back, but they happen in order. */
   private Event unrecorded(Event action) {
-    List<Event> before =
-        returns.isEmpty() || returns.getLast().isEmpty() ? done : returns.getLast();
     return action.stamped(
-        0, Math.max(action.timeMs(), before.isEmpty() ? 0 : before.getLast().timeMs()));
+        0, Math.max(action.timeMs(), done.isEmpty() ? 0 : done.getLast().timeMs()));
   }
 
   private static Event padded(Event e) {
@@ -211,13 +208,8 @@ final class SimRobot implements GroupListener {
                 setup.mission().endsMs()),
             List.of(new Member(index, key, dialer)),
             this);
-    off |= !returns.isEmpty();
-    returns.clear();
     while (!toDo.isEmpty() && toDo.getFirst().timeMs() < loop.wallMs()) {
-      Event action = toDo.removeFirst();
-      if (!off) {
-        done.add(unrecorded(action));
-      }
+      done.add(unrecorded(toDo.removeFirst()));
     }
     Agent started = group.agents().getFirst();
     loop.execute(
@@ -237,18 +229,9 @@ final class SimRobot implements GroupListener {
     loop.schedule(Math.min(dueInMs, ALIVE_EVERY_MS) * 1000, () -> act(loop, group));
   }
 
-  /** It keeps the promise of an off: it does nothing until its next event is answered. */
+  /** It awaits no answer, not even to its return from an off. */
   private void perform(Event action, AgentGroup group) {
     Event recorded = group.agents().getFirst().record(action);
-    if (off && recorded == null) {
-      return;
-    }
-    if (off) {
-      returns.add(new ArrayList<>());
-      group.whenSynced(() -> done.addAll(returns.remove()));
-    }
-    (returns.isEmpty() ? done : returns.getLast())
-        .add(Objects.requireNonNullElse(recorded, unrecorded(action)));
-    off = recorded != null && recorded.type() == EventType.OFF;
+    done.add(Objects.requireNonNullElse(recorded, unrecorded(action)));
   }
 }

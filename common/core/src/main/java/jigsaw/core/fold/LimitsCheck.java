@@ -150,7 +150,8 @@ final class LimitsCheck {
       report(Limit.RETIRED, event, 0);
     }
     checkClock(event);
-    if (event.timeMs() < offUntilMs) {
+    // A blind with no fix tells of nothing that the robot did: its agent writes those by itself.
+    if (event.timeMs() < offUntilMs && (event.hasFix() || event.type() != EventType.BLIND)) {
       report(Limit.OFF, event, offSeq);
     }
     if (event.type() == EventType.COLLECT) {

@@ -62,7 +62,7 @@ public final class Limits {
         offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
         continue;
       }
-      if (event.timeMs() < offUntilMs) {
+      if (event.timeMs() < offUntilMs && !(event.type() == EventType.BLIND && !event.hasFix())) {
         add(Limit.OFF, event, first);
       }
       if (event.hasFix()) {

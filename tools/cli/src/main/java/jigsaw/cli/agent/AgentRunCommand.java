@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Parameters;
         "Runs one agent beside a robot's software. By default it records JSON lines from standard input.")
 final class AgentRunCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final long LONGEST_START_MS = 600_000;
   private static final String LOOPBACK = "127.0.0.1";
 
   /** One feed only, because a second would hide the silence of the first. */
@@ -168,7 +170,7 @@ final class AgentRunCommand implements Callable<Integer> {
     MavlinkFeed mavlink =
         new MavlinkFeed(
             agent::recordSteady, agent::steadyMs, system, cameras(mission), AgentRunCommand::say);
-    LineFeed lines = new LineFeed(mission, spec(mission), agent::tell);
+    LineFeed lines = new LineFeed(name, agent::mission, agent::steadyMs, agent::submit);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
     } else if (feed.udp != null) {
@@ -180,8 +182,15 @@ final class AgentRunCommand implements Callable<Integer> {
     } else if (feed.socket != null) {
       LocalSocket.serve(feed.socket, lines, AgentRunCommand::say);
     } else {
-      lines.serve(System.in, System.out);
+      lines.serve(System.in, System.out, inputAgeMs());
     }
+  }
+
+  /** Lines may have waited since this process began, which is known to about a second. */
+  private static long inputAgeMs() {
+    Instant began = ProcessHandle.current().info().startInstant().orElse(Instant.EPOCH);
+    long ageMs = Duration.between(began, Instant.now()).plusSeconds(1).toMillis();
+    return ageMs > 0 ? Math.min(ageMs, LONGEST_START_MS) : LONGEST_START_MS;
   }
 
   private LiveVehicle.Cameras cameras(Mission mission) {

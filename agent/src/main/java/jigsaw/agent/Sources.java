@@ -1,0 +1,401 @@
+package jigsaw.agent;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import jigsaw.agent.spool.Source;
+import jigsaw.agent.spool.Source.State;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.agent.spool.Staging;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RosterHistory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who vouches for what. The log passes a time only if each source has vouched for it, and some
+ * source reports each action that the roster allows; for the rest this raises doubt.
+ *
+ * <p>A numbered feed vouches by its numbers, also for the past. A client with no numbers vouches
+ * from its first word until it hangs up, and its seat is then in doubt until a new client takes it.
+ */
+final class Sources {
+  /** Lasting doubt covers this much of the future, so that not every event needs a new blind. */
+  private static final long AHEAD_MS = 2000;
+
+  /** A program that connects again may be heard this long before its hanging up is. */
+  private static final long OVERLAP_MS = 1000;
+
+  private static final int MAX_FEEDS = 64;
+  private static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
+
+  /** A connection that has a seat, which it has either made or taken over. */
+  private record Client(String seat, long firstMs, long lastMs, boolean tookOver) {}
+
+  private final SpooledLog log;
+  private final Staging staging;
+  private final Recorder recorder;
+  private final OffPromise off;
+  private final Consumer<Event> doubts;
+  private final LongSupplier clockMs;
+  private final long silenceMs;
+  private final long countsFromMs;
+  private final Map<Integer, Client> clients = new TreeMap<>();
+  private final Map<Integer, String> feedOfClient = new HashMap<>();
+  private final Set<String> fromEarlierRun = new HashSet<>();
+  private final Set<String> stuck = new HashSet<>();
+  private RosterHistory roster;
+  private long startMs;
+  private @Nullable Concerns unreported;
+  private long unreportedThroughMs;
+
+  Sources(
+      GroupParts group, SpooledLog log, Recorder recorder, OffPromise off, Consumer<Event> doubts) {
+    this.log = log;
+    this.recorder = recorder;
+    this.off = off;
+    this.doubts = doubts;
+    staging = log.staging();
+    clockMs = group.clockMs();
+    silenceMs = group.settings().silenceMs();
+    countsFromMs = group.mission().countsFromMs(log.agent());
+    roster = group.mission().rosterHistory(log.agent());
+  }
+
+  void follow(Mission latest) {
+    roster = latest.rosterHistory(log.agent());
+  }
+
+  /** A run began at that time, and no client of the one before is connected. */
+  void restart(long timeMs) {
+    startMs = timeMs;
+    clients.clear();
+    feedOfClient.clear();
+    stuck.clear();
+    for (Source source : all()) {
+      if (!source.isFeed() && source.state() != State.ENDED) {
+        staging.put(source.in(State.VACANT));
+        fromEarlierRun.add(source.key());
+      }
+    }
+  }
+
+  /**
+   * Takes a source's word, and raises the doubt that must come before it.
+   *
+   * @param alone whether it may have begun late, with no other source having vouched for the past
+   */
+  void hear(Line line, boolean alone) {
+    seat(line, alone);
+    if (line.isNumbered()) {
+      count(line);
+    }
+    if (line.hasEvent()) {
+      off.hear(line.event(), line.earliestMs());
+      if (line.event().type() == EventType.POSITION && line.event().hasFix()) {
+        staging.setLocator(keyOf(line));
+      }
+    }
+    for (Source source : all()) {
+      if (source.state() == State.VACANT) {
+        doubtThrough(source, line.timeMs(), AHEAD_MS);
+      }
+    }
+    if (line.kind() == Line.Kind.LEAVE) {
+      leave(line, State.ENDED);
+    }
+  }
+
+  void hangUp(Line line) {
+    Client gone = leave(line, State.VACANT);
+    for (Map.Entry<Integer, Client> entry : clients.entrySet()) {
+      Client other = entry.getValue();
+      if (gone != null
+          && !other.tookOver
+          && other.firstMs > Math.max(gone.firstMs, gone.lastMs - RobotClock.SLACK_MS)
+          && line.timeMs() - other.firstMs <= OVERLAP_MS) {
+        doubtGap(0, line.timeMs(), reportedBy(source(gone.seat)));
+        forget(gone.seat);
+        entry.setValue(new Client(other.seat, other.firstMs, other.lastMs, true));
+        return;
+      }
+    }
+  }
+
+  /** Whether the line's source can say that the robot has not moved. */
+  boolean locates(Line line) {
+    Source source = staging.source(keyOf(line));
+    if (source == null || !source.concerns().isAll()) {
+      return source != null && source.concerns().position();
+    }
+    return staging.locator().equals(source.key())
+        || (staging.locator().isEmpty() && staging.sources().size() == 1);
+  }
+
+  /** The time that every numbered feed has reached. */
+  long throughMs() {
+    long throughMs = Long.MAX_VALUE;
+    for (Source source : staging.sources()) {
+      throughMs = isAwaited(source) ? Math.min(throughMs, source.throughMs()) : throughMs;
+    }
+    return throughMs;
+  }
+
+  /** The feeds that are short of that time are not waited for until they speak again. */
+  void giveUpBefore(long timeMs) {
+    for (Source source : staging.sources()) {
+      if (isAwaited(source) && source.throughMs() < timeMs) {
+        stuck.add(source.key());
+      }
+    }
+  }
+
+  /** Puts doubt in place of the word of each feed that has been given up on. */
+  void passStuckFeeds(long timeMs) {
+    for (Source source : stuck.isEmpty() ? List.<Source>of() : all()) {
+      if (stuck.contains(source.key())) {
+        doubtThrough(source, timeMs, AHEAD_MS);
+      }
+    }
+  }
+
+  /** Everything is in doubt up to then, so no feed's word is needed. */
+  void passAll(long timeMs) {
+    all().stream().filter(Sources::isAwaited).forEach(feed -> staging.put(feed.through(timeMs)));
+  }
+
+  /** The blind that must be logged before that time, for actions that no source reports. */
+  @Nullable Event doubtOfUnreported(long timeMs) {
+    Concerns concerns = unreportedAt(timeMs);
+    if (!Objects.equals(concerns, unreported)) {
+      unreported = concerns;
+      unreportedThroughMs = 0;
+    }
+    Event blind = concerns == null ? null : owed(unreportedThroughMs, timeMs, AHEAD_MS, concerns);
+    unreportedThroughMs = blind == null ? unreportedThroughMs : blind.value();
+    return blind;
+  }
+
+  private @Nullable Concerns unreportedAt(long timeMs) {
+    Concerns reported = null;
+    for (Source source : staging.sources()) {
+      // The feeds of a robot that shuts down end one after another.
+      if (source.state() != State.ENDED || timeMs <= source.throughMs() + silenceMs) {
+        reported = reported == null ? source.concerns() : reported.and(source.concerns());
+      }
+    }
+    if (reported == null || reported.isAll()) {
+      return reported == null ? Concerns.ALL : null;
+    }
+    AgentSpec row = roster.loosestDuring(Math.min(recorder.completeMs(), timeMs), timeMs);
+    List<Concerns> lacking = new ArrayList<>();
+    for (String kind : row.kinds()) {
+      if (!reported.collectionOf(kind)) {
+        lacking.add(Concerns.collect(kind));
+      }
+    }
+    if (row.maxEmit() > 0 && !reported.emissions()) {
+      lacking.add(Concerns.EMIT);
+    }
+    return lacking.stream().reduce(Concerns::and).orElse(null);
+  }
+
+  private void seat(Line line, boolean alone) {
+    Client client = clients.get(line.client());
+    if (client == null) {
+      client = newClient(line, alone);
+    }
+    if (line.isNumbered()) {
+      feedOfClient.put(line.client(), keyOf(line));
+    }
+    if (client != null) {
+      clients.put(
+          line.client(), new Client(client.seat, client.firstMs, line.timeMs(), client.tookOver));
+      Source seat = source(client.seat).beside(feedOfClient.getOrDefault(line.client(), ""));
+      staging.put(
+          line.isNumbered() || line.concerns() == null ? seat : seat.concerning(line.concerns()));
+    }
+  }
+
+  /** Null for one that has numbers, and so needs no seat. */
+  private @Nullable Client newClient(Line line, boolean alone) {
+    long untilMs = Math.min(Math.max(line.timeMs(), startMs), clockMs.getAsLong());
+    List<Source> vacant =
+        all().stream()
+            .filter(seat -> seat.state() == State.VACANT && mayTake(line, seat))
+            .sorted(Comparator.comparing(seat -> !seat.concerns().equals(namedBy(line))))
+            .limit(line.client() == Line.SOLE_CLIENT ? Long.MAX_VALUE : 1)
+            .toList();
+    for (Source seat : vacant) {
+      doubtGap(seat.throughMs(), untilMs, reportedBy(seat));
+      forget(seat.key());
+    }
+    if (line.isNumbered()) {
+      return null;
+    }
+    boolean prompt =
+        log.floorMs() == 0 && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
+    if (vacant.isEmpty() && !prompt) {
+      Concerns unvouched = alone ? Concerns.ALL : unreportedAt(untilMs);
+      if (unvouched != null) {
+        doubtGap(0, untilMs, unvouched);
+      }
+    }
+    all().stream()
+        .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
+        .forEach(seat -> forget(seat.key()));
+    int index = 0;
+    while (staging.source(Source.seatKey(index)) != null) {
+      index++;
+    }
+    staging.put(Source.of(Source.seatKey(index), 0));
+    return new Client(Source.seatKey(index), line.timeMs(), line.timeMs(), !vacant.isEmpty());
+  }
+
+  /** Whether the line may be from the program that had the seat. */
+  private boolean mayTake(Line line, Source seat) {
+    if (line.client() == Line.SOLE_CLIENT) {
+      return true;
+    }
+    // Between two runs a program may have been given numbers or concerns.
+    boolean earlier = fromEarlierRun.contains(seat.key());
+    if (line.isNumbered()) {
+      return !feedOfClient.containsKey(line.client())
+          && (seat.companion().equals(keyOf(line))
+              || (earlier && staging.source(keyOf(line)) == null));
+    }
+    return namedBy(line).isAll()
+        || namedBy(line).equals(seat.concerns())
+        || (earlier && seat.concerns().isAll());
+  }
+
+  private @Nullable Client leave(Line line, State state) {
+    feedOfClient.remove(line.client());
+    Client client = clients.remove(line.client());
+    if (client != null) {
+      staging.put(source(client.seat).in(state).through(client.lastMs));
+    }
+    return client;
+  }
+
+  private void count(Line line) {
+    Source feed = staging.source(keyOf(line));
+    if (feed == null && !makeRoomForFeed()) {
+      doubts.accept(
+          Event.blind(Math.min(recorder.completeMs(), line.timeMs()), 0, 0, line.timeMs()));
+      return;
+    }
+    if (feed == null) {
+      feed = Source.of(keyOf(line), Math.min(recorder.completeMs(), line.earliestMs()));
+    }
+    stuck.remove(feed.key());
+    Source next = line.concerns() == null ? feed : feed.concerning(line.concerns());
+    if (line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
+      long fromMs = Math.min(feed.throughMs(), line.earliestMs());
+      Concerns lost =
+          feed.number() == 0 ? reportedBy(next) : reportedBy(next).and(reportedBy(feed));
+      if (line.timeMs() >= off.beganMs()) {
+        off.end(fromMs);
+      }
+      doubts.accept(Event.blind(fromMs, 0, 0, line.timeMs() + 1, lost));
+    }
+    State state = line.kind() == Line.Kind.END ? State.ENDED : State.PRESENT;
+    staging.put(next.in(state).numbered(line.number()).through(line.earliestMs()));
+  }
+
+  /** If there are too many, it forgets the feed that ended first. */
+  private boolean makeRoomForFeed() {
+    List<Source> feeds = all().stream().filter(Source::isFeed).toList();
+    if (feeds.size() < MAX_FEEDS) {
+      return true;
+    }
+    Source ended =
+        feeds.stream()
+            .filter(feed -> feed.state() == State.ENDED)
+            .min(Comparator.comparingLong(Source::throughMs))
+            .orElse(null);
+    if (ended != null) {
+      forget(ended.key());
+    }
+    return ended != null;
+  }
+
+  private void doubtThrough(Source silent, long timeMs, long aheadMs) {
+    Event blind = owed(silent.throughMs(), timeMs, aheadMs, reportedBy(silent));
+    staging.put(silent.through(blind == null ? timeMs : Math.max(timeMs, blind.value())));
+    if (blind != null) {
+      doubts.accept(blind);
+    }
+  }
+
+  /** Nobody vouches for the time before a client's first word. */
+  private void doubtGap(long throughMs, long untilMs, Concerns concerns) {
+    Event blind = owed(throughMs, untilMs, 0, concerns);
+    long fromMs = recorder.completeMs();
+    if (blind != null) {
+      doubts.accept(blind);
+    } else if (throughMs <= untilMs
+        && off.coversMs() < fromMs
+        && (untilMs >= log.completeMs() || fromMs == log.floorMs())) {
+      // A clock that has stepped back must not hide the gap.
+      doubts.accept(Event.blind(fromMs, 0, 0, Math.max(fromMs, untilMs), concerns));
+    }
+  }
+
+  /** The doubt for a silence between these times, less what the log or an off accounts for. */
+  private @Nullable Event owed(long sinceMs, long timeMs, long aheadMs, Concerns concerns) {
+    long fromMs = Math.max(sinceMs, recorder.completeMs());
+    fromMs = fromMs >= off.beganMs() ? Math.max(fromMs, off.coversMs()) : fromMs;
+    if (fromMs >= timeMs) {
+      return null;
+    }
+    boolean endsInOff = timeMs >= off.beganMs() && timeMs <= off.coversMs();
+    return Event.blind(fromMs, 0, 0, endsInOff ? off.beganMs() : timeMs + aheadMs, concerns);
+  }
+
+  /** One that names nothing reports every action, and the position unless another gives that. */
+  private Concerns reportedBy(Source source) {
+    boolean locates = staging.locator().isEmpty() || staging.locator().equals(source.key());
+    return source.concerns().isAll() && !locates ? ACTIONS : source.concerns();
+  }
+
+  private void forget(String key) {
+    staging.remove(key);
+    fromEarlierRun.remove(key);
+    if (staging.locator().equals(key)) {
+      staging.setLocator("");
+    }
+  }
+
+  private String keyOf(Line line) {
+    Client client = clients.get(line.client());
+    return line.isNumbered() ? Source.feedKey(line.feed()) : client == null ? "" : client.seat;
+  }
+
+  private Source source(String key) {
+    return Objects.requireNonNull(staging.source(key));
+  }
+
+  private List<Source> all() {
+    return List.copyOf(staging.sources());
+  }
+
+  private static Concerns namedBy(Line line) {
+    return Objects.requireNonNullElse(line.concerns(), Concerns.ALL);
+  }
+
+  private static boolean isAwaited(Source source) {
+    return source.isFeed() && source.state() == State.PRESENT;
+  }
+}

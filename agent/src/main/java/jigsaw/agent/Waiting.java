@@ -1,0 +1,48 @@
+package jigsaw.agent;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.MalformedException;
+
+/** What the spool holds while the cluster's time is not known. */
+sealed interface Waiting {
+  /** Releases up to 0.4.0 began with a line's kind, which is below these. */
+  int SAID = 0x80;
+
+  int STARTED = 0x81;
+
+  /**
+   * A line, by the offset that its run had then.
+   *
+   * @param dated its run had had the cluster's time
+   * @param leaptMs as {@link RobotClock#leaptMs} was when it came
+   */
+  record Said(Line line, boolean dated, long leaptMs) implements Waiting {
+    byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(SAID);
+      line.write(out);
+      return out.bool(dated).varint(leaptMs).toBytes();
+    }
+  }
+
+  /** A run's start, at that time of its steady clock. */
+  record Started(long timeMs, boolean afterUncleanStop, long boot, long originMs)
+      implements Waiting {
+    byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(STARTED).signed(timeMs).bool(afterUncleanStop);
+      return out.int64(boot).signed(originMs).toBytes();
+    }
+  }
+
+  static Waiting read(ByteReader in) {
+    int tag = in.u8();
+    if (tag == SAID) {
+      return new Said(Line.read(in), in.bool(), in.varint());
+    } else if (tag == STARTED) {
+      return new Started(in.signed(), in.bool(), in.int64(), in.signed());
+    } else if (tag <= Line.Kind.LOST.ordinal()) {
+      return new Said(Line.readOld(Line.Kind.values()[tag], in), in.bool(), 0);
+    }
+    throw new MalformedException("the spool has a waiting line of the unknown kind " + tag);
+  }
+}

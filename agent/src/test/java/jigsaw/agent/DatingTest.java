@@ -1,0 +1,128 @@
+package jigsaw.agent;
+
+import static jigsaw.agent.LineRig.LAT;
+import static jigsaw.agent.LineRig.LON;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.data.Offset.offset;
+
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A time is an interval. A wide one is doubt, and proves nothing. */
+class DatingTest {
+  /** 500 m, which takes the robot 25 s. */
+  private static final int FAR_E7 = 45_000;
+
+  private final LineRig robot = new LineRig();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void beforeALeapThatMayHaveBeenASleepAPictureIsKeptAsDoubt(boolean sleeps) {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, sleeps ? 0 : -300_000);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    if (sleeps) {
+      robot.sleep(300_000);
+    } else {
+      robot.rig.robot.stepClock(300_000);
+    }
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).isEmpty();
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.squad.blinds()).anyMatch(blind -> blind.extra().contains("\"imagery\""));
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void betweenTwoSleepsThatTheClusterConfirmsAPictureKeepsItsTime() {
+    robot.work(5, robot::numbered);
+    robot.rig.robot.radio().jam();
+    robot.sleep(10_000);
+    robot.work(5, robot::numbered);
+    long actedMs = robot.world.wallMs();
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.sleep(300_000);
+    robot.rig.robot.radio().up();
+    robot.work(20, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .singleElement()
+        .satisfies(picture -> assertThat(picture.timeMs()).isCloseTo(actedMs, offset(100L)));
+    robot.assertAllClear();
+  }
+
+  @Test
+  void linesOfAnEarlierBootThatNeverHadTheTimeProveNoSpeed() {
+    robot.work(5);
+    robot.world.runFor(1000);
+    robot.rig.robot.radio().jam();
+    robot.reboot(30_000, -28_000);
+    robot.tell(Line.of(Event.position(0, LAT + FAR_E7, LON)).onArrival());
+    long actedMs = robot.world.wallMs();
+    robot.tell(Line.of(Event.collect(0, LAT + FAR_E7, LON, "imagery", "")).onArrival());
+    robot.world.runFor(1000);
+    robot.reboot(1000, 28_000);
+    robot.rig.robot.radio().up();
+    robot.work(20, _ -> Line.of(Event.position(0, LAT + FAR_E7, LON)).onArrival());
+
+    robot.assertNoViolation();
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    assertThat(robot.squad.blinds()).anyMatch(blind -> blind.extra().contains("\"imagery\""));
+  }
+
+  @Test
+  void fixesThatWaitedTogetherProveNoSpeedAndHideNoAction() {
+    robot.work(5);
+    long fromMs = robot.rig.steadyMs();
+    robot.world.runFor(25_000);
+    for (int step = 1; step <= 25; step++) {
+      Line fix = Line.of(Event.position(0, LAT + FAR_E7 * step / 26, LON));
+      assertThat(robot.tell(fix.writtenBetween(fromMs, fromMs + 25_000)).undated()).isTrue();
+    }
+    robot.work(15, _ -> Line.of(Event.position(0, LAT + FAR_E7, LON)).onArrival());
+
+    assertThat(robot.squad.blinds()).extracting(Concerns::of).containsOnly(Concerns.POSITION);
+    robot.assertNoViolation();
+    robot.assertAllClear();
+  }
+
+  @Test
+  void anUndatedFixHoldsOnceTheRobotSaysThatItHasStayed() {
+    robot.world.runFor(1000);
+    long nowMs = robot.rig.steadyMs();
+    robot.tell(robot.position(0).writtenBetween(nowMs - 5000, nowMs));
+    for (int i = 0; i < 15; i++) {
+      robot.tell(robot.alive());
+      robot.world.runFor(999);
+    }
+
+    assertThat(robot.stored(EventType.POSITION)).hasSizeGreaterThan(13);
+    robot.assertAllClear();
+  }
+
+  @Test
+  void afterAStallOneClientDoesNotOvertakeWhatAnotherWrote() {
+    robot.tell(robot.alive().from(2));
+    robot.work(11, line -> line.from(1));
+    robot.rig.robot.pause();
+    long actedMs = robot.world.wallMs();
+    Line picture = robot.picture(0).from(2);
+    robot.world.runFor(1800);
+    robot.rig.robot.resume();
+    robot.tell(robot.position(0).from(1));
+    robot.world.runFor(50);
+    robot.tell(picture);
+    robot.work(5, line -> line.from(1));
+
+    assertThat(robot.stored(EventType.COLLECT)).extracting(Event::timeMs).containsExactly(actedMs);
+  }
+}

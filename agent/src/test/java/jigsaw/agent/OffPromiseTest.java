@@ -1,0 +1,171 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An off excuses what the agent can tell that it covers, and no more. */
+class OffPromiseTest {
+  private static final Concerns CAMERA = Concerns.collect("imagery");
+  private static final long TEN_MINUTES = 600_000;
+
+  private final LineRig robot = new LineRig();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anUncleanStopMayHaveLostTheReturnAlsoIfACleanOneFollows(int restarts) {
+    robot.work(8);
+    robot.tell(robot.off(Event.NO_UNTIL));
+    robot.world.runFor(3000);
+    long actedMs = robot.world.wallMs();
+    robot.rig.robot.radio().jam();
+    robot.reboot(1000, 0);
+    if (restarts == 2) {
+      robot.restart(1000, true);
+    }
+    robot.rig.robot.radio().up();
+    robot.work(15);
+
+    assertThat(robot.doubtsPictureAt(actedMs)).isTrue();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void numbersCoverAPowerCut() {
+    robot.work(8, robot::numbered);
+    robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)));
+    robot.world.runFor(100);
+    robot.reboot(TEN_MINUTES, 0);
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertAllClear();
+  }
+
+  @Test
+  void anUntilThatStillLiesAheadCoversAPowerCut() {
+    robot.work(8);
+    robot.tell(robot.off(robot.rig.systemMs() + 60_000));
+    robot.world.runFor(5000);
+    robot.reboot(20_000, 0);
+    robot.world.runFor(45_000);
+    robot.work(15);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertAllClear();
+  }
+
+  @Test
+  void anAgentThatRunsThroughoutNeedsNoClientMeanwhile() {
+    robot.work(8, line -> line.from(1));
+    robot.tell(robot.off(Event.NO_UNTIL).from(1));
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival().from(1));
+    robot.world.runFor(TEN_MINUTES);
+    robot.work(15, line -> line.from(2));
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertAllClear();
+  }
+
+  @Test
+  void anEarlyReturnOutOfRangeSurvivesARestart() {
+    robot.work(8);
+    robot.tell(robot.off(robot.rig.systemMs() + TEN_MINUTES));
+    robot.world.runFor(5000);
+    robot.rig.robot.radio().jam();
+    robot.restart(1000, true);
+    robot.work(1);
+    robot.tell(robot.picture(0));
+    robot.restart(1000, true);
+    robot.rig.robot.radio().up();
+    robot.work(20);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.verdicts()).extracting(Verdict::answer).contains(Answer.VIOLATION);
+  }
+
+  @Test
+  void aReturnThatStillWaitsForAFeedHasEndedTheOff() {
+    robot.tell(robot.alive().numbered("radio", 0).concerning(Concerns.EMIT));
+    robot.work(3);
+    robot.tell(robot.off(Event.NO_UNTIL));
+    robot.tell(robot.alive().numbered("radio", 0));
+    robot.restart(1000, true);
+    robot.work(5);
+    long downMs = robot.world.wallMs();
+    robot.restart(8000, false);
+    robot.work(1);
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("radio", 0));
+    robot.work(5);
+
+    assertThat(robot.doubtsPictureAt(downMs + 4000)).isTrue();
+  }
+
+  @Test
+  void anOffBehindADeadFeedHoldsUpNothingThatFollows() {
+    robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
+    robot.world.runFor(2500);
+    robot.tell(robot.numbered(robot.off(Event.NO_UNTIL)));
+    robot.restart(2000, true);
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.work(35, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.doubtsPictureAt(robot.world.wallMs() - 3000)).isTrue();
+  }
+
+  @Test
+  void aFeedMayPowerDownDuringAnOff() {
+    robot.work(3, robot::numbered);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 100_000)));
+    robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
+    for (int i = 0; i < 100; i++) {
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(1000);
+    }
+    for (int i = 0; i < 15; i++) {
+      robot.work(1, robot::numbered);
+      robot.tell(robot.alive().numbered("camera", 0));
+    }
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void theAgentsOwnBlindBreaksNoOff() {
+    robot.work(3, robot::numbered);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 30_000)));
+    robot.world.runFor(10_000);
+    robot.tell(robot.alive().numbered("camera", 1).concerning(CAMERA));
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("camera", 1));
+    robot.tell(robot.numbered(robot.alive()));
+    robot.world.runFor(21_000);
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.squad.blinds()).isNotEmpty();
+    robot.assertNoViolation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60, -5000})
+  void aSleepDuringAnOffIsNoDoubtHoweverWrongTheSystemClockIs(long errorMs) {
+    robot.reboot(0, errorMs);
+    robot.work(8);
+    robot.tell(robot.off(robot.rig.systemMs() + TEN_MINUTES));
+    robot.world.runFor(5000);
+    robot.sleep(60_000);
+    robot.world.runFor(TEN_MINUTES - 60_000);
+    robot.work(15);
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertNoViolation();
+  }
+}

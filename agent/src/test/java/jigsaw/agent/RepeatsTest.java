@@ -1,0 +1,141 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import jigsaw.agent.spool.Staging;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every line has one fate: it is stored, known as a repeat, or covered by doubt. */
+class RepeatsTest {
+  private static final Line END = Line.of(Line.Kind.END, 0).onArrival();
+
+  private final LineRig robot = new LineRig();
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, -1000, 1000})
+  void aLineThatIsSentAgainAfterTheClockChangedCountsOnce(long stepMs) {
+    robot.work(8, robot::numbered);
+    Line picture = robot.numbered(robot.picture(0));
+    robot.tell(picture);
+    robot.world.runFor(1500);
+    robot.reboot(2000, stepMs);
+
+    assertThat(robot.tell(picture).repeat()).isTrue();
+    robot.work(12, robot::numbered);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.assertAllClear();
+  }
+
+  @Test
+  void aFeedKeepsItsNumberAndItsLinesAcrossItsEnd() {
+    robot.work(8, robot::numbered);
+    Line picture = robot.picture(0).numbered("camera", 1);
+    robot.tell(picture);
+    robot.tell(END.numbered("camera", 1));
+    robot.tell(robot.numbered(robot.position(0)));
+    robot.world.runFor(1500);
+    robot.reboot(1000, 0);
+    assertThat(robot.tell(picture).repeat()).isTrue();
+    for (int i = 0; i < 12; i++) {
+      robot.tell(robot.alive().numbered("camera", 1));
+      robot.work(1, robot::numbered);
+    }
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.assertAllClear();
+  }
+
+  @Test
+  void otherContentUnderAKnownNumberIsNoRepeat() {
+    robot.work(8, robot::numbered);
+    robot.tell(robot.numbered(robot.position(0)));
+
+    assertThat(robot.tell(robot.picture(0).numbered("main", 1)).repeat()).isFalse();
+    robot.work(5, robot::numbered);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+  }
+
+  @Test
+  void aLineThatCameWithNoTimeIsKnownWhenItComesWithOne() {
+    robot.work(8, robot::numbered);
+    Line picture = robot.numbered(robot.picture(0));
+    robot.tell(picture.onArrival());
+
+    assertThat(robot.tell(picture).repeat()).isTrue();
+    assertThat(robot.tell(picture.onArrival()).refusal()).contains("an earlier line");
+    robot.work(5, robot::numbered);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+  }
+
+  @Test
+  void aRefusedLineIsNoRepeat() {
+    robot.work(15, robot::numbered);
+    Line ahead = robot.numbered(robot.picture(-6000));
+    assertThat(robot.tell(ahead).refusal()).isNotNull();
+
+    assertThat(robot.tell(ahead).repeat()).isFalse();
+  }
+
+  @Test
+  void aFeedMaySendItsWholeHistoryAgain() {
+    List<Line> sent = new ArrayList<>();
+    while (sent.size() < Staging.MOST_SEEN + 100) {
+      sent.add(robot.numbered(robot.picture(0)));
+      robot.tell(sent.getLast());
+      robot.world.runFor(20);
+    }
+    robot.restart(1000, true);
+
+    assertThat(sent).allMatch(line -> robot.tell(line).repeat());
+  }
+
+  @Test
+  void aLateLineThatIsAnsweredWhileTheTimeIsUnknownIsDelivered() {
+    robot.rig.robot.radio().jam();
+    robot.reboot(0, 0);
+    robot.work(15, robot::numbered);
+    Line picture = robot.numbered(robot.picture(6500));
+    assertThat(robot.tell(picture).refusal()).isNull();
+    robot.rig.robot.radio().up();
+    robot.work(15, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.assertAllClear();
+  }
+
+  @Test
+  void aJsonLineIsAnsweredOnlyOnceItIsSynced() {
+    robot.work(5);
+    robot.rig.robot.disk().holdSyncs(3000);
+    List<Receipt> receipts = new ArrayList<>();
+    robot.rig.submit(robot.picture(0), receipts);
+    robot.world.runFor(2800);
+    assertThat(receipts).isEmpty();
+
+    robot.world.runFor(400);
+    assertThat(receipts).extracting(Receipt::refusal).containsOnlyNulls();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLineWhoseSyncFailsOrHangsIsRefused(boolean hangs) {
+    robot.work(5);
+    robot.tell(robot.off(0));
+    robot.world.runFor(3000);
+    if (hangs) {
+      robot.rig.robot.disk().holdSyncs(100_000);
+    } else {
+      robot.rig.robot.disk().failNextSync();
+    }
+    List<Receipt> receipts = new ArrayList<>();
+    robot.rig.submit(robot.position(0), receipts);
+    robot.world.runFor(31_000);
+
+    assertThat(receipts).singleElement().extracting(Receipt::refusal).isNotNull();
+  }
+}

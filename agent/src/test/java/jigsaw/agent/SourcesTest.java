@@ -1,0 +1,166 @@
+package jigsaw.agent;
+
+import static jigsaw.agent.LineRig.LAT;
+import static jigsaw.agent.LineRig.LON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import org.junit.jupiter.api.Test;
+
+/** A marker needs a positive word, and nobody vouches for another. */
+class SourcesTest {
+  private static final Concerns CAMERA = Concerns.collect("imagery");
+  private static final Line HANG_UP = Line.of(Line.Kind.END, 0).onArrival();
+
+  private final LineRig robot = new LineRig();
+
+  @Test
+  void aClientThatHungUpIsInDoubtThoughAnotherTalksUntilItIsBack() {
+    robot.tell(robot.alive().from(2));
+    robot.work(8, line -> line.from(1));
+    robot.tell(HANG_UP.from(2));
+    long diedMs = robot.world.wallMs();
+    robot.work(15, line -> line.from(1));
+    robot.tell(robot.alive().from(3));
+    robot.work(15, line -> line.from(1));
+
+    for (long afterMs = 0; afterMs <= 15_000; afterMs += 500) {
+      assertThat(robot.doubtsPictureAt(diedMs + afterMs)).isTrue();
+    }
+    assertThat(robot.doubtsPictureAt(diedMs + 18_000)).isFalse();
+    assertThat(robot.squad.blinds()).noneMatch(Event::hidesPosition);
+  }
+
+  @Test
+  void afterARestartEachClientMustSpeakForItself() {
+    robot.tell(robot.alive().from(2));
+    robot.work(8, line -> line.from(1));
+    robot.restart(1000, false);
+    robot.work(15, line -> line.from(1));
+    long backMs = robot.world.wallMs();
+    robot.tell(robot.alive().from(2));
+    robot.work(15, line -> line.from(1));
+
+    assertThat(robot.doubtsPictureAt(backMs - 100)).isTrue();
+    assertThat(robot.doubtsPictureAt(backMs + 3000)).isFalse();
+  }
+
+  @Test
+  void aQuietClientOrOneThatSaysItIsDoneLeavesNoDoubt() {
+    robot.tell(robot.alive().from(2));
+    robot.work(12, line -> line.from(1));
+    robot.tell(robot.picture(0).from(3));
+    robot.tell(Line.of(Line.Kind.LEAVE, 0).onArrival().from(3));
+    robot.tell(HANG_UP.from(3));
+    robot.work(12, line -> line.from(1));
+
+    assertThat(robot.squad.blinds()).isEmpty();
+    robot.assertAllClear();
+  }
+
+  @Test
+  void aClientThatIsHeardAgainBeforeItsHangUpLeavesNoLastingDoubt() {
+    robot.work(8, line -> line.from(1));
+    robot.tell(robot.position(0).from(2));
+    robot.tell(HANG_UP.from(1));
+    long backMs = robot.world.wallMs();
+    robot.work(15, line -> line.from(2));
+
+    assertThat(robot.doubtsPictureAt(backMs + 1000)).isFalse();
+  }
+
+  @Test
+  void atALateStartTheFirstFeedDoesNotSealThePastForAnother() {
+    robot.reboot(22_000, 0);
+    robot.world.runFor(500);
+    for (long agoMs = 20_000; agoMs >= 0; agoMs -= 1000) {
+      robot.tell(robot.numbered(robot.position(agoMs)));
+    }
+    robot.world.runFor(200);
+    Line picture = robot.picture(15_000).numbered("camera", 1);
+    assertThat(robot.tell(picture).refusal()).isNull();
+    robot.tell(HANG_UP.numbered("camera", 1));
+    robot.work(12, robot::numbered);
+
+    assertThat(robot.stored(EventType.COLLECT))
+        .extracting(Event::timeMs)
+        .containsExactly(picture.timeMs());
+    robot.assertAllClear();
+  }
+
+  @Test
+  void whatNoSourceReportsIsInDoubtUntilOneDoes() {
+    robot.tell(robot.numbered(robot.alive()).concerning(Concerns.POSITION.and(Concerns.EMIT)));
+    robot.work(15, robot::numbered);
+    long heardMs = robot.world.wallMs();
+    for (int i = 0; i < 15; i++) {
+      robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
+      robot.work(1, robot::numbered);
+    }
+
+    assertThat(robot.squad.blinds()).extracting(Concerns::of).containsOnly(CAMERA);
+    for (long timeMs = robot.mission.startsMs(); timeMs < heardMs - 1000; timeMs += 500) {
+      assertThat(robot.doubtsPictureAt(timeMs)).isTrue();
+    }
+    assertThat(robot.doubtsPictureAt(heardMs + 3000)).isFalse();
+  }
+
+  @Test
+  void anIdleCameraDoesNotSayThatTheRobotHasNotMoved() {
+    robot.tell(robot.alive().numbered("camera", 0));
+    robot.work(4, robot::numbered);
+    for (int i = 0; i < 9; i++) {
+      robot.tell(robot.alive().numbered("camera", 0));
+      robot.world.runFor(999);
+    }
+    robot.tell(HANG_UP.numbered("camera", 0));
+    robot.work(4, robot::numbered);
+
+    assertThat(robot.stored(EventType.POSITION)).hasSize(8);
+    assertThat(robot.squad.blinds()).extracting(Concerns::of).containsExactly(Concerns.POSITION);
+  }
+
+  @Test
+  void aSignOfLifeWithAPlaceIsAFixThatTakesNoNumber() {
+    robot.work(4, robot::numbered);
+    Event moved = Event.position(0, LAT + 1000, LON);
+    robot.tell(robot.numbered(Line.of(Line.Kind.FIX, moved).onArrival()));
+    robot.world.runFor(1000);
+    robot.tell(robot.numbered(robot.alive()));
+    robot.world.runFor(2000);
+
+    assertThat(robot.stored(EventType.POSITION).subList(4, 6))
+        .allMatch(fix -> fix.latE7() == moved.latE7());
+    assertThat(robot.squad.blinds()).isEmpty();
+  }
+
+  @Test
+  void aFeedThatLagsEverFurtherHoldsTheOthersOnlySoLong() {
+    long beganMs = robot.rig.systemMs();
+    for (int second = 0; second < 70; second++) {
+      robot.tell(
+          Line.of(Line.Kind.ALIVE, beganMs + second * 200L)
+              .numbered("camera", 0)
+              .concerning(CAMERA));
+      robot.work(1, robot::numbered);
+    }
+
+    assertThat(robot.stored(EventType.POSITION).getLast().timeMs())
+        .isGreaterThan(robot.world.wallMs() - Feeds.PATIENCE_MS - 3000);
+  }
+
+  @Test
+  void theLastRunOfALogDeliversWhatWaitedForADeadFeed() {
+    robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
+    robot.work(5, robot::numbered);
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.rig.clockStopsMs = robot.world.wallMs() - 2000;
+    robot.restart(3000, true);
+    robot.tell(Line.of(Line.Kind.FINAL, 0).onArrival());
+    robot.world.runFor(3000);
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+  }
+}

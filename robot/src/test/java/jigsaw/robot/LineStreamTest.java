@@ -1,0 +1,139 @@
+package jigsaw.robot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import jigsaw.agent.Line;
+import jigsaw.agent.Receipt;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import org.junit.jupiter.api.Test;
+
+/** What the agent is told of a stream: each of its lines, and when that may have been written. */
+class LineStreamTest {
+  private static final String POSITION = "{\"type\":\"position\",\"lat\":1,\"lon\":2}\n";
+  private static final String THERMAL = "{\"type\":\"collect\",\"kind\":\"thermal\"}\n";
+
+  private final AtomicLong steadyMs = new AtomicLong(100_000);
+  private final List<Line> told = new ArrayList<>();
+  private final ByteArrayOutputStream replies = new ByteArrayOutputStream();
+  private Mission mission = mission(1, "imagery");
+  private final LineFeed feed =
+      new LineFeed(
+          "d-1",
+          () -> mission,
+          steadyMs::get,
+          line -> {
+            told.add(line);
+            return CompletableFuture.completedFuture(Receipt.of(told.size()));
+          });
+
+  @Test
+  void aClientThatLeftWithoutItsRepliesIsHeardToItsLastByte() throws Exception {
+    OutputStream broken = OutputStream.nullOutputStream();
+    broken.close();
+    feed.serve(stream(POSITION + POSITION + POSITION.strip()), broken, 7, steadyMs.get());
+
+    assertThat(told)
+        .allMatch(line -> line.client() == 7)
+        .extracting(Line::kind)
+        .containsExactly(Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.EVENT, Line.Kind.END);
+  }
+
+  @Test
+  void whatWasThereAtTheStartMayHaveWaitedForAllOfIt() throws Exception {
+    feed.serve(stream(POSITION.repeat(2000) + "{\"type\":\"off\"}\n"), replies, 3600);
+
+    assertThat(told.subList(0, 2000)).allMatch(line -> line.timing().spreadMs() == 3600);
+    assertThat(told.getLast().timing().spreadMs()).as("an off that nothing follows").isZero();
+  }
+
+  @Test
+  void whatIsReadAfterAStallMayHaveWaitedForAllOfIt() throws Exception {
+    InputStream stalling =
+        new ByteArrayInputStream(POSITION.repeat(2000).getBytes(StandardCharsets.UTF_8)) {
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            int count = super.read(into, offset, length);
+            steadyMs.set(101_800);
+            return count;
+          }
+        };
+    feed.serve(stalling, replies, 0);
+
+    assertThat(told).hasSize(2000).allMatch(line -> line.timing().spreadMs() == 1800);
+  }
+
+  @Test
+  void aCallThatBlocksShowsThatNothingWaits() throws IOException {
+    try (InputWatch watch = new InputWatch(steadyMs::get, 0)) {
+      long deadlineNanos = System.nanoTime() + 60_000_000_000L;
+      watch.await(
+          () -> {
+            while (watch.emptyMs() == 0 && System.nanoTime() < deadlineNanos) {
+              Thread.onSpinWait();
+            }
+            return 0;
+          });
+      assertThat(watch.emptyMs()).isEqualTo(steadyMs.get());
+    }
+  }
+
+  @Test
+  void aSignOfLifeWithAPlaceCountsAndOneWithAnActionIsDoubt() throws Exception {
+    feed.serve(
+        stream(
+            """
+            {"type":"alive","lat":1,"lon":2,"feed_seq":0,"concerns":["position"]}
+            {"type":"alive","kind":"imagery"}
+            {"type":"end","lat":1,"lon":2}
+            {"type":"end"}
+            """),
+        replies,
+        0);
+
+    assertThat(told)
+        .extracting(Line::kind)
+        .containsExactly(Line.Kind.FIX, Line.Kind.LOST, Line.Kind.LOST, Line.Kind.LEAVE);
+    assertThat(told.getFirst().event().latE7()).isEqualTo(10_000_000);
+  }
+
+  @Test
+  void aKindThatAChangeHasAddedIsTaken() throws Exception {
+    mission = mission(2, "thermal");
+    feed.serve(stream(THERMAL), replies, 0);
+
+    assertThat(told.getFirst().event().type()).isEqualTo(EventType.COLLECT);
+  }
+
+  private static InputStream stream(String lines) {
+    return new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Mission mission(int version, String kind) {
+    AgentSpec agent =
+        new AgentSpec(
+            "d-1",
+            "s",
+            "r",
+            null,
+            20,
+            List.of(kind),
+            100,
+            AgentSpec.UNLIMITED,
+            AgentSpec.NO_AREA,
+            "");
+    return new Mission(
+        "m", version, 0, Mission.NO_END, 10_000, 30, List.of(agent), List.of(), List.of());
+  }
+}

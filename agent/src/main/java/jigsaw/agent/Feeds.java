@@ -234,7 +234,7 @@ final class Feeds {
     }
     undatedFix = event.hasFix() && event.type() != EventType.BLIND ? event : null;
     long fromMs = Math.max(line.earliestMs(), Math.min(countsFromMs, event.timeMs()));
-    return Receipt.undated(store(Doubts.of(event, fromMs, event.timeMs())));
+    return Receipt.undated(store(StandIns.of(event, fromMs, event.timeMs())));
   }
 
   /** The one place for an event that is dated behind the log's last event or marker. */
@@ -242,11 +242,11 @@ final class Feeds {
     Event event = line.event();
     long lateMs = log.floorMs() - event.timeMs();
     boolean outdatedFix =
-        !Doubts.isAction(event)
+        !StandIns.isAction(event)
             && event.type() != EventType.BLIND
             && event.timeMs() <= recorder.fixedMs();
     if (!outdatedFix) {
-      doubt(Doubts.of(event, log.floorMs(), clockMs.getAsLong()));
+      doubt(StandIns.of(event, log.floorMs(), clockMs.getAsLong()));
     }
     return Receipt.late(lateMs);
   }

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import jigsaw.agent.spool.Source;
-import jigsaw.agent.spool.Source.State;
+import jigsaw.agent.spool.LineSource;
+import jigsaw.agent.spool.LineSource.State;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
@@ -83,7 +83,7 @@ final class Sources {
     clients.clear();
     feedOfClient.clear();
     stuck.clear();
-    for (Source source : all()) {
+    for (LineSource source : all()) {
       if (!source.isFeed() && source.state() != State.ENDED) {
         staging.put(source.in(State.VACANT));
         fromEarlierRun.add(source.key());
@@ -107,7 +107,7 @@ final class Sources {
         staging.setLocator(keyOf(line));
       }
     }
-    for (Source source : all()) {
+    for (LineSource source : all()) {
       if (source.state() == State.VACANT) {
         doubtThrough(source, line.timeMs(), AHEAD_MS);
       }
@@ -135,7 +135,7 @@ final class Sources {
 
   /** Whether the line's source can say that the robot has not moved. */
   boolean locates(Line line) {
-    Source source = staging.source(keyOf(line));
+    LineSource source = staging.source(keyOf(line));
     if (source == null || !source.concerns().isAll()) {
       return source != null && source.concerns().position();
     }
@@ -146,7 +146,7 @@ final class Sources {
   /** The time that every numbered feed has reached. */
   long throughMs() {
     long throughMs = Long.MAX_VALUE;
-    for (Source source : staging.sources()) {
+    for (LineSource source : staging.sources()) {
       throughMs = isAwaited(source) ? Math.min(throughMs, source.throughMs()) : throughMs;
     }
     return throughMs;
@@ -154,7 +154,7 @@ final class Sources {
 
   /** The feeds that are short of that time are not waited for until they speak again. */
   void giveUpBefore(long timeMs) {
-    for (Source source : staging.sources()) {
+    for (LineSource source : staging.sources()) {
       if (isAwaited(source) && source.throughMs() < timeMs) {
         stuck.add(source.key());
       }
@@ -163,7 +163,7 @@ final class Sources {
 
   /** Puts doubt in place of the word of each feed that has been given up on. */
   void passStuckFeeds(long timeMs) {
-    for (Source source : stuck.isEmpty() ? List.<Source>of() : all()) {
+    for (LineSource source : stuck.isEmpty() ? List.<LineSource>of() : all()) {
       if (stuck.contains(source.key())) {
         doubtThrough(source, timeMs, AHEAD_MS);
       }
@@ -189,7 +189,7 @@ final class Sources {
 
   private @Nullable Concerns unreportedAt(long timeMs) {
     Concerns reported = null;
-    for (Source source : staging.sources()) {
+    for (LineSource source : staging.sources()) {
       // The feeds of a robot that shuts down end one after another.
       if (source.state() != State.ENDED || timeMs <= source.throughMs() + silenceMs) {
         reported = reported == null ? source.concerns() : reported.and(source.concerns());
@@ -222,7 +222,7 @@ final class Sources {
     if (client != null) {
       clients.put(
           line.client(), new Client(client.seat, client.firstMs, line.timeMs(), client.tookOver));
-      Source seat = source(client.seat).beside(feedOfClient.getOrDefault(line.client(), ""));
+      LineSource seat = source(client.seat).beside(feedOfClient.getOrDefault(line.client(), ""));
       staging.put(
           line.isNumbered() || line.concerns() == null ? seat : seat.concerning(line.concerns()));
     }
@@ -231,13 +231,13 @@ final class Sources {
   /** Null for one that has numbers, and so needs no seat. */
   private @Nullable Client newClient(Line line, boolean alone) {
     long untilMs = Math.min(Math.max(line.timeMs(), startMs), clockMs.getAsLong());
-    List<Source> vacant =
+    List<LineSource> vacant =
         all().stream()
             .filter(seat -> seat.state() == State.VACANT && mayTake(line, seat))
             .sorted(Comparator.comparing(seat -> !seat.concerns().equals(namedBy(line))))
             .limit(line.client() == Line.SOLE_CLIENT ? Long.MAX_VALUE : 1)
             .toList();
-    for (Source seat : vacant) {
+    for (LineSource seat : vacant) {
       doubtGap(seat.throughMs(), untilMs, reportedBy(seat));
       forget(seat.key());
     }
@@ -256,15 +256,15 @@ final class Sources {
         .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
         .forEach(seat -> forget(seat.key()));
     int index = 0;
-    while (staging.source(Source.seatKey(index)) != null) {
+    while (staging.source(LineSource.seatKey(index)) != null) {
       index++;
     }
-    staging.put(Source.of(Source.seatKey(index), 0));
-    return new Client(Source.seatKey(index), line.timeMs(), line.timeMs(), !vacant.isEmpty());
+    staging.put(LineSource.of(LineSource.seatKey(index), 0));
+    return new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), !vacant.isEmpty());
   }
 
   /** Whether the line may be from the program that had the seat. */
-  private boolean mayTake(Line line, Source seat) {
+  private boolean mayTake(Line line, LineSource seat) {
     if (line.client() == Line.SOLE_CLIENT) {
       return true;
     }
@@ -290,17 +290,17 @@ final class Sources {
   }
 
   private void count(Line line) {
-    Source feed = staging.source(keyOf(line));
+    LineSource feed = staging.source(keyOf(line));
     if (feed == null && !makeRoomForFeed()) {
       doubts.accept(
           Event.blind(Math.min(recorder.completeMs(), line.timeMs()), 0, 0, line.timeMs()));
       return;
     }
     if (feed == null) {
-      feed = Source.of(keyOf(line), Math.min(recorder.completeMs(), line.earliestMs()));
+      feed = LineSource.of(keyOf(line), Math.min(recorder.completeMs(), line.earliestMs()));
     }
     stuck.remove(feed.key());
-    Source next = line.concerns() == null ? feed : feed.concerning(line.concerns());
+    LineSource next = line.concerns() == null ? feed : feed.concerning(line.concerns());
     if (line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) != feed.number()) {
       long fromMs = Math.min(feed.throughMs(), line.earliestMs());
       Concerns lost =
@@ -316,14 +316,14 @@ final class Sources {
 
   /** If there are too many, it forgets the feed that ended first. */
   private boolean makeRoomForFeed() {
-    List<Source> feeds = all().stream().filter(Source::isFeed).toList();
+    List<LineSource> feeds = all().stream().filter(LineSource::isFeed).toList();
     if (feeds.size() < MAX_FEEDS) {
       return true;
     }
-    Source ended =
+    LineSource ended =
         feeds.stream()
             .filter(feed -> feed.state() == State.ENDED)
-            .min(Comparator.comparingLong(Source::throughMs))
+            .min(Comparator.comparingLong(LineSource::throughMs))
             .orElse(null);
     if (ended != null) {
       forget(ended.key());
@@ -331,7 +331,7 @@ final class Sources {
     return ended != null;
   }
 
-  private void doubtThrough(Source silent, long timeMs, long aheadMs) {
+  private void doubtThrough(LineSource silent, long timeMs, long aheadMs) {
     Event blind = owed(silent.throughMs(), timeMs, aheadMs, reportedBy(silent));
     staging.put(silent.through(blind == null ? timeMs : Math.max(timeMs, blind.value())));
     if (blind != null) {
@@ -365,7 +365,7 @@ final class Sources {
   }
 
   /** One that names nothing reports every action, and the position unless another gives that. */
-  private Concerns reportedBy(Source source) {
+  private Concerns reportedBy(LineSource source) {
     boolean locates = staging.locator().isEmpty() || staging.locator().equals(source.key());
     return source.concerns().isAll() && !locates ? ACTIONS : source.concerns();
   }
@@ -380,14 +380,14 @@ final class Sources {
 
   private String keyOf(Line line) {
     Client client = clients.get(line.client());
-    return line.isNumbered() ? Source.feedKey(line.feed()) : client == null ? "" : client.seat;
+    return line.isNumbered() ? LineSource.feedKey(line.feed()) : client == null ? "" : client.seat;
   }
 
-  private Source source(String key) {
+  private LineSource source(String key) {
     return Objects.requireNonNull(staging.source(key));
   }
 
-  private List<Source> all() {
+  private List<LineSource> all() {
     return List.copyOf(staging.sources());
   }
 
@@ -395,7 +395,7 @@ final class Sources {
     return Objects.requireNonNullElse(line.concerns(), Concerns.ALL);
   }
 
-  private static boolean isAwaited(Source source) {
+  private static boolean isAwaited(LineSource source) {
     return source.isFeed() && source.state() == State.PRESENT;
   }
 }

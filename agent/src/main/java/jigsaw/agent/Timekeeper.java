@@ -22,7 +22,7 @@ final class Timekeeper implements ClusterTime {
 
   private final RobotClock clock;
   private final StallDetector stalls;
-  private final Repeats repeats;
+  private final ResentLines repeats;
   private final SpooledLog log;
   private final Staging staging;
   private final Feeds feeds;
@@ -45,7 +45,7 @@ final class Timekeeper implements ClusterTime {
     this.recorder = recorder;
     staging = log.staging();
     stalls = new StallDetector(loop, clock, feeds::drain);
-    repeats = new Repeats(staging, clock);
+    repeats = new ResentLines(staging, clock);
     startSteadyMs = clock.steadyMs();
     earlierBytes = staging.undatedBytes();
     for (ByteReader in = new ByteReader(staging.undated()); in.remaining() > 0; ) {
@@ -71,8 +71,8 @@ final class Timekeeper implements ClusterTime {
       stalls.check();
     }
     long nowMs = clock.steadyMs();
-    Repeats.Finding finding = repeats.find(line);
-    if (finding == Repeats.Finding.REPEAT) {
+    ResentLines.Finding finding = repeats.find(line);
+    if (finding == ResentLines.Finding.REPEAT) {
       return Receipt.REPEAT;
     }
     if (line.timeMs() > nowMs + RobotClock.SLACK_MS) {
@@ -83,10 +83,10 @@ final class Timekeeper implements ClusterTime {
     Line timed =
         line.at(Math.clamp(line.timeMs(), 0, Math.max(0, nowMs)))
             .spread(spreadMs > clock.datedWithinMs() ? spreadMs : 0);
-    if (finding == Repeats.Finding.EITHER) {
+    if (finding == ResentLines.Finding.EITHER) {
       return refuse(timed, "it has the number and content of an earlier line, and no 't'");
     }
-    if (!timed.isDated() && line.hasEvent() && Doubts.isAction(line.event())) {
+    if (!timed.isDated() && line.hasEvent() && StandIns.isAction(line.event())) {
       return refuse(timed, "it has no time, and waited up to " + spreadMs + " ms; give it a 't'");
     }
     if (!line.isNumbered() && line.hasEvent()) {
@@ -131,7 +131,7 @@ final class Timekeeper implements ClusterTime {
 
   /** A blind takes the line's place and its number, so that its feed shows no gap. */
   private Receipt refuse(Line line, String cause) {
-    Receipt receipt = pass(line.with(Doubts.of(line.event(), line.timeMs(), line.timeMs())));
+    Receipt receipt = pass(line.with(StandIns.of(line.event(), line.timeMs(), line.timeMs())));
     return receipt.equals(Receipt.FULL) ? receipt : Receipt.refused(cause);
   }
 

@@ -38,8 +38,10 @@ final class Replies {
   private void run() {
     boolean read = true;
     try {
-      for (String reply; !(reply = unwritten.take().join()).equals(END); ) {
+      String reply = unwritten.take().join();
+      while (!reply.equals(END)) {
         read = read && write(reply);
+        reply = unwritten.take().join();
       }
     } catch (InterruptedException _) {
       // The process is ending.

@@ -53,7 +53,7 @@ public final class Staging {
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
-  private final Map<String, Source> sources = new TreeMap<>();
+  private final Map<String, LineSource> sources = new TreeMap<>();
   private final SequencedMap<String, SequencedMap<Long, SeenLine>> seen = new LinkedHashMap<>();
   private ByteWriter undated = new ByteWriter(0);
   private int queuedEvents;
@@ -121,15 +121,15 @@ public final class Staging {
     queuedEvents--;
   }
 
-  public Collection<Source> sources() {
+  public Collection<LineSource> sources() {
     return Collections.unmodifiableCollection(sources.values());
   }
 
-  public @Nullable Source source(String key) {
+  public @Nullable LineSource source(String key) {
     return sources.get(key);
   }
 
-  public void put(Source source) {
+  public void put(LineSource source) {
     if (!source.equals(sources.put(source.key(), source))) {
       source.write(begin(Change.PUT_SOURCE));
     }
@@ -222,9 +222,9 @@ public final class Staging {
 
   private void setUnnumbered(boolean heard) {
     if (heard) {
-      put(Source.of(Source.seatKey(0), 0));
+      put(LineSource.of(LineSource.seatKey(0), 0));
     } else {
-      remove(Source.seatKey(0));
+      remove(LineSource.seatKey(0));
     }
   }
 
@@ -238,10 +238,10 @@ public final class Staging {
       case CLEAR_UNDATED -> clearUndated();
       case ENQUEUE -> enqueue(EventCodec.read(0, EventCodec.ORIGIN, in));
       case DEQUEUE -> dequeue();
-      case OLD_PUT_FEED -> put(Source.readOld(in));
-      case OLD_REMOVE_FEED -> remove(Source.feedKey(in.text()));
+      case OLD_PUT_FEED -> put(LineSource.readOld(in));
+      case OLD_REMOVE_FEED -> remove(LineSource.feedKey(in.text()));
       case OLD_SET_UNNUMBERED -> setUnnumbered(in.bool());
-      case PUT_SOURCE -> put(Source.read(in));
+      case PUT_SOURCE -> put(LineSource.read(in));
       case REMOVE_SOURCE -> remove(in.text());
       case SET_LOCATOR -> setLocator(in.text());
       case SET_OFF -> setLastOff(LastOff.read(in));
@@ -254,7 +254,7 @@ public final class Staging {
   Consumer<ByteWriter> snapshot() {
     byte[] lines = undated();
     List<Event> events = queued();
-    ByteWriter rest = new ByteWriter().list(sources.values(), Source::write);
+    ByteWriter rest = new ByteWriter().list(sources.values(), LineSource::write);
     lastOff.write(rest.text(locator).bool(uncleanStop));
     rest.list(
         seen.entrySet(),
@@ -269,11 +269,11 @@ public final class Staging {
     addUndated(in.blob());
     in.list(from -> EventCodec.read(0, EventCodec.ORIGIN, from)).forEach(this::enqueue);
     if (version < 4) {
-      in.list(Source::readOld).forEach(this::put);
+      in.list(LineSource::readOld).forEach(this::put);
       setUnnumbered(in.bool());
       return;
     }
-    in.list(Source::read).forEach(this::put);
+    in.list(LineSource::read).forEach(this::put);
     locator = in.text();
     uncleanStop = in.bool();
     lastOff = LastOff.read(in);

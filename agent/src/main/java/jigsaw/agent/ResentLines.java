@@ -2,8 +2,8 @@ package jigsaw.agent;
 
 import java.nio.ByteBuffer;
 import java.util.SequencedMap;
+import jigsaw.agent.spool.LineSource;
 import jigsaw.agent.spool.SeenLine;
-import jigsaw.agent.spool.Source;
 import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Sha256;
@@ -14,7 +14,7 @@ import jigsaw.core.log.EventType;
  * Knows a line that is sent again by its feed, its number and its content. Times are compared as
  * the robot gave them, so no change of its clock matters.
  */
-final class Repeats {
+final class ResentLines {
   /** A line that came with no time was written at most this long before. */
   private static final long MOST_LAG_MS = 5000;
 
@@ -32,7 +32,7 @@ final class Repeats {
   private final RobotClock clock;
   private final long startMs;
 
-  Repeats(Staging staging, RobotClock clock) {
+  ResentLines(Staging staging, RobotClock clock) {
     this.staging = staging;
     this.clock = clock;
     startMs = clock.steadyMs();
@@ -46,7 +46,7 @@ final class Repeats {
     SequencedMap<Long, SeenLine> seen = staging.seen(line.feed());
     SeenLine same = line.kind() == Line.Kind.EVENT ? seen.get(contentOf(line)) : null;
     if (!line.ownTime()) {
-      return same != null && Doubts.isAction(line.event()) ? Finding.EITHER : Finding.NEW;
+      return same != null && StandIns.isAction(line.event()) ? Finding.EITHER : Finding.NEW;
     }
     boolean repeat;
     if (same != null) {
@@ -90,7 +90,7 @@ final class Repeats {
 
   /** A spool of 0.4.0 has only each feed's last number and time. */
   private boolean isFromBeforeUpgrade(Line line) {
-    Source feed = staging.source(Source.feedKey(line.feed()));
+    LineSource feed = staging.source(LineSource.feedKey(line.feed()));
     return feed != null
         && line.number() - (line.kind() == Line.Kind.EVENT ? 1 : 0) < feed.number()
         && line.timeMs() < startMs

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every line has one fate: it is stored, known as a repeat, or covered by doubt. */
-class RepeatsTest {
+class ResentLinesTest {
   private static final Line END = Line.of(Line.Kind.END, 0).onArrival();
 
   private final LineRig robot = new LineRig();

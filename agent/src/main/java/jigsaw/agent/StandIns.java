@@ -9,8 +9,8 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
 /** The blinds that stand for events which cannot be recorded at their own time. */
-final class Doubts {
-  private Doubts() {}
+final class StandIns {
+  private StandIns() {}
 
   static boolean isAction(Event event) {
     return event.type() == EventType.COLLECT || event.type() == EventType.EMIT;

@@ -12,7 +12,7 @@ import jigsaw.core.log.Concerns;
  * @param concerns what it says that it reports; everything if it has not said
  * @param companion of a seat, the key of a feed that its client has also spoken for, or empty
  */
-public record Source(
+public record LineSource(
     String key, State state, long number, long throughMs, Concerns concerns, String companion) {
   private static final String FEED = "=";
   private static final String SEAT = "#";
@@ -34,33 +34,33 @@ public record Source(
     return SEAT + index;
   }
 
-  public static Source of(String key, long throughMs) {
-    return new Source(key, State.PRESENT, 0, throughMs, Concerns.ALL, "");
+  public static LineSource of(String key, long throughMs) {
+    return new LineSource(key, State.PRESENT, 0, throughMs, Concerns.ALL, "");
   }
 
   public boolean isFeed() {
     return key.startsWith(FEED);
   }
 
-  public Source in(State other) {
-    return new Source(key, other, number, throughMs, concerns, companion);
+  public LineSource in(State other) {
+    return new LineSource(key, other, number, throughMs, concerns, companion);
   }
 
-  public Source numbered(long other) {
-    return new Source(key, state, other, throughMs, concerns, companion);
+  public LineSource numbered(long other) {
+    return new LineSource(key, state, other, throughMs, concerns, companion);
   }
 
   /** It never goes back. */
-  public Source through(long timeMs) {
-    return new Source(key, state, number, Math.max(throughMs, timeMs), concerns, companion);
+  public LineSource through(long timeMs) {
+    return new LineSource(key, state, number, Math.max(throughMs, timeMs), concerns, companion);
   }
 
-  public Source concerning(Concerns other) {
-    return new Source(key, state, number, throughMs, other, companion);
+  public LineSource concerning(Concerns other) {
+    return new LineSource(key, state, number, throughMs, other, companion);
   }
 
-  public Source beside(String other) {
-    return new Source(key, state, number, throughMs, concerns, other);
+  public LineSource beside(String other) {
+    return new LineSource(key, state, number, throughMs, concerns, other);
   }
 
   void write(ByteWriter out) {
@@ -68,8 +68,8 @@ public record Source(
     out.text(concerns.label()).text(companion);
   }
 
-  static Source read(ByteReader in) {
-    return new Source(
+  static LineSource read(ByteReader in) {
+    return new LineSource(
         in.text(),
         in.choice(State.values()),
         in.varint(),
@@ -79,8 +79,8 @@ public record Source(
   }
 
   /** A feed of version 3. */
-  static Source readOld(ByteReader in) {
-    return new Source(
+  static LineSource readOld(ByteReader in) {
+    return new LineSource(
         feedKey(in.text()), State.PRESENT, in.varint(), in.varint(), new Concerns(in.text()), "");
   }
 }

@@ -116,7 +116,7 @@ public record Amendment(Mission mission, List<String> changes) {
     long latestMs = mission.history().latestFromMs();
     if (edgeMs < latestMs) {
       throw new IllegalArgumentException(
-          "an earlier change applies from %s, and no later one can apply before it"
+          "an earlier change applies from %s, and no later one can apply before it; give that time as --from"
               .formatted(Instant.ofEpochMilli(latestMs)));
     }
     if (edgeMs >= mission.endsMs()) {

@@ -1,11 +1,14 @@
 package jigsaw.mission.control;
 
+import java.util.Set;
 import java.util.function.BiFunction;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
+import jigsaw.wire.keys.RevokedKeys;
 import org.jspecify.annotations.Nullable;
 
 /** The orders that make a new version of the mission. */
@@ -40,10 +43,25 @@ public final class MissionChanges {
     return nowMs + LEAD_MS + mission.windowMs() / 2;
   }
 
+  /**
+   * A change for now may wait a window for an earlier order's. Behind a later one it is refused.
+   */
   private static long at(long fromMs, Mission mission, long nowMs) {
+    long soonMs = soonMs(mission, nowMs);
     return fromMs != SOON
         ? fromMs
-        : Math.max(soonMs(mission, nowMs), mission.history().latestFromMs());
+        : Math.clamp(mission.history().latestFromMs(), soonMs, soonMs + mission.windowMs());
+  }
+
+  private static void refuseRevokedKeys(Configuration current, Mission next) {
+    Set<String> revoked = RevokedKeys.in(current.mission(), current.keys()).byKey().keySet();
+    for (AgentSpec added :
+        next.agents().subList(current.mission().agents().size(), next.agents().size())) {
+      if (revoked.contains(added.key())) {
+        throw new IllegalArgumentException(
+            "the key for " + added.name() + " has been revoked; give it a new one");
+      }
+    }
   }
 
   static Administration.Change amending(BiFunction<Mission, Long, Amendment> amend) {
@@ -51,6 +69,7 @@ public final class MissionChanges {
       try {
         Amendment amendment = amend.apply(current.mission(), nowMs);
         Mission next = amendment.mission();
+        refuseRevokedKeys(current, next);
         // What does not compile must never reach a log, from which it would stop every node.
         Rulebook _ = new Rulebook(next);
         return new Outcome(

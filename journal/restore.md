@@ -44,3 +44,9 @@ Expiry rests during the doubt, since a lost order may have made the retention lo
 
 Folders keep revoked keys in a file that only grows, and their list of nodes forgets nothing. A node whose folder knows more than the cluster orders it again, and
 takes no agent until the keys are revoked. `cluster resume` does the same from the administrator's folder.
+
+## Cursors
+
+A cursor is a count of records for each shard. A restored shard gave the lost counts out again, so a reader waited until the ledger had grown to its cursor, and
+missed all before. Putting a history or a time into the cursor would have changed every reader and three stored files, and still not have said where the histories
+part. Instead the ledger appends a block with no records that takes up all positions to the time in microseconds. Every lost cursor lies within it.

@@ -157,6 +157,11 @@ public final class FeedSubscription implements AutoCloseable {
     if (position >= packed.first() + packed.count()) {
       return;
     }
+    if (packed.count() == 0) {
+      // A restored shard has skipped the positions of what it lost.
+      delivered = delivered.with(packed.shard(), packed.first());
+      return;
+    }
     List<Verdict> verdicts = packed.verdicts();
     for (Verdict verdict : verdicts.subList((int) (position - packed.first()), verdicts.size())) {
       if (ended.isDone()) {

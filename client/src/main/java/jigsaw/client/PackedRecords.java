@@ -38,7 +38,7 @@ public record PackedRecords(int shard, long first, int count, int version, Strin
     ByteWriter out = new ByteWriter(block.payload().length).u8(FORMAT);
     block.writeRecords(out);
     String base64 = Base64.getEncoder().encodeToString(out.toBytes());
-    return new PackedRecords(part.shard(), block.firstPosition(), block.count(), version, base64);
+    return new PackedRecords(part.shard(), block.recordsPosition(), block.count(), version, base64);
   }
 
   static PackedRecords parse(String line) throws IOException {

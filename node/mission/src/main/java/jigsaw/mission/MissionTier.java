@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -17,6 +16,7 @@ import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Start;
 import jigsaw.mission.ledger.FormerLedger;
 import jigsaw.mission.query.Fencing;
 import jigsaw.mission.query.MissionQueries;
@@ -38,7 +38,7 @@ public final class MissionTier {
   private final ShardConfig first;
   private final Placement founding;
   private final GroupSettings settings;
-  private final LongSupplier confirmedRevision;
+  private final Start start;
   private final Loop loop;
   private final QueryService queries;
   private final Map<Integer, ShardMember> members = new ConcurrentSkipListMap<>();
@@ -59,7 +59,7 @@ public final class MissionTier {
     this(host, peers, rules, placement, placement, clusterId, GroupSettings.DEFAULT, () -> 1);
   }
 
-  /** {@code founding} is the cluster's first placement. See {@link ShardMember} for the last. */
+  /** {@code founding} is the cluster's first placement. */
   public MissionTier(
       Host host,
       Peers peers,
@@ -68,8 +68,8 @@ public final class MissionTier {
       Placement placement,
       long clusterId,
       GroupSettings settings,
-      LongSupplier confirmedRevision) {
-    this.confirmedRevision = confirmedRevision;
+      Start start) {
+    this.start = start;
     this.founding = founding;
     this.host = host;
     this.peers = peers;
@@ -201,7 +201,7 @@ public final class MissionTier {
               peers,
               first,
               () -> known,
-              confirmedRevision,
+              start,
               shard,
               founding,
               () -> placement,

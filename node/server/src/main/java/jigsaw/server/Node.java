@@ -79,7 +79,7 @@ public final class Node {
             known.placement(),
             clusterId,
             settings.group(),
-            control::confirmedRevision);
+            control);
     Loop follower = host.newWorker("placement");
     moves = new MoveDriver(follower, peers, control, squads);
     revocations =

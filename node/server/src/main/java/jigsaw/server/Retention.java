@@ -1,6 +1,5 @@
 package jigsaw.server;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -151,17 +150,18 @@ public final class Retention {
     }
 
     private void take(Feed.Page page, Feed feed) {
-      for (Feed.Item item : page.items()) {
-        int shard =
-            Arrays.mismatch(cursor.positions().toArray(), item.cursor().positions().toArray());
-        cursor = item.cursor();
-        // Later records may name agents that this round's roster lacks.
-        if (cursor.positions().get(shard) <= shards.get(shard).records()
-            && !events.take(shard, item, roster, held)) {
-          startOver();
-          return;
+      for (Feed.Part part : page.parts()) {
+        int shard = part.shard();
+        for (Feed.Item item : part.items().toList()) {
+          // Later records may name agents that this round's roster lacks.
+          if (item.cursor().positions().get(shard) <= shards.get(shard).records()
+              && !events.take(shard, item, roster, held)) {
+            startOver();
+            return;
+          }
         }
       }
+      cursor = page.cursor();
       if (page.unavailableShards().isEmpty()) {
         read(feed);
       } else {

@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
+import jigsaw.client.FeedRecord;
+import jigsaw.client.FeedSubscription;
 import jigsaw.client.LocalCluster;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
@@ -20,6 +23,7 @@ import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.TlsDialer;
+import jigsaw.wire.Cursor;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,12 +104,26 @@ class DisasterTest {
     Path backup = temp.resolve("backup");
     Jigsaw.succeed("cluster", "backup", backup, "--cluster", dir, "--reason", "a test");
     decideTheSecondWindow();
+    Cursor lost = ClusterClient.connect(cluster.folder()).now();
     restoreAll(backup);
     cluster.up();
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).contains("jigsaw cluster resume");
     order("cluster", "resume");
     assertThat(Jigsaw.succeed("status", "--cluster", dir)).doesNotContain("jigsaw cluster resume");
     checkAftermath();
+
+    CompletableFuture<FeedRecord> decidedAgain = new CompletableFuture<>();
+    try (FeedSubscription _ =
+        ClusterClient.connect(cluster.folder())
+            .watch(
+                lost,
+                record -> {
+                  if (record.verdict().fromMs() == mission.startOf(first + 1)) {
+                    decidedAgain.complete(record);
+                  }
+                })) {
+      assertThat(decidedAgain).succeedsWithin(Duration.ofSeconds(30));
+    }
   }
 
   @ParameterizedTest

@@ -21,8 +21,10 @@ import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RestoreMark;
 import jigsaw.mission.control.Restores;
+import jigsaw.mission.query.Feed;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
+import jigsaw.wire.Cursor;
 import jigsaw.wire.keys.RevokedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -152,6 +154,33 @@ class RestoreTest {
     assertThat(known(0).keys()).isEqualTo(lost.keys());
     assertThat(known(0).mission().history().revocations()).containsOnlyKeys(0);
     assertThat(kept.unknownTo(known(0).mission(), known(0).keys())).isEmpty();
+  }
+
+  @Test
+  void aCursorFromTheLostTimeResumesWithAllThatFollowsTheRestore() {
+    backUp(0, 1, 2);
+    Cursor atBackup = cluster.await(cluster.node(0).missionTier().queries().now());
+    cluster.world.runFor(60_000);
+    Cursor lost = cluster.await(cluster.node(0).missionTier().queries().now());
+    restoreAndStart(0, 1, 2);
+    cluster.order(0, Restores.resume());
+    cluster.world.runFor(120_000);
+
+    Cursor end = cluster.await(cluster.node(0).missionTier().queries().now());
+    assertThat(feed(lost, end)).isNotEmpty().isEqualTo(feed(atBackup, end));
+  }
+
+  private List<Verdict> feed(Cursor after, Cursor end) {
+    Feed feed = cluster.node(0).missionTier().queries().feed(after);
+    List<Verdict> records = new ArrayList<>();
+    for (Cursor at = after; !at.covers(end); ) {
+      Feed.Page page = cluster.await(feed.next());
+      page.items().stream()
+          .filter(item -> end.covers(item.cursor()))
+          .forEach(item -> records.add(item.verdict()));
+      at = page.cursor();
+    }
+    return records;
   }
 
   private void addTheSpare() {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * {@link Gossip}. Its disk may be old or new, so after a start that copy is not confirmed until the
  * leader has named the latest revision, and the node has it.
  */
-public final class Control implements Administration {
+public final class Control implements Administration, Start {
   private static final Logger LOG = LoggerFactory.getLogger(Control.class);
   public static final String NAME = "control";
   private static final int FORMAT = 4;
@@ -69,6 +69,7 @@ public final class Control implements Administration {
   private final List<Confirmation> confirmations = new ArrayList<>();
   private final Confirmation sinceStart;
   private final RestoreWatch restoreWatch;
+  private final boolean fromBackup;
   private final CompletableFuture<String> misfit = new CompletableFuture<>();
   private BooleanSupplier shardsRun = () -> true;
   private volatile long restoreMark;
@@ -91,6 +92,7 @@ public final class Control implements Administration {
     file = new ConfigurationFile(host.disk(NAME), first);
     current = file.stored();
     restoreMark = RestoreMark.read(host.disk(RestoreMark.FOLDER));
+    fromBackup = restoreMark != RestoreMark.NONE;
     restoreWatch = new RestoreWatch(loop::monotonicNanos);
     gossip = new Gossip(peers, loop, first, current, this::learn);
     Group.whenSummoned(peers, NAME, loop, this::openMember);
@@ -118,9 +120,14 @@ public final class Control implements Administration {
     return sinceStart.result().isDone();
   }
 
-  /** The latest revision at some time since this node started, or else {@link Long#MAX_VALUE}. */
+  @Override
   public long confirmedRevision() {
-    return sinceStart.result().getNow(Long.MAX_VALUE);
+    return sinceStart.result().getNow(NOT_CONFIRMED);
+  }
+
+  @Override
+  public boolean isFromBackup() {
+    return fromBackup;
   }
 
   /** Completes, with the cause for a person, if this node's disk is of a history that was lost. */

@@ -8,29 +8,49 @@ import jigsaw.core.verdict.Verdict;
 /**
  * Consecutive records of a shard's feed, packed as on disk and on the wire, and the shard's time
  * when it decided them.
+ *
+ * @param endPosition beyond its records only in a {@link #skip}
  */
-public record FeedBlock(long firstPosition, long decidedMs, int count, byte[] payload) {
+public record FeedBlock(long firstPosition, long endPosition, long decidedMs, byte[] payload) {
   /** The first byte of the payload: this kind of block, in its first version. */
   private static final int FORMAT = 0x11;
+
+  private static final int SKIP_FORMAT = 0x12;
 
   public static FeedBlock of(long firstPosition, long decidedMs, RecordCodec records) {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(firstPosition).varint(decidedMs);
     records.writeTo(out);
-    return new FeedBlock(firstPosition, decidedMs, records.count(), out.toBytes());
+    return new FeedBlock(firstPosition, firstPosition + records.count(), decidedMs, out.toBytes());
+  }
+
+  /** It has no records, and takes up the positions that a lost ledger may have given out. */
+  static FeedBlock skip(long firstPosition, long endPosition, long decidedMs) {
+    ByteWriter out = new ByteWriter().u8(SKIP_FORMAT).varint(firstPosition).varint(decidedMs);
+    new RecordCodec().writeTo(out.varint(endPosition));
+    return new FeedBlock(firstPosition, endPosition, decidedMs, out.toBytes());
   }
 
   static boolean isOne(byte[] payload) {
-    return payload[0] == FORMAT;
+    return payload[0] == FORMAT || payload[0] == SKIP_FORMAT;
   }
 
   public static FeedBlock parse(byte[] payload) {
     ByteReader in = new ByteReader(payload);
-    in.version(FORMAT, "a block of the feed");
-    return new FeedBlock(in.varint(), in.varint(), in.count(), payload);
+    boolean skip = payload.length > 0 && payload[0] == SKIP_FORMAT;
+    in.version(skip ? SKIP_FORMAT : FORMAT, "a block of the feed");
+    long firstPosition = in.varint();
+    long decidedMs = in.varint();
+    return new FeedBlock(
+        firstPosition, skip ? in.varint() : firstPosition + in.count(), decidedMs, payload);
   }
 
-  public long endPosition() {
-    return firstPosition + count;
+  public int count() {
+    return payload[0] == SKIP_FORMAT ? 0 : (int) (endPosition - firstPosition);
+  }
+
+  /** The position before its records. */
+  public long recordsPosition() {
+    return endPosition - count();
   }
 
   public List<Verdict> records() {
@@ -47,6 +67,9 @@ public record FeedBlock(long firstPosition, long decidedMs, int count, byte[] pa
     ByteReader in = new ByteReader(payload, 1, payload.length - 1);
     in.varint();
     in.varint();
+    if (payload[0] == SKIP_FORMAT) {
+      in.varint();
+    }
     return in;
   }
 }

@@ -58,7 +58,7 @@ public final class Ledger implements Archive {
     return "ledger-" + shard;
   }
 
-  /** How many records the feed has. */
+  /** The position after the last record: their number, unless the feed has skipped. */
   public long records() {
     return records;
   }
@@ -75,11 +75,7 @@ public final class Ledger implements Archive {
   /** The same, and runs {@code show} as soon as {@link #recentFrom} has the records. */
   public void append(List<Verdict> decided, long decidedMs, Runnable show) {
     for (RecordCodec packed : decided.equals(expected) ? expectedPacked : pack(decided)) {
-      FeedBlock block = FeedBlock.of(records, decidedMs, packed);
-      positions.note(records, extent.bytes());
-      records = block.endPosition();
-      keepRecent(block);
-      extend(LedgerBlock.at(extent.bytes(), block.payload()));
+      add(FeedBlock.of(records, decidedMs, packed));
     }
     show.run();
     for (Verdict verdict : decided) {
@@ -97,6 +93,20 @@ public final class Ledger implements Archive {
       file.write(unwritten);
       unwritten.clear();
     }
+  }
+
+  /** Goes on from this position, if it is later. The next {@link #append} writes that out. */
+  public void skipTo(long position, long decidedMs) {
+    if (position > records) {
+      add(FeedBlock.skip(records, position, decidedMs));
+    }
+  }
+
+  private void add(FeedBlock block) {
+    positions.note(records, extent.bytes());
+    records = block.endPosition();
+    keepRecent(block);
+    extend(LedgerBlock.at(extent.bytes(), block.payload()));
   }
 
   /** Encodes records ahead of time. The work is used if exactly these are appended next. */

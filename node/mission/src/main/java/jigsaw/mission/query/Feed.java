@@ -25,7 +25,7 @@ public interface Feed {
   record Part(int shard, FeedBlock block, Cursor after) {
     /** Unpacks them at each call. */
     public List<Verdict> records() {
-      int passed = (int) (after.positions().get(shard) - block.firstPosition());
+      int passed = (int) Math.max(0, after.positions().get(shard) - block.recordsPosition());
       return block.records().subList(passed, block.count());
     }
 

@@ -3,25 +3,49 @@ package jigsaw.mission.shard;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.mission.control.Start;
 
 /** Proposes a shard's {@link ConfigEntry}s, one at a time, while this member leads. */
 final class ConfigProposer {
+  /** More than a shard can decide in that time. */
+  private static final long POSITIONS_PER_MS = 1000;
+
   private final Group group;
   private final ShardState state;
   private final Supplier<ShardConfig> known;
+  private final Start start;
+  private boolean renumbered;
   private boolean proposing;
 
-  ConfigProposer(Group group, ShardState state, Supplier<ShardConfig> known) {
+  ConfigProposer(Group group, ShardState state, Supplier<ShardConfig> known, Start start) {
+    this.start = start;
     this.group = group;
     this.state = state;
     this.known = known;
+  }
+
+  /**
+   * Whether this member may decide as leader. A log from an old disk lacks the fences of later
+   * orders, and would give out the feed's positions a second time.
+   */
+  boolean isUpToDate() {
+    return state.revision() >= start.confirmedRevision() && !mustRenumber();
+  }
+
+  private boolean mustRenumber() {
+    return !renumbered
+        && (start.isFromBackup() || (known.get().inDoubt() && !state.config().inDoubt()));
   }
 
   /** Brings the shard to the configuration that this node knows, if that is later. */
   void advance() {
     ShardConfig latest = known.get();
     ShardConfig held = state.config();
-    if (mayPropose() && latest.revision() > held.revision()) {
+    if (mayPropose() && mustRenumber()) {
+      if (start.confirmedRevision() != Start.NOT_CONFIRMED) {
+        propose(new ConfigEntry.Renumber(group.loop().wallMs() * POSITIONS_PER_MS));
+      }
+    } else if (mayPropose() && latest.revision() > held.revision()) {
       ByteWriter config = new ByteWriter();
       latest.writeAfter(held, config);
       propose(new ConfigEntry.Advance(held.revision(), config.toBytes()));
@@ -45,6 +69,7 @@ final class ConfigProposer {
         committed -> {
           proposing = false;
           if (committed) {
+            renumbered |= configEntry instanceof ConfigEntry.Renumber;
             advance();
           }
         });

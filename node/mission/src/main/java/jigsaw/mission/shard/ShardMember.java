@@ -1,7 +1,6 @@
 package jigsaw.mission.shard;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
@@ -15,6 +14,7 @@ import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.mission.control.NodeChanges;
+import jigsaw.mission.control.Start;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.mission.ledger.LedgerRepair;
 import jigsaw.mission.query.FeedRouter;
@@ -33,7 +33,6 @@ public final class ShardMember implements StateMachine {
   private final int shard;
   private final ConfigProposer configProposer;
   private final Supplier<Placement> placement;
-  private final LongSupplier confirmedRevision;
   private final Group group;
   private final Loop worker;
   private final Stripes stripes;
@@ -47,25 +46,19 @@ public final class ShardMember implements StateMachine {
   private long beats;
   private volatile boolean closed;
 
-  /**
-   * Starts the member. The suppliers are asked on any thread.
-   *
-   * @param confirmedRevision it decides nothing as leader until the shard has reached this, since a
-   *     log from an old disk lacks the fences of later orders
-   */
+  /** Starts the member. {@code placement} gives the latest one, on any thread. */
   public ShardMember(
       Host host,
       Peers peers,
       ShardConfig origin,
       Supplier<ShardConfig> known,
-      LongSupplier confirmedRevision,
+      Start start,
       int shard,
       Placement founding,
       Supplier<Placement> placement,
       GroupSettings settings,
       FeedRouter ownReaders) {
     this.shard = shard;
-    this.confirmedRevision = confirmedRevision;
     this.placement = placement;
     Placement first = placement.get();
     Supplier<List<Integer>> others =
@@ -78,7 +71,7 @@ public final class ShardMember implements StateMachine {
     stripes = new Stripes(shard, peers, placement, group.loop());
     Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
     state = new ShardState(shard, origin, known, ledger);
-    configProposer = new ConfigProposer(group, state, known);
+    configProposer = new ConfigProposer(group, state, known, start);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
     Supplier<List<Integer>> holders =
         () ->
@@ -203,8 +196,7 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void onRoleChange() {
-    boolean leading =
-        group.leading() && !closed && state.revision() >= confirmedRevision.getAsLong();
+    boolean leading = group.leading() && !closed && configProposer.isUpToDate();
     long term = group.status().term();
     if (leadership != null && (!leading || leadership.term() != term)) {
       endLeadership();

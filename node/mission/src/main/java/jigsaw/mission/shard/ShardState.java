@@ -87,6 +87,7 @@ final class ShardState implements ShardView {
           setFence(fromMs);
         }
       }
+      case ConfigEntry.Renumber(long position) -> ledger.skipTo(position, timeMs);
       case ConfigEntry.Advance(long fromRevision, byte[] next) -> {
         if (fromRevision == config.revision()) {
           advanceTo(config.readNext(new ByteReader(next), known.get()));

@@ -262,7 +262,7 @@ public final class StatusText {
   private static String shard(JsonNode shard) {
     String name = "shard " + shard.path("shard").asInt();
     return shard.path("available").asBoolean()
-        ? "%s: led by %s, %d records, its time is %s"
+        ? "%s: led by %s, its feed is at %d, its time is %s"
             .formatted(
                 name,
                 shard.path("leader").asString("nobody"),

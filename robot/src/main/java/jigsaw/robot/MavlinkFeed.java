@@ -5,6 +5,7 @@ import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,13 +17,16 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import jigsaw.agent.NotRecordedException;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.FileProblem;
 import jigsaw.robot.mavlink.Frame;
 import jigsaw.robot.mavlink.LiveVehicle;
 import jigsaw.robot.mavlink.PacketStream;
+import jigsaw.robot.mavlink.StatusRequests;
 import jigsaw.robot.mavlink.Tlog;
+import org.jspecify.annotations.Nullable;
 
 /** Records one vehicle's MAVLink messages, each at the time that the vehicle gives it. */
 public final class MavlinkFeed {
@@ -32,15 +36,19 @@ public final class MavlinkFeed {
   private static final int MAX_DATAGRAM_BYTES = 65_535;
   private static final int MAX_SENDERS = 64;
   private static final int TICK_MS = 100;
+  private static final int ASK_EVERY_MS = 1000;
 
   private final Consumer<Event> recorder;
   private final LongSupplier clock;
-  private final LiveVehicle.Cameras cameras;
+  private final Supplier<LiveVehicle.Cameras> cameras;
   private final Consumer<String> notes;
   private final Map<Integer, LiveVehicle> vehicles = new HashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
   private int system;
-  private boolean toldOfNoCamera;
+  private List<String> toldInDoubt = List.of();
+  private final StatusRequests requests = new StatusRequests();
+  private @Nullable SocketAddress vehicleAddress;
+  private long askedMs = Long.MIN_VALUE;
   private long recorded;
   private long refused;
 
@@ -52,7 +60,7 @@ public final class MavlinkFeed {
       Consumer<Event> recorder,
       LongSupplier clock,
       int system,
-      LiveVehicle.Cameras cameras,
+      Supplier<LiveVehicle.Cameras> cameras,
       Consumer<String> notes) {
     this.recorder = recorder;
     this.clock = clock;
@@ -61,7 +69,7 @@ public final class MavlinkFeed {
     this.notes = notes;
   }
 
-  /** Listens until the thread is interrupted. It sends nothing. */
+  /** Listens until the thread is interrupted. It sends only {@link StatusRequests}. */
   public void listen(InetSocketAddress address) throws IOException {
     try (DatagramChannel channel = DatagramChannel.open().bind(address)) {
       notes.accept("Listening for MAVLink on UDP " + channel.getLocalAddress());
@@ -76,7 +84,13 @@ public final class MavlinkFeed {
           streams
               .computeIfAbsent(datagram.getSocketAddress(), _ -> new PacketStream())
               .take(bytes, datagram.getLength())
-              .forEach(frame -> take(frame, clock.getAsLong()));
+              .forEach(
+                  frame -> {
+                    take(frame, clock.getAsLong());
+                    if (frame.system() == system && frame.isOfVehicle()) {
+                      vehicleAddress = datagram.getSocketAddress();
+                    }
+                  });
           if (streams.size() > MAX_SENDERS) {
             streams.pollFirstEntry();
           }
@@ -84,6 +98,22 @@ public final class MavlinkFeed {
           // Held events come due in a silence too.
         }
         release(clock.getAsLong());
+        ask(channel, clock.getAsLong());
+      }
+    }
+  }
+
+  private void ask(DatagramChannel channel, long nowMs) {
+    LiveVehicle followed = vehicles.get(system);
+    if (followed == null || vehicleAddress == null || askedMs > nowMs - ASK_EVERY_MS) {
+      return;
+    }
+    for (int camera : followed.camerasNotKnown()) {
+      askedMs = nowMs;
+      try {
+        channel.send(ByteBuffer.wrap(requests.to(system, camera)), vehicleAddress);
+      } catch (IOException _) {
+        // The doubt goes on, and so does the asking.
       }
     }
   }
@@ -120,7 +150,7 @@ public final class MavlinkFeed {
     }
     if (system == ANY_SYSTEM || system == frame.system()) {
       vehicles
-          .computeIfAbsent(frame.system(), _ -> new LiveVehicle(cameras, nowMs))
+          .computeIfAbsent(frame.system(), _ -> new LiveVehicle(cameras.get(), nowMs))
           .hear(frame, nowMs);
     } else if (frame.isOfVehicle() && ignored.add(frame.system())) {
       notes.accept("Ignoring MAVLink system " + frame.system() + "; --system chooses one");
@@ -128,19 +158,29 @@ public final class MavlinkFeed {
   }
 
   private void release(long nowMs) {
+    LiveVehicle.Cameras carried = cameras.get();
+    tellOfDoubt(carried);
     vehicles.forEach(
         (id, vehicle) -> {
+          vehicle.carry(carried);
           List<Event> events = vehicle.release(nowMs);
           if (id == system) {
             events.forEach(this::record);
-            if (!toldOfNoCamera && vehicle.lacksCamera()) {
-              toldOfNoCamera = true;
-              notes.accept(
-                  "No camera is heard, so sites within reach are Unknown until one is."
-                      + " If it is wired to the autopilot, say --camera 1");
-            }
           }
         });
+  }
+
+  private void tellOfDoubt(LiveVehicle.Cameras carried) {
+    List<String> inDoubt = carried.unreported();
+    if (!inDoubt.equals(toldInDoubt) && !inDoubt.isEmpty()) {
+      notes.accept(
+          (carried.components().isEmpty()
+                  ? "No camera is named (see --camera; 1 is one that is wired to the autopilot)"
+                  : "MAVLink tells only of " + carried.kind() + " (see --kind)")
+              + ", so what the roster lets it collect stays in doubt: "
+              + String.join(", ", inDoubt));
+    }
+    toldInDoubt = inDoubt;
   }
 
   private void record(Event event) {

@@ -3,9 +3,12 @@ package jigsaw.robot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.MavlinkConnection;
+import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
+import io.dronefleet.mavlink.common.MavCmd;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.net.DatagramPacket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -18,8 +21,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import jigsaw.core.log.Event;
 import jigsaw.robot.mavlink.LiveVehicle;
+import jigsaw.robot.mavlink.PacketStream;
 import org.junit.jupiter.api.Test;
 
 class MavlinkFeedTest {
@@ -32,7 +37,7 @@ class MavlinkFeedTest {
             events::add,
             InstantSource.system()::millis,
             MavlinkFeed.ANY_SYSTEM,
-            new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
+            () -> new LiveVehicle.Cameras("imagery", Set.of(), Set.of()),
             notes::add);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     MavlinkConnection vehicle = MavlinkConnection.create(InputStream.nullInputStream(), out);
@@ -65,5 +70,60 @@ class MavlinkFeedTest {
     } finally {
       listener.shutdownNow();
     }
+  }
+
+  @Test
+  void asksANamedCameraForItsStatusAndFollowsAChangeOfKinds() throws Exception {
+    BlockingQueue<String> notes = new LinkedBlockingQueue<>();
+    BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    AtomicReference<Set<String>> kinds = new AtomicReference<>(Set.of("imagery"));
+    MavlinkFeed feed =
+        new MavlinkFeed(
+            events::add,
+            InstantSource.system()::millis,
+            MavlinkFeed.ANY_SYSTEM,
+            () ->
+                new LiveVehicle.Cameras(
+                    "imagery", Objects.requireNonNull(kinds.get()), Set.of(100)),
+            notes::add);
+    ExecutorService listener = Executors.newSingleThreadExecutor();
+    try (DatagramChannel radio = DatagramChannel.open()) {
+      var _ =
+          listener.submit(
+              () -> {
+                feed.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                return null;
+              });
+      String bound = Objects.requireNonNull(notes.poll(10, TimeUnit.SECONDS));
+      radio.connect(
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), Integer.parseInt(bound.replaceAll(".*:", ""))));
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      MavlinkConnection vehicle = MavlinkConnection.create(InputStream.nullInputStream(), out);
+      for (int step = 1; step < 300 && !doubtsRadio(events); step++) {
+        out.reset();
+        vehicle.send2(
+            1, 1, GlobalPositionInt.builder().timeBootMs(step * 100L).lat(1).lon(1).build());
+        radio.write(ByteBuffer.wrap(out.toByteArray()));
+        kinds.set(step < 20 ? Set.of("imagery") : Set.of("imagery", "radio"));
+        Thread.sleep(100);
+      }
+      assertThat(doubtsRadio(events)).isTrue();
+
+      DatagramPacket asked = new DatagramPacket(new byte[256], 256);
+      radio.socket().setSoTimeout(10_000);
+      radio.socket().receive(asked);
+      assertThat(new PacketStream().take(asked.getData(), asked.getLength()))
+          .map(frame -> Objects.requireNonNull((CommandLong) frame.message()))
+          .allMatch(order -> order.targetSystem() == 1 && order.targetComponent() == 100)
+          .map(order -> order.command().entry())
+          .contains(MavCmd.MAV_CMD_REQUEST_MESSAGE);
+    } finally {
+      listener.shutdownNow();
+    }
+  }
+
+  private static boolean doubtsRadio(BlockingQueue<Event> events) {
+    return events.stream().anyMatch(event -> event.label().equals("collect:radio"));
   }
 }

@@ -1,6 +1,7 @@
 package jigsaw.robot.mavlink;
 
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
+import io.dronefleet.mavlink.ardupilotmega.CameraFeedbackFlags;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatus;
 import io.dronefleet.mavlink.ardupilotmega.CameraStatusTypes;
 import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
@@ -23,10 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import jigsaw.robot.mavlink.CameraReport.Counter;
 import jigsaw.robot.mavlink.CameraReport.Interval;
+import jigsaw.robot.mavlink.CameraReport.MayRecord;
+import jigsaw.robot.mavlink.CameraReport.Obeyed;
+import jigsaw.robot.mavlink.CameraReport.Ordered;
 import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
+import jigsaw.robot.mavlink.CameraReport.Status;
+import jigsaw.robot.mavlink.CameraReport.Streaming;
 import jigsaw.robot.mavlink.CameraReport.Total;
-import jigsaw.robot.mavlink.CameraReport.Video;
 
 /** Reads the many ways in which autopilots and cameras tell of imagery. */
 final class CameraMessages {
@@ -34,7 +39,7 @@ final class CameraMessages {
   private static final long UNIX_USEC = 1_000_000_000_000_000L;
 
   private static final int INTERVAL_IDLE = 2;
-  private static final String RECORDING = "recording";
+  private static final String ORDERED_STREAM = "streaming";
 
   private CameraMessages() {}
 
@@ -51,6 +56,9 @@ final class CameraMessages {
                   image.timeUtc().longValue() / 1000,
                   image.lat(),
                   image.lon()));
+      case CameraFeedback video
+          when video.flags().entry() == CameraFeedbackFlags.CAMERA_FEEDBACK_VIDEO ->
+          List.of(new Shutter(), new MayRecord());
       // With a feedback pin, ArduPilot counts its own triggers in img_idx and exposures apart.
       case CameraFeedback image when image.completedCaptures() > 0 ->
           picture(
@@ -73,21 +81,24 @@ final class CameraMessages {
           when status.eventId().entry() == CameraStatusTypes.CAMERA_STATUS_TYPE_TRIGGER ->
           List.of(new Shutter());
       case DigicamControl control when control.shot() == 1 -> List.of(new Shutter());
-      case CameraCaptureStatus status -> status(from, status);
+      case CameraCaptureStatus status -> status(status);
       case VideoStreamStatus stream -> stream(from, stream.streamId(), stream.flags());
       case VideoStreamInformation stream -> stream(from, stream.streamId(), stream.flags());
       case GoproHeartbeat camera ->
           List.of(
-              new Video(
-                  "GoPro " + from,
-                  true,
-                  camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING),
-                  0));
-      case CommandLong order -> command(order.command(), order.param5() == 1);
-      case CommandInt order -> command(order.command(), order.x() == 1);
-      // The only sign of a ground station's order. One to DO_DIGICAM_CONTROL may just have zoomed.
+              new Status(camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING), 0));
+      case CommandLong order ->
+          command(order.command(), order.targetComponent(), order.param5() == 1);
+      case CommandInt order -> command(order.command(), order.targetComponent(), order.x() == 1);
+      // The only sign of a ground station's order.
       case CommandAck ack when ack.result().entry() == MavResult.MAV_RESULT_ACCEPTED ->
-          command(ack.command(), false);
+          accepted(ack.command());
+      // An autopilot that only trips a shutter does not know the question.
+      case CommandAck ack
+          when from == Frame.AUTOPILOT
+              && ack.command().entry() == MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS
+              && ack.result().entry() == MavResult.MAV_RESULT_UNSUPPORTED ->
+          List.of(new Status(false, 0));
       case null, default -> List.of();
     };
   }
@@ -100,14 +111,9 @@ final class CameraMessages {
         new Picture(counter, index, true, unix ? 0 : timeMs, unix ? timeMs : 0, latE7, lonE7));
   }
 
-  private static List<CameraReport> status(int from, CameraCaptureStatus status) {
+  private static List<CameraReport> status(CameraCaptureStatus status) {
     List<CameraReport> reports = new ArrayList<>(List.of(new Total(status.imageCount())));
-    boolean recording = status.videoStatus() != 0;
-    reports.add(new Video("camera " + from, true, recording, status.recordingTimeMs()));
-    // ArduPilot always reports video as idle, so only a camera can say that an order has ended.
-    if (!recording && from != Frame.AUTOPILOT) {
-      reports.add(new Video(RECORDING, true, false, 0));
-    }
+    reports.add(new Status(status.videoStatus() != 0, status.recordingTimeMs()));
     if (status.imageStatus() == INTERVAL_IDLE) {
       reports.add(new Interval((long) (status.imageInterval() * 1000)));
     } else if (status.imageStatus() != 0) {
@@ -119,18 +125,32 @@ final class CameraMessages {
   private static List<CameraReport> stream(
       int from, int id, EnumValue<VideoStreamStatusFlags> flags) {
     boolean running = flags.flagsEnabled(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING);
-    Video stream = new Video("stream " + from + " " + id, false, running, 0);
-    return running ? List.of(stream) : List.of(stream, new Video("streaming", false, false, 0));
+    Streaming stream = new Streaming("stream " + from + " " + id, running);
+    return running ? List.of(stream) : List.of(stream, new Streaming(ORDERED_STREAM, false));
   }
 
-  private static List<CameraReport> command(EnumValue<MavCmd> command, boolean shoots) {
+  private static List<CameraReport> command(EnumValue<MavCmd> command, int target, boolean shoots) {
     return switch (command.entry()) {
       case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter());
       case MAV_CMD_DO_DIGICAM_CONTROL -> shoots ? List.of(new Shutter()) : List.of();
-      case MAV_CMD_VIDEO_START_CAPTURE -> List.of(new Video(RECORDING, true, true, 0));
-      case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Video(RECORDING, true, false, 0));
-      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Video("streaming", false, true, 0));
-      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(new Video("streaming", false, false, 0));
+      case MAV_CMD_VIDEO_START_CAPTURE, MAV_CMD_VIDEO_STOP_CAPTURE, MAV_CMD_DO_CONTROL_VIDEO ->
+          List.of(new Ordered(target));
+      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Streaming(ORDERED_STREAM, true));
+      case null, default -> List.of();
+    };
+  }
+
+  /**
+   * An answer does not repeat the order's terms. One to DO_DIGICAM_CONTROL may just have zoomed.
+   */
+  private static List<CameraReport> accepted(EnumValue<MavCmd> command) {
+    return switch (command.entry()) {
+      case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter());
+      case MAV_CMD_VIDEO_START_CAPTURE -> List.of(new Obeyed(true));
+      case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Obeyed(false));
+      case MAV_CMD_DO_CONTROL_VIDEO -> List.of(new MayRecord());
+      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Streaming(ORDERED_STREAM, true));
+      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(new Streaming(ORDERED_STREAM, false));
       case null, default -> List.of();
     };
   }

@@ -25,12 +25,27 @@ sealed interface CameraReport {
   record Shutter() implements CameraReport {}
 
   /**
-   * Moving pictures are on or off, until the same source says otherwise.
+   * The sender says whether it records.
    *
-   * @param kept false for a stream, which may only serve a pilot
-   * @param forMs how long it has been on, or 0
+   * @param forMs for how long it has, or 0
    */
-  record Video(String source, boolean kept, boolean on, long forMs) implements CameraReport {}
+  record Status(boolean recording, long forMs) implements CameraReport {}
+
+  /** The sender has carried out an order to start or to stop recording. */
+  record Obeyed(boolean recording) implements CameraReport {}
+
+  /** The sender has done something that may have started a recording. */
+  record MayRecord() implements CameraReport {}
+
+  /**
+   * A camera has been told to start or to stop, and may refuse.
+   *
+   * @param component 0 for all
+   */
+  record Ordered(int component) implements CameraReport {}
+
+  /** A stream, which may only serve a pilot, is on or off until the same source says otherwise. */
+  record Streaming(String source, boolean on) implements CameraReport {}
 
   /** How many pictures a component has taken. */
   record Total(int pictures) implements CameraReport {}

@@ -10,6 +10,7 @@ import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a vehicle's events back until no capture before them can have been missed, and records as
@@ -25,10 +26,8 @@ final class CaptureWatch {
 
   private static final int NO_SEQUENCE = -1;
 
-  /** Senders that are never heard, and so are always given up on. No component has these ids. */
-  private static final int EXPECTED_CAMERA = -1;
-
-  private static final int OTHER_SENSORS = -2;
+  /** A sender that is never heard, and so is always given up on. No component has this id. */
+  private static final int OTHER_SENSORS = -1;
 
   private record Held(Event event, long order) {}
 
@@ -57,19 +56,14 @@ final class CaptureWatch {
     components.forEach(component -> senders.put(component, new Sender(NO_SEQUENCE, nowMs)));
   }
 
-  /** Until some camera shows itself, one may be at work with a dead link. */
-  void expectACamera() {
-    senders.put(EXPECTED_CAMERA, new Sender(NO_SEQUENCE, startedMs));
-  }
-
-  /** The vehicle can also collect this, and no message would tell of it. */
-  void doubtAlways(Concerns concerns) {
-    unreported = concerns;
-    senders.put(OTHER_SENSORS, new Sender(NO_SEQUENCE, startedMs));
-  }
-
-  boolean lacksCamera() {
-    return senders.containsKey(EXPECTED_CAMERA) && releasedMs - startedMs > MAX_HOLD_MS;
+  /** From now on the vehicle can also collect this, if anything, and no message need tell of it. */
+  void doubtAlways(@Nullable Concerns concerns) {
+    if (concerns == null) {
+      senders.remove(OTHER_SENSORS);
+    } else {
+      unreported = concerns;
+      senders.putIfAbsent(OTHER_SENSORS, new Sender(NO_SEQUENCE, releasedMs));
+    }
   }
 
   boolean isWatching() {
@@ -78,12 +72,6 @@ final class CaptureWatch {
 
   /** Takes each of the vehicle's frames, with the time at which it was sent. */
   void hear(Frame frame, long sentMs) {
-    if (frame.showsACamera()) {
-      Sender expected = senders.remove(EXPECTED_CAMERA);
-      if (expected != null && expected.accountedMs < sentMs) {
-        hold(Imagery.doubt(expected.accountedMs, sentMs));
-      }
-    }
     Sender last = senders.get(frame.component());
     if (last == null && (frame.isOfCamera() || (watchesAny && frame.couldReportCaptures()))) {
       last = new Sender(NO_SEQUENCE, releasedMs);

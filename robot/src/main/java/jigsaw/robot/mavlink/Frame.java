@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,10 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
   static final int PREFIX_BYTES = 3;
 
   static final int AUTOPILOT = 1;
-  private static final int FIRST_CAMERA = 100;
+  static final int FIRST_CAMERA = 100;
   private static final int LAST_CAMERA = 105;
   private static final MavlinkDialect DIALECT = new ArdupilotmegaDialect();
+  private static final int CRC_SEEDS = 256;
   private static final int V1 = 0xFE;
   private static final int V2 = 0xFD;
   private static final int SIGNATURE_BYTES = 13;
@@ -80,17 +82,11 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
     return isOfAutopilot() || hasCameraId();
   }
 
-  /** An autopilot may state a camera's status while that camera is out of its reach. */
-  boolean showsACamera() {
-    return hasCameraId()
-        || (isOfCamera() && !(isOfAutopilot() && message instanceof CameraCaptureStatus));
-  }
-
   private boolean isOfAutopilot() {
     return component == AUTOPILOT || message instanceof GlobalPositionInt;
   }
 
-  private boolean hasCameraId() {
+  boolean hasCameraId() {
     return component >= FIRST_CAMERA && component <= LAST_CAMERA;
   }
 
@@ -116,8 +112,8 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
   /**
    * The frame, unless its checksum is wrong.
    *
-   * @param aligned whether a packet surely starts here. The checksum of an unknown type cannot be
-   *     checked, so it is otherwise taken for noise
+   * @param aligned whether a packet surely starts here. The checksum of an unknown type can be
+   *     checked only in part, so it is otherwise taken for noise
    */
   static Optional<Frame> decode(byte[] bytes, boolean aligned) {
     MavlinkPacket packet =
@@ -125,7 +121,11 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
             ? MavlinkPacket.fromV1Bytes(bytes)
             : MavlinkPacket.fromV2Bytes(bytes);
     Class<?> type = DIALECT.resolve(packet.getMessageId());
-    if (type == null ? !aligned : !packet.validateCrc(info(type).crc())) {
+    boolean sound =
+        type == null
+            ? aligned && IntStream.range(0, CRC_SEEDS).anyMatch(packet::validateCrc)
+            : packet.validateCrc(info(type).crc());
+    if (!sound) {
       return Optional.empty();
     }
     return Optional.of(

@@ -1,17 +1,21 @@
 package jigsaw.robot.mavlink;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.robot.mavlink.CameraReport.Interval;
+import jigsaw.robot.mavlink.CameraReport.MayRecord;
+import jigsaw.robot.mavlink.CameraReport.Obeyed;
+import jigsaw.robot.mavlink.CameraReport.Ordered;
 import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
+import jigsaw.robot.mavlink.CameraReport.Status;
+import jigsaw.robot.mavlink.CameraReport.Streaming;
 import jigsaw.robot.mavlink.CameraReport.Total;
-import jigsaw.robot.mavlink.CameraReport.Video;
 
 /** Turns what a vehicle's cameras report into collections, where and when they were made. */
 final class Imagery {
@@ -23,23 +27,43 @@ final class Imagery {
 
   private static final long REPORT_SLACK_MS = 2000;
 
+  /** A camera's report that is this prompt fixes the picture's time, whatever its clock. */
+  private static final long PROMPT_MS = 500;
+
+  /** Doubt that goes on is recorded in steps, well within the time for which events are held. */
+  private static final long DOUBT_STEP_MS = 1000;
+
+  /** Video collects at each position. In a longer gap between them it is doubt. */
+  private static final long LONGEST_STEP_MS = 2000;
+
+  private static final long NO_DOUBT = Long.MAX_VALUE;
+
   private final String kind;
   private final PictureCounts counts;
   private final RecentTrack track = new RecentTrack();
 
-  /** The videos that are on, and whether each is kept. */
-  private final Map<String, Boolean> videos = new HashMap<>();
+  private final Recordings recordings;
+  private final Set<String> streams = new HashSet<>();
+  private long doubtSinceMs = NO_DOUBT;
+  private long doubtedMs;
+
+  /** The time of the last frame, and of the last one that placed the video or found it off. */
+  private long latestMs;
+
+  private long placedMs;
 
   /** The times of pictures that state no place, and await the next position. */
   private final PriorityQueue<Long> unplacedMs = new PriorityQueue<>();
 
+  private long lastFilmedMs;
   private long lastShutterMs = Long.MIN_VALUE;
   private long lastPictureMs = Long.MIN_VALUE;
 
   /** From the vehicle's UTC to the receiver's clock. Until it is stated, they are taken as one. */
   private long unixOffsetMs;
 
-  Imagery(String kind, PictureCounts counts) {
+  Imagery(String kind, PictureCounts counts, Set<Integer> named) {
+    recordings = new Recordings(named);
     this.kind = kind;
     this.counts = counts;
   }
@@ -48,13 +72,54 @@ final class Imagery {
     unixOffsetMs = offsetMs;
   }
 
+  /** The cameras that may be recording unheard. */
+  List<Integer> notKnown() {
+    return recordings.notKnown();
+  }
+
+  /** Takes each frame, before all else. */
+  void beforeFrame(DatedFrame dated) {
+    if (recordings.hear(dated)) {
+      streams.clear();
+    }
+    if (latestMs == 0) {
+      latestMs = dated.timeMs();
+      placedMs = latestMs;
+    }
+    if (isFilming() && dated.timeMs() - placedMs > LONGEST_STEP_MS) {
+      doubtSinceMs = Math.min(doubtSinceMs, Math.max(placedMs, doubtedMs));
+    } else if (!recordings.notKnown().isEmpty()) {
+      doubtSinceMs = Math.min(doubtSinceMs, latestMs);
+    }
+    latestMs = Math.max(latestMs, dated.timeMs());
+  }
+
+  /** Takes the end of each frame, and of the feed. */
+  void afterFrame(boolean isLast, List<Event> out) {
+    boolean unplaced = isFilming() && latestMs - placedMs > LONGEST_STEP_MS;
+    boolean goesOn = !isLast && (unplaced || !recordings.notKnown().isEmpty());
+    if (doubtSinceMs <= latestMs - (goesOn ? DOUBT_STEP_MS : 1)) {
+      out.add(Event.blind(doubtSinceMs, 0, 0, latestMs, Concerns.collect(kind)));
+      doubtedMs = latestMs;
+      doubtSinceMs = NO_DOUBT;
+    }
+    doubtSinceMs = goesOn ? Math.min(doubtSinceMs, latestMs) : NO_DOUBT;
+    placedMs = isFilming() ? placedMs : latestMs;
+  }
+
+  private boolean isFilming() {
+    return recordings.anyRecords() || !streams.isEmpty();
+  }
+
   /** Takes each position. A recording collects at every one, and a stream may. */
   void pass(Event position, List<Event> out) {
     track.add(position);
+    placedMs = Math.max(placedMs, position.timeMs());
     place(position.timeMs(), out);
-    if (videos.containsValue(true)) {
+    if (recordings.anyRecords()) {
       out.add(collectAt(position));
-    } else if (!videos.isEmpty()) {
+      lastFilmedMs = position.timeMs();
+    } else if (!streams.isEmpty()) {
       out.add(
           Event.blind(
               position.timeMs(),
@@ -72,7 +137,14 @@ final class Imagery {
       switch (report) {
         case Picture picture -> picture(picture, dated, fixed, out);
         case Shutter _ -> shutter(nowMs);
-        case Video video -> video(video, nowMs, out);
+        case Status status ->
+            video(() -> recordings.status(dated, status.recording()), status.forMs(), nowMs, out);
+        case Obeyed obeyed ->
+            video(() -> recordings.obeyed(dated, obeyed.recording()), 0, nowMs, out);
+        case MayRecord _ -> recordings.mayRecord(dated);
+        case Ordered ordered -> recordings.ordered(ordered.component());
+        case Streaming stream when stream.on() -> streams.add(stream.source());
+        case Streaming stream -> streams.remove(stream.source());
         case Total total ->
             counts
                 .total(dated.frame().component(), total.pictures(), nowMs)
@@ -117,6 +189,9 @@ final class Imagery {
     lastPictureMs = dated.timeMs();
     if (place.hasFix()) {
       out.add(collectAt(fixed ? place.stamped(0, takenMs) : Event.position(takenMs, 0, 0)));
+    } else if (!dated.ownClock() && picture.unixMs() == 0 && takenMs < dated.timeMs() - PROMPT_MS) {
+      // Either the report is late or the camera booted later, and no place tells which.
+      out.add(Event.blind(takenMs, 0, 0, dated.timeMs() + 1, Concerns.collect(kind)));
     } else {
       lastShutterMs = dated.timeMs();
       unplacedMs.add(takenMs);
@@ -150,15 +225,14 @@ final class Imagery {
     }
   }
 
-  private void video(Video video, long nowMs, List<Event> out) {
-    boolean wasOff = !videos.containsValue(true);
-    if (!video.on()) {
-      videos.remove(video.source());
-    } else if (videos.put(video.source(), video.kept()) == null && video.kept() && wasOff) {
+  private void video(Runnable change, long forMs, long nowMs, List<Event> out) {
+    boolean wasOff = !recordings.anyRecords();
+    change.run();
+    if (wasOff && recordings.anyRecords()) {
       shutter(nowMs);
-      if (video.forMs() > SAME_SHUTTER_MS) {
-        out.add(
-            doubt(Math.min(nowMs, Math.max(counts.firstHeardMs(), nowMs - video.forMs())), nowMs));
+      long beganMs = Math.max(nowMs - forMs, Math.max(counts.firstHeardMs(), lastFilmedMs));
+      if (beganMs < nowMs - SAME_SHUTTER_MS) {
+        out.add(doubt(beganMs, nowMs));
       }
     }
   }

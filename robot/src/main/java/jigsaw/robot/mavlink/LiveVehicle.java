@@ -1,9 +1,11 @@
 package jigsaw.robot.mavlink;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +28,26 @@ public final class LiveVehicle {
    *
    * @param kind what a capture collects
    * @param carried the kinds that the roster gives it. With none, no lost packet hides a capture
-   * @param components those that report captures, or none to watch each one that could
+   * @param components those that report captures, or none if nobody has named them
    */
   public record Cameras(String kind, Set<String> carried, Set<Integer> components) {
-    /** The kinds of which no message would tell. */
+    /** The robot's clock may be wrong, so a kind that a change takes away counts a while longer. */
+    private static final long LINGER_MS = 60_000;
+
+    /** With the kinds of each of the agent's rows that is in force now, or will be. */
+    public static Cameras of(
+        String kind, Mission mission, int agent, long nowMs, Set<Integer> components) {
+      Set<String> carried = new HashSet<>(mission.agents().get(agent).kinds());
+      mission.service(agent).earlierRows().stream()
+          .filter(row -> row.untilMs() > nowMs - LINGER_MS)
+          .forEach(row -> carried.addAll(row.spec().kinds()));
+      return new Cameras(kind, carried, components);
+    }
+
+    /** The kinds of which no message need tell. An unnamed camera may have a dead link. */
     public List<String> unreported() {
       return carried.stream()
-          .filter(each -> !Unicode.contains(List.of(kind), each))
+          .filter(each -> components.isEmpty() || !Unicode.contains(List.of(kind), each))
           .sorted()
           .toList();
     }
@@ -40,14 +55,14 @@ public final class LiveVehicle {
 
   private final Timeline timeline = new Timeline(SETTLE_MS);
   private final Vehicle vehicle;
-  private final Cameras cameras;
+  private Cameras cameras;
   private @Nullable CaptureWatch watch;
   private long latestMs = Long.MIN_VALUE;
   private long latestTakenMs;
 
   public LiveVehicle(Cameras cameras, long nowMs) {
     this.cameras = cameras;
-    vehicle = new Vehicle(cameras.kind(), nowMs);
+    vehicle = new Vehicle(cameras.kind(), nowMs, cameras.components());
   }
 
   public void hear(Frame frame, long nowMs) {
@@ -74,9 +89,18 @@ public final class LiveVehicle {
         Math.min(Math.floorDiv(horizonMs, stepMs) * stepMs, limitMs));
   }
 
-  /** Whether it has been heard for so long that its camera should have been, and that was not. */
-  public boolean lacksCamera() {
-    return watch != null && watch.lacksCamera();
+  /** The roster has given it other kinds. */
+  public void carry(Cameras changed) {
+    cameras = changed;
+    if (watch != null) {
+      watch.doubtAlways(
+          cameras.unreported().stream().map(Concerns::collect).reduce(Concerns::and).orElse(null));
+    }
+  }
+
+  /** The components whose status would end a doubt. */
+  public List<Integer> camerasNotKnown() {
+    return vehicle.camerasNotKnown();
   }
 
   /** All that is still held when the feed ends. */
@@ -91,24 +115,12 @@ public final class LiveVehicle {
 
   private void take(DatedFrame dated, long nowMs) {
     if (watch == null) {
-      watch = newWatch(dated.timeMs());
+      watch = new CaptureWatch(cameras.components(), false, dated.timeMs());
+      carry(cameras);
     }
     latestMs = Math.max(latestMs, dated.timeMs());
     latestTakenMs = nowMs;
     watch.hear(dated.frame(), dated.timeMs());
     vehicle.eventsOf(dated).forEach(watch::hold);
-  }
-
-  private CaptureWatch newWatch(long startMs) {
-    boolean collects = !cameras.carried().isEmpty();
-    CaptureWatch made = new CaptureWatch(cameras.components(), collects, startMs);
-    if (collects && cameras.components().isEmpty()) {
-      made.expectACamera();
-    }
-    cameras.unreported().stream()
-        .map(Concerns::collect)
-        .reduce(Concerns::and)
-        .ifPresent(made::doubtAlways);
-    return made;
   }
 }

@@ -21,7 +21,7 @@ final class LoggedVehicle {
   private final List<Event> doubts = new ArrayList<>();
 
   LoggedVehicle(String kind, long firstMs) {
-    vehicle = new Vehicle(kind, firstMs);
+    vehicle = new Vehicle(kind, firstMs, Set.of());
     watch = new CaptureWatch(Set.of(), true, firstMs);
   }
 

@@ -7,9 +7,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -47,15 +49,21 @@ public final class Tlog implements AutoCloseable {
       throws IOException {
     Map<String, List<Event>> tracks = new TreeMap<>();
     Map<Integer, LoggedVehicle> vehicles = new TreeMap<>();
+    Set<Integer> seenAsVehicles = new HashSet<>();
     try (Tlog log = new Tlog(file, notes)) {
       for (Entry entry = log.next(); entry != null; entry = log.next()) {
         long timeMs = entry.timeMs();
         progress.accept(timeMs);
+        if (entry.frame().isOfVehicle()) {
+          seenAsVehicles.add(entry.frame().system());
+        }
         vehicles
             .computeIfAbsent(entry.frame().system(), _ -> new LoggedVehicle(kind, timeMs))
             .hear(entry.frame(), timeMs);
       }
     }
+    // A station also logs what it sends.
+    vehicles.keySet().retainAll(seenAsVehicles);
     vehicles.forEach((system, vehicle) -> tracks.put("mav-" + system, vehicle.track()));
     return tracks;
   }

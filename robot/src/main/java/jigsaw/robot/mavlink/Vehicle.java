@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 
@@ -25,15 +26,16 @@ final class Vehicle {
   private final Imagery imagery;
 
   /** Each capture is a collection of this kind. */
-  Vehicle(String kind, long firstHeardMs) {
+  Vehicle(String kind, long firstHeardMs, Set<Integer> namedCameras) {
     counts = new PictureCounts(firstHeardMs);
-    imagery = new Imagery(kind, counts);
+    imagery = new Imagery(kind, counts, namedCameras);
   }
 
   List<Event> eventsOf(DatedFrame dated) {
     List<Event> events = new ArrayList<>();
     long timeMs = dated.timeMs();
     int component = dated.frame().component();
+    imagery.beforeFrame(dated);
     switch (dated.frame().message()) {
       case GlobalPositionInt at when dated.reading() != BootClock.Reading.OLD -> {
         boolean stale = dated.reading() == BootClock.Reading.STALE;
@@ -51,7 +53,12 @@ final class Vehicle {
               dated.epoch().timeOf(time.timeBootMs()) - time.timeUnixUsec().longValue() / 1000);
       case null, default -> imagery.hear(dated, isFixed(timeMs), events);
     }
+    imagery.afterFrame(false, events);
     return events;
+  }
+
+  List<Integer> camerasNotKnown() {
+    return imagery.notKnown();
   }
 
   /** The earliest time of an event that awaits the next position, or Long.MAX_VALUE. */
@@ -59,10 +66,11 @@ final class Vehicle {
     return imagery.awaitedMs();
   }
 
-  /** Those events, when no position is to be expected. */
+  /** Those events, and any doubt so far, when no frame is to be expected. */
   List<Event> stopWaiting() {
     List<Event> events = new ArrayList<>();
     imagery.place(Long.MAX_VALUE, events);
+    imagery.afterFrame(true, events);
     return events;
   }
 

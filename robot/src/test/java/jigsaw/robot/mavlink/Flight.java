@@ -87,7 +87,7 @@ final class Flight {
     return vehicle.track();
   }
 
-  /** Its camera is wired to the autopilot. */
+  /** Its camera is wired to the autopilot, which must say that it is idle. */
   static List<Event> live(List<Packet> packets) {
     return live(packets, new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(AUTOPILOT)));
   }

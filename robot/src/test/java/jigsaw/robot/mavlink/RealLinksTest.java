@@ -43,8 +43,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
 class RealLinksTest {
+  private static final Object IDLE = CameraCaptureStatus.builder().build();
+
   private final boolean live;
-  private final Flight flight = new Flight();
+  private final Flight flight = new Flight().send(0, AUTOPILOT, IDLE);
 
   RealLinksTest(boolean live) {
     this.live = live;
@@ -61,7 +63,7 @@ class RealLinksTest {
   @ParameterizedTest
   @ValueSource(longs = {2500, 8000})
   void aStallThatLosesNothingMovesNothing(long stallMs) throws IOException {
-    flight.positions(0, 30_000).heartbeats(CAMERA, 30_000);
+    flight.positions(0, 30_000).heartbeats(CAMERA, 30_000).send(0, CAMERA, IDLE);
     List<Event> events = hear(ms -> List.of(ms >= 10_000 ? Math.max(ms, 10_000 + stallMs) : ms));
     assertThat(events).filteredOn(Event::hasFix).hasSize(300).allMatch(RealLinksTest::isOnTrack);
     assertThat(events).noneMatch(event -> isBlind(event) && ms(event) > 1000 && ms(event) < 29_000);
@@ -196,7 +198,7 @@ class RealLinksTest {
             GoproHeartbeat.builder().build()),
         List.of(
             CommandAck.builder().command(MavCmd.MAV_CMD_VIDEO_START_CAPTURE).build(),
-            CommandLong.builder().command(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE).build()));
+            CommandAck.builder().command(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE).build()));
   }
 
   @ParameterizedTest
@@ -237,7 +239,10 @@ class RealLinksTest {
   @Test
   void packetsArePutTogetherFromPiecesAndALostPieceCostsOnlyItsOwn() throws IOException {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
-    flight.positions(0, 4000).over(List::of).forEach(packet -> all.writeBytes(packet.bytes()));
+    new Flight()
+        .positions(0, 4000)
+        .over(List::of)
+        .forEach(packet -> all.writeBytes(packet.bytes()));
     byte[] bytes = all.toByteArray();
     for (int lostAt : List.of(-1, 320)) {
       PacketStream stream = new PacketStream();

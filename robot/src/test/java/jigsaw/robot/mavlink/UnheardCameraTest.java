@@ -6,6 +6,9 @@ import static jigsaw.robot.mavlink.Flight.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
+import io.dronefleet.mavlink.common.CommandAck;
+import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.common.MavResult;
 import io.dronefleet.mavlink.minimal.Heartbeat;
 import java.io.IOException;
 import java.util.List;
@@ -20,6 +23,8 @@ import org.junit.jupiter.api.Test;
 class UnheardCameraTest {
   private static final int SECONDS = 30;
   private static final Set<String> IMAGERY = Set.of("imagery");
+
+  private static final Object IDLE = CameraCaptureStatus.builder().build();
 
   private final Flight flight = new Flight().positions(0, SECONDS * 1000);
 
@@ -40,17 +45,32 @@ class UnheardCameraTest {
   }
 
   @Test
-  void theDoubtEndsWhenACameraIsHeard() throws IOException {
+  void oneCameraThatIsHeardRulesOutNoOther() throws IOException {
+    flight.heartbeats(CAMERA, SECONDS * 1000).send(0, CAMERA, IDLE);
+
+    assertThat(secondsInDoubt(fly(IMAGERY, Set.of()), "imagery")).hasSize(SECONDS);
+  }
+
+  @Test
+  void theDoubtEndsWhenTheNamedCameraSaysThatItIsIdle() throws IOException {
+    flight.send(10_000, CAMERA, IDLE);
     for (int second = 10; second <= SECONDS; second++) {
       flight.send(second * 1000L, CAMERA, Heartbeat.builder().build());
     }
 
-    assertThat(secondsInDoubt(fly(IMAGERY, Set.of()), "imagery"))
+    assertThat(secondsInDoubt(fly(IMAGERY, Set.of(CAMERA)), "imagery"))
         .containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   }
 
   @Test
   void aCameraThatIsSaidToBeWiredToTheAutopilotIsNoDoubt() throws IOException {
+    Object knowsOfNoVideo =
+        CommandAck.builder()
+            .command(MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS)
+            .result(MavResult.MAV_RESULT_UNSUPPORTED)
+            .build();
+    flight.send(0, AUTOPILOT, knowsOfNoVideo);
+
     assertThat(secondsInDoubt(fly(IMAGERY, Set.of(AUTOPILOT)), "imagery")).isEmpty();
   }
 
@@ -61,8 +81,8 @@ class UnheardCameraTest {
 
   @Test
   void aKindThatNoMessageTellsOfIsDoubtAboutThatKindAlone() throws IOException {
-    flight.heartbeats(CAMERA, SECONDS * 1000);
-    List<Event> events = fly(Set.of("imagery", "radio"), Set.of());
+    flight.heartbeats(CAMERA, SECONDS * 1000).send(0, CAMERA, IDLE);
+    List<Event> events = fly(Set.of("imagery", "radio"), Set.of(CAMERA));
 
     assertThat(secondsInDoubt(events, "radio")).hasSize(SECONDS);
     assertThat(secondsInDoubt(events, "imagery")).isEmpty();

@@ -7,26 +7,32 @@ import io.dronefleet.mavlink.MavlinkConnection;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.GlobalPositionInt;
 import io.dronefleet.mavlink.common.Gps2Raw;
 import io.dronefleet.mavlink.common.GpsFixType;
 import io.dronefleet.mavlink.common.GpsRawInt;
+import io.dronefleet.mavlink.common.MavCmd;
+import io.dronefleet.mavlink.protocol.MavlinkPacket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VehicleTest {
   private static final Object POSITION = GlobalPositionInt.builder().lat(10).lon(20).build();
 
-  private final Vehicle vehicle = new Vehicle("imagery", 0);
+  private final Vehicle vehicle = new Vehicle("imagery", 0, Set.of());
 
   @Test
   void anEstimateWithoutAFixIsNoFix() throws IOException {
@@ -100,6 +106,31 @@ class VehicleTest {
     byte[] bytes = packet(POSITION);
     bytes[14] ^= 1;
     assertThat(new PacketStream().take(bytes, bytes.length)).isEmpty();
+  }
+
+  @Test
+  void aPacketWhoseTypeIsDamagedIsNotHeard() throws IOException {
+    byte[] bytes = packet(image(0, 1));
+    bytes[9] ^= 1;
+    assertThat(new PacketStream().take(bytes, bytes.length)).isEmpty();
+
+    byte[] unknown =
+        MavlinkPacket.createUnsignedMavlink2Packet(0, 1, 1, 65_799, 77, new byte[3]).getRawBytes();
+    assertThat(new PacketStream().take(unknown, unknown.length)).hasSize(1);
+  }
+
+  @Test
+  void aGroundStationInALogIsNoAgent(@TempDir Path folder) throws IOException {
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    MavlinkConnection link = MavlinkConnection.create(InputStream.nullInputStream(), log);
+    byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(Flight.START_MS * 1000).array();
+    log.write(time);
+    link.send2(1, 1, POSITION);
+    log.write(time);
+    link.send2(255, 190, CommandLong.builder().command(MavCmd.MAV_CMD_IMAGE_START_CAPTURE).build());
+
+    Path file = Files.write(folder.resolve("a.tlog"), log.toByteArray());
+    assertThat(Tlog.tracks(file, "imagery", _ -> {}, _ -> {})).containsOnlyKeys("mav-1");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import jigsaw.agent.AgentSettings;
 import jigsaw.agent.RobotAgent;
 import jigsaw.agent.Trouble;
@@ -113,7 +114,7 @@ final class AgentRunCommand implements Callable<Integer> {
       paramLabel = "ID",
       split = ",",
       description =
-          "The MAVLink components that report captures. By default, the autopilot and each camera heard, and one camera must be. Say 1 if it is wired to the autopilot.")
+          "The MAVLink components that report captures. Say 1 for a camera that is wired to the autopilot. Without it, all that the vehicle can collect is in doubt.")
   private Set<Integer> cameras = new HashSet<>();
 
   @Option(
@@ -169,7 +170,11 @@ final class AgentRunCommand implements Callable<Integer> {
   private void follow(RobotAgent agent, Mission mission) throws IOException, InterruptedException {
     MavlinkFeed mavlink =
         new MavlinkFeed(
-            agent::recordSteady, agent::steadyMs, system, cameras(mission), AgentRunCommand::say);
+            agent::recordSteady,
+            agent::steadyMs,
+            system,
+            cameras(agent, mission),
+            AgentRunCommand::say);
     LineFeed lines = new LineFeed(name, agent::mission, agent::steadyMs, agent::submit);
     if (feed.tlog != null) {
       mavlink.play(feed.tlog, speed);
@@ -193,22 +198,19 @@ final class AgentRunCommand implements Callable<Integer> {
     return ageMs > 0 ? Math.min(ageMs, LONGEST_START_MS) : LONGEST_START_MS;
   }
 
-  private LiveVehicle.Cameras cameras(Mission mission) {
-    Set<String> known = Names.kindsOf(mission);
+  private Supplier<LiveVehicle.Cameras> cameras(RobotAgent agent, Mission first) {
+    Set<String> known = Names.kindsOf(first);
     if (kind != null && !known.contains(kind)) {
       throw new InputException("--kind", 0, Spelling.unknown("kind", kind, known));
     }
-    LiveVehicle.Cameras carried =
-        new LiveVehicle.Cameras(
+    int index = new Roster(first).agentNamed(name);
+    return () ->
+        LiveVehicle.Cameras.of(
             Objects.requireNonNullElse(kind, "imagery"),
-            Set.copyOf(spec(mission).kinds()),
+            agent.mission(),
+            index,
+            System.currentTimeMillis(),
             cameras);
-    if ((feed.udp != null || feed.tlog != null) && !carried.unreported().isEmpty()) {
-      say(
-          "MAVLink tells only of %s (see --kind), so what the roster also lets %s collect stays in doubt: %s"
-              .formatted(carried.kind(), name, String.join(", ", carried.unreported())));
-    }
-    return carried;
   }
 
   /** The robot must not wait for the cluster, so that is asked only if the folder cannot do. */

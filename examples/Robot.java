@@ -26,6 +26,8 @@ class Robot {
             trouble -> System.err.println(trouble.message()))) {
       agent.position(53.992, -1.542);
       agent.collect(53.992, -1.542, "radio_metadata", "substation");
+      // With this and a clean stop, the time until its next run is not in doubt.
+      agent.off(53.992, -1.542);
       if (!agent.awaitAcknowledged(Duration.ofSeconds(30))) {
         throw new IllegalStateException("not acknowledged yet; the spool keeps it");
       }

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 
 def main(command: list[str]) -> int:
@@ -13,6 +14,7 @@ def main(command: list[str]) -> int:
         def record(**event: str | float) -> int:
             """Returns the event's number in this robot's log."""
             assert agent.stdin and agent.stdout
+            event["t"] = time.time_ns() // 1_000_000
             print(json.dumps(event), file=agent.stdin, flush=True)
             reply = json.loads(agent.stdout.readline() or sys.exit("the agent has stopped"))
             if not reply["recorded"]:
@@ -21,6 +23,8 @@ def main(command: list[str]) -> int:
 
         print(record(type="position", lat=53.992, lon=-1.542))
         print(record(type="collect", lat=53.992, lon=-1.542, kind="imagery", site="substation"))
+        # With this and a clean stop, the time until its next run is not in doubt.
+        record(type="off", lat=53.992, lon=-1.542)
     # At the end of its input the agent waits for the cluster's acknowledgement.
     return agent.returncode
 

@@ -15,23 +15,29 @@ class Api:
 
     def __init__(self, cluster_folder: Path, port: int) -> None:
         tls = ssl.create_default_context(cafile=cluster_folder / "ca.pem")
-        token = (cluster_folder / "secrets" / "read.token").read_text().strip()
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._token_file = cluster_folder / "secrets" / "read.token"
+        self._first_token = self._token_file.read_text().strip()
         self._link = HTTPSConnection("127.0.0.1", port, timeout=PATIENCE_S, context=tls)
         weakref.finalize(self, self._link.close)
 
     def get(self, route: str) -> str:
         """Empty if the node does not answer."""
         try:
-            self._link.request("GET", f"/v1/{route}", headers=self._headers)
+            token = self._token_file.read_text().strip()
+            self._link.request("GET", f"/v1/{route}", headers={"Authorization": f"Bearer {token}"})
             answer = self._link.getresponse()
             body = answer.read().decode()
         except (OSError, HTTPException):
             self._link.close()
             return ""
-        if answer.status not in (200, 503):
+        if answer.status not in (200, 503) and not (answer.status == 401 and self._is_renewed()):
             raise RuntimeError(f"{route} gave {answer.status}: {body}")
         return body if answer.status == 200 else ""
+
+    def _is_renewed(self) -> bool:
+        """The folder and the nodes do not get a new token at the same instant."""
+        pending = any(self._token_file.parent.glob("read.token.*.new"))
+        return pending or self._token_file.read_text().strip() != self._first_token
 
     def stream(self, route: str) -> tuple[list[str], bool]:
         """The records of an answer that ended, and whether it claims to be whole."""

@@ -132,6 +132,11 @@ public final class ClusterClient {
     return placement;
   }
 
+  /** The placement's nodes, with those revoked too that this client's token names. */
+  public List<Placement.Node> nodes() {
+    return requests.nodes();
+  }
+
   /** The audit log, oldest first, as JSON lines. */
   public List<String> audit() {
     return failover.ask(

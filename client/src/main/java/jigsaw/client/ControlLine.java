@@ -14,6 +14,9 @@ public enum ControlLine {
   /** The answer failed. The same object is the body of every error status. */
   ERROR;
 
+  /** The Prefer header of a sender that looks for an error in the answer to its order. */
+  public static final String HEARTBEATS_PREFERRED = "heartbeats";
+
   private final String field = name().toLowerCase(Locale.ROOT);
   private final String prefix = "{\"" + field + "\":";
 

@@ -85,6 +85,7 @@ final class NodeRequests {
     HttpsURLConnection http = connection(node, target);
     http.setDoOutput(true);
     http.setRequestProperty("Content-Type", "application/json");
+    http.setRequestProperty("Prefer", ControlLine.HEARTBEATS_PREFERRED);
     try (OutputStream out = http.getOutputStream()) {
       out.write(Json.MAPPER.writeValueAsBytes(body));
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.client.AdminClient;
+import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.Layout;
 import jigsaw.client.LocalCluster;
@@ -73,6 +74,27 @@ class StolenNodeTest {
     Files.writeString(dir.resolve("secrets/admin.token.1.new"), after);
     order();
     assertThat(folder.adminToken()).isEqualTo(after);
+  }
+
+  @Test
+  void theReadTokenInItsFolderStopsWorking() throws Exception {
+    ClusterClient thief = new ClusterClient(cluster.folder());
+
+    revoke();
+
+    assertThatThrownBy(() -> thief.documentOf(1, "time")).isInstanceOf(RefusedException.class);
+    Jigsaw.succeed("audit", "--cluster", dir);
+  }
+
+  @Test
+  void tokensFromAFolderThatMissedTheRevocationStillNameThatNode() throws Exception {
+    revoke();
+    Files.delete(dir.resolve("latest-placement.bin"));
+
+    Jigsaw.succeed("key", "renew-tokens", "--cluster", dir, "--reason", "somebody left");
+
+    assertThat(cluster.folder().readToken()).endsWith(".0");
+    assertThat(cluster.folder().adminToken()).endsWith(".0");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
@@ -39,6 +40,7 @@ final class AdminEndpoints {
   private final Administration administration;
   private final ConfirmedAnswers confirmed;
   private final LongSupplier clockMs;
+  private final Supplier<Tokens> tokens;
 
   /** One kind of order: {@code POST /v1/admin/<name>}. */
   interface Action {
@@ -53,7 +55,8 @@ final class AdminEndpoints {
     Administration.Change read(JsonNode body);
   }
 
-  AdminEndpoints(Administration administration, LongSupplier clockMs) {
+  AdminEndpoints(Administration administration, LongSupplier clockMs, Supplier<Tokens> tokens) {
+    this.tokens = tokens;
     this.clockMs = clockMs;
     this.administration = administration;
     confirmed = new ConfirmedAnswers(administration);
@@ -95,7 +98,7 @@ final class AdminEndpoints {
         if (TIMED.contains(name) && !body.has("from") && body.has("now")) {
           requireSameClock(Times.parse(text(body, "now")));
         }
-        Administration.Change change = action.read(body);
+        Administration.Change change = tokens.get().guard(request, action.read(body));
         reply.document(
             OrderFields.flag(body, "dry_run")
                 ? rehearse(change)
@@ -155,7 +158,7 @@ final class AdminEndpoints {
           Outcome outcome = change.applyTo(current, nowMs);
           return new Outcome(outcome.next(), abridge(outcome.changes()));
         };
-    return toJson(reply.awaitDocument(administration.commit(order, abridged)));
+    return toJson(reply.awaitOutcome(administration.commit(order, abridged)));
   }
 
   private static List<String> abridge(List<String> changes) {

@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import jigsaw.client.Polling;
 import jigsaw.mission.control.Order;
 import jigsaw.mission.control.Outcome;
@@ -11,7 +12,8 @@ import jigsaw.server.backup.FreezableHost;
 import jigsaw.server.backup.FrozenData;
 
 /** Puts a backup of this node on record, and sends it. */
-record BackupEndpoint(String node, NodeServices services, FreezableHost data) {
+record BackupEndpoint(
+    String node, NodeServices services, FreezableHost data, Supplier<Tokens> tokens) {
   /** Time for a node that has just started to compare its disk. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -28,7 +30,10 @@ record BackupEndpoint(String node, NodeServices services, FreezableHost data) {
     List<String> changes =
         List.of("a copy of the data of " + node + (upToDate ? "" : ", which is not up to date"));
     Reply.awaitSilently(
-        services.administration().commit(terms.order, (now, _) -> new Outcome(now, changes)));
+        services
+            .administration()
+            .commit(
+                terms.order, tokens.get().guard(request, (now, _) -> new Outcome(now, changes))));
     try (FrozenData frozen = data.freeze()) {
       frozen.writeTo(reply.begin("application/zip"));
     }

@@ -18,8 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
 final class GateEndpoints {
   private final Supplier<List<Group>> groups;
   private final Supplier<Placement> placement;
+  private final Supplier<Tokens> tokens;
 
-  GateEndpoints(Supplier<List<Group>> groups, Supplier<Placement> placement) {
+  GateEndpoints(
+      Supplier<List<Group>> groups, Supplier<Placement> placement, Supplier<Tokens> tokens) {
+    this.tokens = tokens;
     this.groups = groups;
     this.placement = placement;
   }
@@ -40,6 +43,8 @@ final class GateEndpoints {
 
   void override(Context request, Reply reply) throws IOException {
     AdminEndpoints.requireNoTerms(request);
+    // The body may have come long after the token.
+    tokens.get().admit(request);
     ObjectNode document = Json.MAPPER.createObjectNode();
     ArrayNode outcomes = document.putArray("outcomes");
     for (Group group : atTheGate()) {

@@ -44,7 +44,6 @@ public final class HttpApi implements AutoCloseable {
 
   /** Binds the node's HTTP port and starts to serve. */
   public HttpApi(NodeFolder node, NodeServices services, FreezableHost data) {
-    BackupEndpoint backup = new BackupEndpoint(node.name(), services, data);
     Supplier<Selections> selections =
         Derived.ofMission(
             services.administration()::current,
@@ -59,6 +58,7 @@ public final class HttpApi implements AutoCloseable {
     Supplier<Tokens> tokens =
         new Derived<>(
             services.administration()::current, now -> new Tokens(node.tokens(now.settings())));
+    BackupEndpoint backup = new BackupEndpoint(node.name(), services, data, tokens);
     DiskForecast disk = DiskForecast.of(node.data());
     javalin =
         Javalin.create(
@@ -119,7 +119,7 @@ public final class HttpApi implements AutoCloseable {
             now ->
                 new NodeEndpoints(
                     node.name(), now.mission(), roster.get(), services, recent, disk));
-    AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs());
+    AdminEndpoints admin = new AdminEndpoints(administration, services.clusterTimeMs(), tokens);
     Overviews overviews = new Overviews(services, operator.tracker());
     ApiDescription description = new ApiDescription();
     ConfirmedAnswers confirmed = new ConfirmedAnswers(administration);
@@ -164,7 +164,8 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/agent", () -> agents::agent);
     get.accept("/v1/contacts", () -> agents::contacts);
     get.accept("/v1/configuration", () -> admin::configuration);
-    GateEndpoints gate = new GateEndpoints(services.groups(), () -> current.get().placement());
+    GateEndpoints gate =
+        new GateEndpoints(services.groups(), () -> current.get().placement(), tokens);
     get.accept("/v1/gate", () -> gate::waiting);
     config.routes.post("/v1/gate/override", request -> Reply.serve(request, gate::override));
     get.accept("/v1/audit", () -> confirmed.of(admin::audit));

@@ -122,6 +122,16 @@ final class Reply {
     return await(content, DOCUMENT, "");
   }
 
+  /**
+   * Waits for an order's outcome. A heartbeat would fix the status at 200, so only a sender that
+   * asks gets any.
+   */
+  <T> T awaitOutcome(CompletableFuture<T> outcome) throws IOException {
+    return ControlLine.HEARTBEATS_PREFERRED.equals(request.header("Prefer"))
+        ? awaitDocument(outcome)
+        : awaitSilently(outcome, PATIENCE_MS);
+  }
+
   private <T> T await(CompletableFuture<T> part, String contentType, String heartbeat)
       throws IOException {
     for (long waitedMs = 0; waitedMs < PATIENCE_MS; waitedMs += HEARTBEAT_MS) {

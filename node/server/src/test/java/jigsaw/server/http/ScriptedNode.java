@@ -53,6 +53,7 @@ final class ScriptedNode implements MissionQueries, Administration {
   volatile boolean cutOff;
   volatile List<Integer> unheardShards = List.of();
   volatile Runnable hearsOfLatest = () -> {};
+  volatile Runnable beforeCommit = () -> {};
   volatile List<GroupStatus> groups = List.of();
   volatile TierStatus tier = new TierStatus(List.of(), List.of(), false, Map.of());
   volatile MissionStatus status =
@@ -97,8 +98,8 @@ final class ScriptedNode implements MissionQueries, Administration {
 
   @Override
   public CompletableFuture<AuditEntry> commit(Order order, Change change) {
-    return CompletableFuture.supplyAsync(
-        () -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
+    return CompletableFuture.runAsync(beforeCommit)
+        .thenApply(_ -> new AuditEntry(2, 0, order, change.applyTo(current(), 0).changes()));
   }
 
   void commitSetting(String name, String value) {

@@ -183,7 +183,7 @@ public final class KeyCommand {
 
     @Override
     public Integer call() {
-      List<Placement.Node> nodes = order.folder().latestPlacement().nodes();
+      List<Placement.Node> nodes = ClusterClient.connect(order.folder()).nodes();
       String admin = OperatorTokens.newToken(nodes);
       String read = OperatorTokens.newToken(nodes);
       order.sendWithTokens("tokens-renew", Json.MAPPER.createObjectNode(), admin, read);

@@ -101,6 +101,12 @@ final class ClusterNodeCommands {
       name = "revoke",
       description = "Shuts a stolen node out at once. Its work then moves as if it had died.")
   static final class Revoke implements Callable<Integer> {
+    /**
+     * A Prometheus that links to the folder reads a new token at once, but takes up to 11 s to drop
+     * a target: a second to read the file, and two rounds of 5 s.
+     */
+    private static final Duration SCRAPERS_NOTICE = Duration.ofSeconds(15);
+
     @Mixin private OrderOptions order = new OrderOptions();
 
     @Parameters(paramLabel = "NAME")
@@ -114,14 +120,14 @@ final class ClusterNodeCommands {
     private boolean acceptLoss;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
       ClusterFolder folder = order.folder();
+      List<Placement.Node> nodes =
+          ClusterClient.connect(folder).nodes().stream()
+              .map(node -> node.name().equals(name) ? node.revoked() : node)
+              .toList();
       // Whoever has the node may have kept the token of any order that it was sent.
-      String admin =
-          OperatorTokens.newToken(
-              folder.latestPlacement().nodes().stream()
-                  .map(node -> node.name().equals(name) ? node.revoked() : node)
-                  .toList());
+      String admin = OperatorTokens.newToken(nodes);
       ObjectNode fields = Json.MAPPER.createObjectNode().put("name", name);
       fields.put("accept_loss", acceptLoss);
       order.shun(name);
@@ -129,11 +135,16 @@ final class ClusterNodeCommands {
       if (!order.dryRun()) {
         folder.catchUp(entry.path("revision").asLong());
         System.err.printf(
+            "%s is shut out. Its read-only token ends in %d s, when Prometheus has dropped it; if"
+                + " this command stops sooner, run 'jigsaw key renew-tokens'.%n",
+            name, SCRAPERS_NOTICE.toSeconds());
+        Thread.sleep(SCRAPERS_NOTICE);
+        order.sendQuietlyWithTokens("tokens-renew", admin, OperatorTokens.newToken(nodes));
+        System.err.printf(
             """
-            The admin token is replaced: hand out the new secrets/admin.token.
-            %s also held the read-only token and the alert routes' secrets. To replace those:
+            Both tokens are replaced. %s also held the alert routes' secrets.
               1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
-              2. Run 'jigsaw key renew-tokens'.
+              2. Then hand out the new secrets/read.token and secrets/admin.token.
               3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
             """,
             name);

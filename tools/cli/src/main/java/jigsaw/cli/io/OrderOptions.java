@@ -12,6 +12,7 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.ClusterFolder;
 import jigsaw.client.OperatorTokens;
 import jigsaw.files.text.InputException;
+import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.wire.keys.SigningKey;
 import picocli.CommandLine.Mixin;
@@ -105,10 +106,21 @@ public final class OrderOptions {
 
   /** The same for an order that also puts these tokens in force, which the folder keeps. */
   public ObjectNode sendWithTokens(String action, ObjectNode fields, String admin, String read) {
-    fields.put("admin_sha256", OperatorTokens.sha256(admin)).put("read", read);
+    putTokens(fields, admin, read);
     return dryRun
         ? send(action, fields)
         : folder().replaceTokens(admin, read, () -> send(action, fields));
+  }
+
+  /** An order of tokens alone that completes another, whose entry is the command's output. */
+  public void sendQuietlyWithTokens(String action, String admin, String read) {
+    ObjectNode fields = putTokens(Json.MAPPER.createObjectNode(), admin, read);
+    AdminClient client = new AdminClient(folder(), shunned);
+    folder().replaceTokens(admin, read, () -> client.commit(action, fields, who, reason));
+  }
+
+  private static ObjectNode putTokens(ObjectNode fields, String admin, String read) {
+    return fields.put("admin_sha256", OperatorTokens.sha256(admin)).put("read", read);
   }
 
   /** The same for an order that changes the mission, keys or nodes, which the folder keeps. */

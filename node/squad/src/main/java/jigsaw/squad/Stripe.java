@@ -92,6 +92,7 @@ final class Stripe implements PeerChannels.Listener {
   private final StatusCollector statusCollector;
   private final BaseExchange bases;
   private final MovedSquadCleaner eraser;
+  private final int squadsAtStart;
   private Placement placement;
   private long ticks;
 
@@ -104,6 +105,7 @@ final class Stripe implements PeerChannels.Listener {
       Placement placement) {
     this.context = context;
     this.placement = placement;
+    squadsAtStart = placement.squadReplicas().size();
     poller = new LinkPoller(context, signatures, this::afterPolling);
     logs = new StoredLogs(store);
     channels = new PeerChannels(context);
@@ -203,6 +205,9 @@ final class Stripe implements PeerChannels.Listener {
     squad.enter(next, placement.stripes(), channels::peer);
     if (next.epoch() == before.epoch() + 1) {
       reconciler.enterEpoch(squad);
+    } else if (next.epoch() == before.epoch() && squad.index >= squadsAtStart) {
+      // The placement was confirmed at the start. Of a younger squad, no disk can be an old one.
+      squad.reconciled = true;
     } else {
       // In the epochs that it missed, this node may have been out of the squad.
       reconciler.reconcile(squad);

@@ -10,10 +10,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
+import jigsaw.host.sim.World;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.MissionChanges;
 import jigsaw.mission.control.NodeChanges;
 import jigsaw.mission.query.MissionStatus;
+import jigsaw.squad.query.EvidencePage;
 import org.junit.jupiter.api.Test;
 
 class NodeReplacementTest {
@@ -93,6 +97,24 @@ class NodeReplacementTest {
       assertThat(acknowledged.minus(cluster.stored(Collections.max(squads.get(agent % 2)), agent)))
           .isEqualTo(new RangeSet());
     }
+  }
+
+  @Test
+  void aSquadThatIsAddedWhileANodeIsDownCanBeReadAndMoved() {
+    Mission whole = Posts.mission(1, World.START_MS, Mission.NO_END);
+    SimulatedOperations cluster =
+        new SimulatedOperations(0, whole.withAgents(whole.agents().subList(0, 1)));
+    cluster.world.runFor(3000);
+    cluster.world.machine(0).crash();
+    cluster.order(1, MissionChanges.apply(whole, MissionChanges.SOON));
+    cluster.world.runFor(3000);
+
+    assertThat(cluster.await(cluster.node(1).squads().evidence(1, 1)))
+        .isInstanceOf(EvidencePage.Events.class);
+    cluster.order(1, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.await(() -> !cluster.node(1).control().current().placement().holdsAnything(0));
   }
 
   @Test

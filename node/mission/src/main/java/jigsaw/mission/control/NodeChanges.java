@@ -47,13 +47,32 @@ public final class NodeChanges {
   /** Takes a node out of use for good. */
   public static Administration.Change drain(String name) {
     return (current, _) -> {
-      int _ = indexOf(name, current.placement());
+      int leaver = indexOf(name, current.placement());
       Configuration next = current.withSetting(DRAINED + name, "");
       if (next.placement().nodes().size() - drained(next).size() < PlacementPlanner.COPIES) {
         throw new RefusedChangeException("fewer than three nodes would be left; add one first");
       }
+      if (!hasSuccessors(next, leaver)) {
+        throw new RefusedChangeException(
+            "one host would get two copies of the same data; add a node on another host first");
+      }
       return new Outcome(next, List.of("- node " + name));
     };
+  }
+
+  private static boolean hasSuccessors(Configuration configuration, int leaver) {
+    List<Placement.Node> nodes = configuration.placement().nodes();
+    List<Integer> drained = drained(configuration);
+    NodeLoads loads = new NodeLoads(nodes);
+    return configuration
+        .placement()
+        .sets()
+        .filter(set -> set.contains(leaver))
+        .allMatch(
+            set ->
+                IntStream.range(0, nodes.size())
+                    .anyMatch(
+                        node -> !drained.contains(node) && loads.maySucceed(set, leaver, node)));
   }
 
   /** Drains a node and shuts it out at once: nobody takes a certificate in its name any more. */

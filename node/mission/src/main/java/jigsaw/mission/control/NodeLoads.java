@@ -63,7 +63,8 @@ final class NodeLoads {
     for (int i = 0; i < sets.size(); i++) {
       List<Integer> set = new ArrayList<>(sets.get(i));
       List<Integer> kept = set.stream().filter(node -> node != dead).toList();
-      Optional<Integer> spare = best(kept, node -> node != dead && spares.contains(node));
+      Optional<Integer> spare =
+          best(kept, node -> spares.contains(node) && maySucceed(set, dead, node));
       if (kept.size() < set.size()
           && live.containsAll(kept)
           && movable.test(i)
@@ -74,6 +75,11 @@ final class NodeLoads {
       replaced.add(List.copyOf(set));
     }
     return List.copyOf(replaced);
+  }
+
+  /** Not if the set would be on fewer hosts, since one machine could then be a quorum. */
+  boolean maySucceed(List<Integer> set, int leaver, int successor) {
+    return !set.contains(successor) && staysSpread(set, leaver, successor, Placement.Node::host);
   }
 
   /**
@@ -114,8 +120,8 @@ final class NodeLoads {
         long gap = loads[from] - loads[to];
         if (gap > weight
             && (best == null || gap > best.gap)
-            && !set.contains(to)
-            && staysSpread(set, from, to)) {
+            && maySucceed(set, from, to)
+            && staysSpread(set, from, to, Placement.Node::site)) {
           best = new Move(index, from, to, gap);
         }
       }
@@ -123,10 +129,10 @@ final class NodeLoads {
     return best;
   }
 
-  private boolean staysSpread(List<Integer> set, int from, int to) {
+  private boolean staysSpread(
+      List<Integer> set, int from, int to, Function<Placement.Node, String> trait) {
     List<Integer> kept = set.stream().filter(node -> node != from).toList();
-    return alike(kept, to, Placement.Node::host) <= alike(kept, from, Placement.Node::host)
-        && alike(kept, to, Placement.Node::site) <= alike(kept, from, Placement.Node::site);
+    return alike(kept, to, trait) <= alike(kept, from, trait);
   }
 
   void count(List<Integer> set, int weight) {

@@ -1,12 +1,14 @@
 package jigsaw.mission.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.spec.Mission;
 import jigsaw.wire.Membership;
+import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
 
 /** Which moves begin and which are cancelled, as seen at the first squad of five nodes. */
@@ -65,6 +67,21 @@ class PlacementControllerTest {
     settleWithout(old.get(0), old.get(1));
     assertThat(begun.isMoving()).isTrue();
     assertThat(squad()).isEqualTo(begun);
+  }
+
+  @Test
+  void aSpareOnASurvivorsHostTakesNoSecondCopyThere() {
+    now = new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(3, 1), 2));
+    now =
+        NodeChanges.add(new Placement.Node("n3", "site0", "host1", 4, 5, 6)).applyTo(now, 0).next();
+
+    assertThatThrownBy(() -> drain(0)).hasMessageContaining("another host");
+    settleWithout(0, 4);
+    assertThat(now.placement().hasMoves()).isFalse();
+
+    drain(1);
+    settleWithout(4);
+    assertThat(squad().destination()).containsExactlyInAnyOrder(0, 2, 3);
   }
 
   private Membership squad() {

@@ -28,7 +28,6 @@ public final class IncidentTracker {
 
   private static final int BACKLOG_RECORDS = 1000;
   private static final long SAVE_EVERY_MS = 30_000;
-  private static final long STALE_AFTER_MS = 5000;
 
   private static final int LISTED_EACH_MS = 20;
 
@@ -117,14 +116,19 @@ public final class IncidentTracker {
     saved.load(this::restore);
     Feed feed = queries.feed(cursor);
     long savedAtMs = clockMs.getAsLong();
+    FeedProgress progress = new FeedProgress(cursor.positions().size(), savedAtMs);
     while (true) {
       Feed.Page page = feed.next().get();
+      boolean recent = progress.reachesThePresent(page, clockMs.getAsLong());
+      if (!recent && !isCurrent()) {
+        // A shard that was not heard brings its history, in which old breaches are open.
+        caughtUpAtMs = 0;
+      }
       List<Feed.Item> items = accept(page);
       long nowMs = clockMs.getAsLong();
       IntStream.range(0, page.cursor().positions().size())
           .filter(shard -> !page.unavailableShards().contains(shard))
           .forEach(shard -> heardAtMs.put(shard, nowMs));
-      boolean recent = items.isEmpty() || isRecent(items.getLast().decidedMs());
       if (recent) {
         items.forEach(listener);
         caughtUpAtMs = nowMs;
@@ -141,7 +145,7 @@ public final class IncidentTracker {
   }
 
   private boolean isRecent(long timeMs) {
-    return clockMs.getAsLong() - timeMs < STALE_AFTER_MS;
+    return clockMs.getAsLong() - timeMs < FeedProgress.STALE_AFTER_MS;
   }
 
   /** Returns the page's records. */

@@ -66,8 +66,13 @@ final class BreachFinder {
   /** Earlier windows are settled, and no honest agent that is awaited can add to them. */
   private long keptFrom;
 
+  private int decidesAs = Decider.VERSION;
+
   /** The events prove the rule broken in each of the windows {@code [from, to)}. */
   record Proof(long from, long to, List<EventRange> events) {
+    /** Each record of a part of a run repeats all its events, so runs grow only to about this. */
+    static final int MOST_JOINED_RANGES = 256;
+
     void write(ByteWriter out) {
       out.varint(from).varint(to).list(events, EventRange::write);
     }
@@ -85,6 +90,11 @@ final class BreachFinder {
     this.firstWindow = Math.max(mission.firstWindow(), mission.windowOf(rule.span(place).fromMs()));
     this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
     this.keptFrom = firstWindow;
+  }
+
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    decidesAs = version;
   }
 
   long firstWindow() {
@@ -309,7 +319,7 @@ final class BreachFinder {
           }
         });
     proved.keySet().forEach(pendingRequests::remove);
-    return joined(proved);
+    return joined(proved, decidesAs > 4);
   }
 
   /**
@@ -453,7 +463,7 @@ final class BreachFinder {
                 pendingRequests.put(pendingRequest.eventRequest().window(), pendingRequest));
   }
 
-  private static List<Proof> joined(NavigableMap<Long, List<EventRange>> proved) {
+  private static List<Proof> joined(NavigableMap<Long, List<EventRange>> proved, boolean bounded) {
     List<Proof> proofs = new ArrayList<>();
     Set<EventRange> events = new HashSet<>();
     long from = proved.isEmpty() ? 0 : proved.firstKey();
@@ -461,7 +471,9 @@ final class BreachFinder {
       events.addAll(entry.getValue());
       long to = entry.getKey() + 1;
       Long next = proved.ceilingKey(to);
-      if (next == null || next != to) {
+      if (next == null
+          || next != to
+          || (bounded && events.size() > Proof.MOST_JOINED_RANGES + 2 * entry.getValue().size())) {
         proofs.add(new Proof(from, to, EventRange.joined(events)));
         events.clear();
         from = next == null ? to : next;

@@ -72,6 +72,8 @@ final class PlaceDecider {
     settlement.decideAs(version, squadCount);
     open.decideAs(version);
     pager.decideAs(version);
+    findings.decideAs(version);
+    violations.decideAs(version);
   }
 
   /**

@@ -59,9 +59,11 @@ public final class Recall {
     return id;
   }
 
-  /** From when on it needs the place's settled records, or {@link Mission#NO_END}. */
-  public long settledFromMs() {
-    return abandoned.isEmpty() ? Mission.NO_END : mission.startOf(abandoned.first(0));
+  /** The span of which it needs the place's settled records. Mostly it is empty. */
+  public Verdict.Subject settledSpan() {
+    long fromMs = abandoned.isEmpty() ? Mission.NO_END : mission.startOf(abandoned.first(0));
+    long toMs = abandoned.isEmpty() ? Mission.NO_END : mission.endOf(abandoned.max());
+    return new Verdict.Subject(id.rule(), id.place(), fromMs, toMs);
   }
 
   /**

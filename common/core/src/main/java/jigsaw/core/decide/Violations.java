@@ -18,6 +18,12 @@ final class Violations {
   private static final int MOST_RANGES = 64;
 
   private final NavigableMap<Long, Proof> byFirstWindow = new TreeMap<>();
+  private boolean bounded = true;
+
+  /** See {@link Decider#decideAs}. */
+  void decideAs(int version) {
+    bounded = version > 4;
+  }
 
   /** Joins it to the run before, if the same events prove that. */
   void extend(Proof proof) {
@@ -66,12 +72,12 @@ final class Violations {
         List<EventRange> events = new ArrayList<>(before.events());
         events.addAll(next.events());
         events = EventRange.joined(events);
-        remove(next);
-        put(
-            new Proof(
-                before.from(),
-                next.to(),
-                events.size() > MOST_RANGES ? bridged(events, sealedSeq) : events));
+        events = events.size() > MOST_RANGES ? bridged(events, sealedSeq) : events;
+        int ofOne = Math.min(before.events().size(), next.events().size());
+        if (!bounded || events.size() <= Proof.MOST_JOINED_RANGES + ofOne) {
+          remove(next);
+          put(new Proof(before.from(), next.to(), events));
+        }
       }
     }
   }

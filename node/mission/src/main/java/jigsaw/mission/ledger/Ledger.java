@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -41,6 +42,7 @@ public final class Ledger implements Archive {
   private final List<LedgerBlock> unwritten = new ArrayList<>();
   private List<Verdict> expected = List.of();
   private List<RecordCodec> expectedPacked = List.of();
+  private HistoryReader reader;
   private long recentBytes;
   private Extent extent = Extent.EMPTY;
   private long records;
@@ -52,6 +54,7 @@ public final class Ledger implements Archive {
 
   public Ledger(Disk disk) {
     file = new LedgerFile(disk);
+    reader = new HistoryReader(file);
   }
 
   public static String folderOf(int shard) {
@@ -182,14 +185,39 @@ public final class Ledger implements Archive {
     };
   }
 
-  /** Reads a place's settled records that reach past the time, each after those it replaces. */
-  public Supplier<List<Verdict>> settled(int rule, int place, long fromMs) {
+  /** Reads a place's settled records into a sink, which must be for that place. */
+  public Consumer<HistorySink> history(int rule, int place) {
     PlaceHistory history = histories.get(key(rule, place));
     if (history == null) {
-      return List::of;
+      return _ -> {};
     }
     PlaceHistory fixed = history.copy();
-    return () -> fixed.load(file, rule, place, fromMs);
+    HistoryReader present = reader;
+    return sink -> present.read(fixed, sink);
+  }
+
+  /** Reads the settled records that overlap a short span, each after those that it replaces. */
+  public Supplier<List<Verdict>> settled(Verdict.Subject span) {
+    Consumer<HistorySink> history = history(span.rule(), span.place());
+    return () -> {
+      Overlapping found = new Overlapping(span, new ArrayList<>());
+      history.accept(found);
+      return found.records();
+    };
+  }
+
+  private record Overlapping(Verdict.Subject span, List<Verdict> records) implements HistorySink {
+    @Override
+    public long toMs() {
+      return span.toMs();
+    }
+
+    @Override
+    public void add(Verdict record) {
+      if (record.toMs() > span.fromMs() && record.fromMs() < span.toMs()) {
+        records.add(record);
+      }
+    }
   }
 
   /** Writes the part that belongs in a snapshot. Its size does not grow with the mission's age. */
@@ -209,6 +237,7 @@ public final class Ledger implements Archive {
     extent = new Extent(in.varint(), in.int64());
     positions.restore(in);
     histories.clear();
+    reader = new HistoryReader(file);
     for (int left = in.count(); left > 0; left--) {
       histories.put(in.signed(), PlaceHistory.read(in));
     }

@@ -1,8 +1,6 @@
 package jigsaw.mission.ledger;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -19,7 +17,9 @@ final class PlaceHistory {
   private static final int FORMAT = 0x21;
 
   private static final int MAX_ITEMS_IN_MEMORY = 64;
-  private static final int USUAL_BLOCK_BYTES = 1024;
+
+  /** The newest of some blocks, and a time past which none of them reaches; 0 if there are none. */
+  record Link(long offset, long toMs) {}
 
   private long earlierOffset;
 
@@ -74,28 +74,27 @@ final class PlaceHistory {
     return copy;
   }
 
-  /** At least the verdicts that reach past the time, each after those that it replaces. */
-  List<Verdict> load(LedgerFile file, int rule, int place, long fromMs) {
-    Deque<PlaceHistory> parts = new ArrayDeque<>(List.of(this));
-    while (parts.getFirst().earlierToMs > Math.max(0, fromMs)) {
-      LedgerBlock block =
-          file.require(parts.getFirst().earlierOffset, USUAL_BLOCK_BYTES).getFirst();
-      ByteReader in = new ByteReader(block.payload());
-      in.version(FORMAT, "a block of a place's history");
-      parts.addFirst(read(in));
-    }
+  Link earlier() {
+    return new Link(earlierOffset, earlierToMs);
+  }
+
+  /** Without those of the earlier blocks. Each comes after those that it replaces. */
+  List<Verdict> records(int rule, int place) {
     List<Verdict> verdicts = new ArrayList<>();
-    for (PlaceHistory part : parts) {
-      RangeSet clear = part.clearSeconds;
-      for (int i = 0; i < clear.rangeCount(); i++) {
-        verdicts.add(
-            Verdict.clear(
-                new Verdict.Subject(rule, place, clear.first(i) * 1000, (clear.last(i) + 1) * 1000),
-                false));
-      }
-      verdicts.addAll(part.others);
+    for (int i = 0; i < clearSeconds.rangeCount(); i++) {
+      long toMs = (clearSeconds.last(i) + 1) * 1000;
+      verdicts.add(
+          Verdict.clear(
+              new Verdict.Subject(rule, place, clearSeconds.first(i) * 1000, toMs), false));
     }
+    verdicts.addAll(others);
     return verdicts;
+  }
+
+  static PlaceHistory parse(byte[] payload) {
+    ByteReader in = new ByteReader(payload);
+    in.version(FORMAT, "a block of a place's history");
+    return read(in);
   }
 
   void write(ByteWriter out) {

@@ -2,10 +2,8 @@ package jigsaw.mission.query;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
@@ -17,6 +15,7 @@ import jigsaw.core.spec.ServicePeriod;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.mission.ledger.HistorySink;
 import jigsaw.mission.ledger.RecordCodec;
 
 /**
@@ -26,12 +25,15 @@ import jigsaw.mission.ledger.RecordCodec;
 final class PageBuilder {
   private static final int PAGE_PLACES = 8192;
 
+  /** A page ends once it has read this much of the ledger, which takes about 0.1 s. */
+  private static final long READ_BYTES = 8 << 20;
+
   private record Copy(
       int index,
       Verdict.Subject span,
       Verdict.Subject bare,
       List<Verdict> open,
-      Supplier<List<Verdict>> settled) {}
+      Consumer<HistorySink> settled) {}
 
   private final ShardQuery.Scan scan;
   private final PageLimits limits;
@@ -64,15 +66,14 @@ final class PageBuilder {
               index == scan.from().index() ? scan.from().fromMs() : 0);
       long toMs = selector.toMs(scan.selection(), state.timeMs());
       if (scan.detail() != ShardQuery.Detail.OVERDUE) {
-        Supplier<List<Verdict>> settled =
-            state.ledger().settled(place.rule(), place.place(), fromMs);
+        Consumer<HistorySink> settled = state.ledger().history(place.rule(), place.place());
         copy(index, selector.inForce(place, fromMs, toMs), state, settled);
       } else if (selector.isOwner(shard, place)) {
         fromMs = Math.max(fromMs, openFromMs(place, state.decider()));
         Verdict.Subject span =
             selector.inForce(place, fromMs, Math.min(toMs, scan.selection().blockersToMs()));
         if (span.fromMs() < span.toMs()) {
-          copy(index, span, state, List::of);
+          copy(index, span, state, _ -> {});
         }
       }
     }
@@ -88,7 +89,7 @@ final class PageBuilder {
   }
 
   private void copy(
-      int index, Verdict.Subject span, ShardView state, Supplier<List<Verdict>> settled) {
+      int index, Verdict.Subject span, ShardView state, Consumer<HistorySink> settled) {
     Verdict.Subject bare = withoutBlockers(span);
     List<Verdict> open =
         selector.isOwner(shard, chosen.get(index))
@@ -101,15 +102,33 @@ final class PageBuilder {
   /** Reads the ledger and writes the {@link ScanPage}. */
   void write(ByteWriter out) {
     RecordCodec page = new RecordCodec();
+    long bytesLeft = READ_BYTES;
     for (Copy copy : copies) {
+      if (copy.span.fromMs() >= copy.span.toMs()) {
+        continue;
+      }
+      if (bytesLeft <= 0) {
+        ScanPage.write(fenced, page, new ScanPage.Resume(copy.index, 0), out);
+        return;
+      }
+      PlacePage part = new PlacePage(copy.span, limits.allEvents(), bytesLeft);
+      if (copy.span.rule() != Verdict.LIMITS) {
+        copy.open.forEach(part::add);
+      }
+      copy.settled.accept(part);
+      bytesLeft = part.bytesLeft();
       long reachedMs = 0;
-      for (Verdict run : runsOf(copy)) {
+      for (Verdict run : runsOf(copy, part)) {
         if (page.sizeBytes() >= limits.bytes() && run.fromMs() >= reachedMs) {
           ScanPage.write(fenced, page, new ScanPage.Resume(copy.index, run.fromMs()), out);
           return;
         }
         reachedMs = Math.max(reachedMs, run.toMs());
         page.add(limits.allEvents() ? run : withFewEvents(run, copy.span));
+      }
+      if (part.toMs() < copy.span.toMs()) {
+        ScanPage.write(fenced, page, new ScanPage.Resume(copy.index, part.toMs()), out);
+        return;
       }
     }
     ScanPage.write(
@@ -118,14 +137,8 @@ final class PageBuilder {
 
   /** Keeps one range for each agent of a Violation that goes on, and no other events. */
   private Verdict withFewEvents(Verdict run, Verdict.Subject span) {
-    Set<Integer> agents = new HashSet<>();
     boolean latest = run.toMs() >= Math.min(span.toMs(), scan.selection().blockersToMs());
-    return run.over(
-        run.fromMs(),
-        run.toMs(),
-        latest
-            ? run.events().stream().filter(range -> agents.add(range.agent())).toList()
-            : List.of());
+    return run.over(run.fromMs(), run.toMs(), latest ? PlacePage.fewEventsOf(run) : List.of());
   }
 
   private boolean hasRoom() {
@@ -198,24 +211,20 @@ final class PageBuilder {
     return new Verdict.Subject(span.rule(), span.place(), fromMs, span.toMs());
   }
 
-  private List<Verdict> runsOf(Copy copy) {
-    if (copy.span.fromMs() >= copy.span.toMs()) {
-      return List.of();
-    }
-    if (copy.span.rule() != Verdict.LIMITS) {
-      List<Verdict> records = new ArrayList<>(copy.open);
-      records.addAll(copy.settled.get());
+  private List<Verdict> runsOf(Copy copy, PlacePage part) {
+    Selector.Place place = chosen.get(copy.index);
+    if (place.rule() != Verdict.LIMITS) {
       // A run names its last window's blockers, so none may reach into the part without them.
-      Verdict.Subject bare = copy.bare;
+      long bareFromMs = Math.min(copy.bare.fromMs(), part.toMs());
       return Stream.of(
-              new Verdict.Subject(bare.rule(), bare.place(), copy.span.fromMs(), bare.fromMs()),
-              bare)
-          .filter(part -> part.fromMs() < part.toMs())
-          .flatMap(part -> Runs.covering(part, records).stream())
+              place.over(copy.span.fromMs(), bareFromMs), place.over(bareFromMs, part.toMs()))
+          .filter(span -> span.fromMs() < span.toMs())
+          .flatMap(span -> Runs.covering(span, part.records()).stream())
           .toList();
     }
-    List<Verdict> runs = Runs.ofLimits(copy.span, copy.settled.get());
-    runs.addAll(Runs.within(copy.span, copy.open));
+    Verdict.Subject span = place.over(copy.span.fromMs(), part.toMs());
+    List<Verdict> runs = Runs.ofLimits(span, part.records());
+    runs.addAll(Runs.within(span, copy.open));
     runs.sort(Comparator.comparingLong(Verdict::fromMs));
     return runs;
   }

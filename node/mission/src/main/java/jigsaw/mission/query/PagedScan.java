@@ -29,6 +29,7 @@ final class PagedScan implements VerdictScan {
   private final Supplier<Selector> latest;
   private final Selection selection;
   private final ShardQuery.Detail detail;
+  private final RunJoiner joiner = new RunJoiner();
   private Selector selector;
 
   private final List<Integer> read = new ArrayList<>();
@@ -133,7 +134,8 @@ final class PagedScan implements VerdictScan {
       }
     }
     return new Page(
-        notGiven(shard, answer.map(ScanPage::verdicts).orElse(List.of())),
+        joiner.take(
+            notGiven(shard, answer.map(ScanPage::verdicts).orElse(List.of())), next.orElse(null)),
         unavailable,
         unread.isEmpty(),
         unread.isEmpty() && unanswered && !confirmed);

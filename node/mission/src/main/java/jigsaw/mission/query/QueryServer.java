@@ -178,7 +178,14 @@ public final class QueryServer {
                 refuse(call);
                 return false;
               }
-              boolean more = copyNext.getAsBoolean();
+              boolean more;
+              try {
+                more = copyNext.getAsBoolean();
+              } catch (RuntimeException e) {
+                LOG.error("shard {}: a query has failed", shard, e);
+                refuse(call);
+                return false;
+              }
               if (!more) {
                 answerOnWorker(call, body);
               }
@@ -202,6 +209,9 @@ public final class QueryServer {
                   refuse(call);
                   repair.scrub();
                 });
+          } catch (RuntimeException e) {
+            LOG.error("shard {}: a query has failed", shard, e);
+            loop.execute(() -> refuse(call));
           }
         });
   }

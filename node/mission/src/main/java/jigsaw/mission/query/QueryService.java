@@ -189,6 +189,7 @@ public final class QueryService implements MissionQueries {
     PagedScan scan = new PagedScan(loop, calls, this::selector, summary.selection(), detail);
     forEachPage(
         scan,
+        result,
         page -> {
           if (selector().mission().changeNumber() != selector.mission().changeNumber()) {
             summarise(begin, detail, result);
@@ -203,16 +204,24 @@ public final class QueryService implements MissionQueries {
         });
   }
 
-  /** The reader runs on the worker, and says whether it wants another page. */
-  private void forEachPage(PagedScan scan, Predicate<VerdictScan.Page> reader) {
+  /**
+   * The reader runs on the worker, and says whether it wants another page. If it throws, only
+   * {@code result} fails.
+   */
+  private void forEachPage(
+      PagedScan scan, CompletableFuture<?> result, Predicate<VerdictScan.Page> reader) {
     loop.execute(
         () ->
             scan.fetch(
                 page ->
                     worker.execute(
                         () -> {
-                          if (reader.test(page)) {
-                            forEachPage(scan, reader);
+                          try {
+                            if (reader.test(page)) {
+                              forEachPage(scan, result, reader);
+                            }
+                          } catch (RuntimeException e) {
+                            loop.execute(() -> result.completeExceptionally(e));
                           }
                         })));
   }

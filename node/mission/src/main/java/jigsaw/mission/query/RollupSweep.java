@@ -62,6 +62,11 @@ final class RollupSweep {
   private final List<Verdict> withDetail = new ArrayList<>();
   private long firstMs = Long.MAX_VALUE;
   private long lastMs;
+  private final RangeAllowance allowance;
+
+  RollupSweep(RangeAllowance allowance) {
+    this.allowance = allowance;
+  }
 
   /** Adds a place that has a verdict for every window of the span. */
   void expectPlace(Verdict.Subject span) {
@@ -86,6 +91,7 @@ final class RollupSweep {
     count(about, Count.AT_RISK, verdict.atRisk());
     count(about, Count.CONTRADICTED, verdict.contradicted());
     if (!verdict.events().isEmpty() || !verdict.missing().isEmpty()) {
+      allowance.spendOnInput(verdict.events().size());
       withDetail.add(verdict);
     }
   }
@@ -99,6 +105,7 @@ final class RollupSweep {
     for (Verdict verdict : withDetail) {
       long fromMs = Objects.requireNonNull(runs.floorKey(verdict.fromMs()));
       for (Run run : runs.subMap(fromMs, verdict.toMs()).values()) {
+        allowance.spendOnReferences(verdict.events().size());
         run.events.addAll(verdict.events());
         if (run.toMs <= verdict.toMs()) {
           run.missing.addAll(Runs.missingBefore(verdict, run.toMs));
@@ -121,6 +128,7 @@ final class RollupSweep {
                     run.outcome.atRisk,
                     run.outcome.contradicted,
                     run.outcome.unavailable)));
+    rollups.forEach(rollup -> allowance.spendOnOutput(rollup.events().size()));
     return rollups;
   }
 

@@ -16,6 +16,7 @@ final class Rollups implements ScanReducer<List<Rollup>> {
   private final Rollup.Level level;
   private final Selection selection;
   private final Map<String, RollupSweep> sweeps = new TreeMap<>();
+  private final RangeAllowance allowance = new RangeAllowance();
 
   Rollups(Selector selector, Rollup.Level level, Selection selection) {
     this.mission = selector.mission();
@@ -90,6 +91,6 @@ final class Rollups implements ScanReducer<List<Rollup>> {
           case AGENT -> mission.agents().get(place).name();
           case REGION -> mission.rosterHistory(place).at(timeMs).region();
         };
-    return sweeps.computeIfAbsent(name, key -> new RollupSweep());
+    return sweeps.computeIfAbsent(name, key -> new RollupSweep(allowance));
   }
 }

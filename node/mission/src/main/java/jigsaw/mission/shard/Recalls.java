@@ -93,8 +93,7 @@ final class Recalls {
 
   private Supplier<List<Recall.Part>> taskFor(Recall recall) {
     Ledger ledger = reader.ledger();
-    Supplier<List<Verdict>> settled =
-        ledger.settled(recall.id().rule(), recall.id().place(), recall.settledFromMs());
+    Supplier<List<Verdict>> settled = ledger.settled(recall.settledSpan());
     return () ->
         recall.read(
             address -> reader.timed(() -> ledger.archived(address)), () -> reader.timed(settled));

@@ -56,7 +56,7 @@ class LedgerTest {
     }
     assertThat((double) ledger.sizeBytes() / ledger.records()).isLessThan(1.1);
     assertThat(snapshot(ledger).length).isLessThan(3440 * 16);
-    assertThat(ledger.settled(0, 7, 0).get())
+    assertThat(ledger.settled(new Verdict.Subject(0, 7, 0, Long.MAX_VALUE)).get())
         .containsExactly(Verdict.clear(new Verdict.Subject(0, 7, 0, 2_000_000), false));
   }
 
@@ -68,7 +68,9 @@ class LedgerTest {
     assertThat(feed(ledger, 0)).isEqualTo(written);
     assertThat(feed(ledger, 33_333)).isEqualTo(written.subList(33_333, written.size()));
     for (long fromMs : List.of(0L, 2_000_000L)) {
-      assertThat(windows(ledger.settled(0, 5, fromMs).get(), fromMs))
+      assertThat(
+              windows(
+                  ledger.settled(new Verdict.Subject(0, 5, fromMs, Long.MAX_VALUE)).get(), fromMs))
           .isEqualTo(
               windows(
                   written.stream()

@@ -1,24 +1,34 @@
 package jigsaw.mission.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
-import jigsaw.host.sim.SimHost;
+import jigsaw.host.Peers;
 import jigsaw.host.sim.World;
 import jigsaw.mission.PostedFleet;
 import jigsaw.mission.ledger.Ledger;
 import jigsaw.wire.Placement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PageBuilderTest {
   private static final int WINDOWS = 30_000;
@@ -35,17 +45,93 @@ class PageBuilderTest {
     }
   }
 
+  private final Mission mission = new PostedFleet(World.START_MS, WINDOWS).mission();
+  private final View view =
+      new View(
+          new Decider(new Rulebook(mission), (rule, place) -> true),
+          new Ledger(new World(1).addMachine().host().disk("ledger")),
+          mission.endsMs());
+  private long mostAllocated;
+  private int pageCount;
+
+  PageBuilderTest() {
+    view.decider.decide(view.timeMs);
+  }
+
+  /** Release 0.4.0 stored all of a proof's events with each part that settled. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3000})
+  void aPageOfALongViolationTakesBoundedMemory(int windows) {
+    for (int window = 0; window < windows; window++) {
+      long first = window / 10 * 10_000L;
+      List<EventRange> events =
+          LongStream.range(0, 5000)
+              .mapToObj(i -> new EventRange(0, first + 2 * i, first + 2 * i))
+              .toList();
+      view.ledger.append(
+          List.of(
+              Verdict.violation(about(window, window + 1), Evidence.COMPLETE, events, List.of())),
+          0);
+    }
+    long toMs = about(0, windows).toMs();
+
+    assertThat(scan(ShardQuery.Detail.FOR_STATUS, toMs).getFirst().subject())
+        .isEqualTo(about(0, windows));
+    long reachedMs = about(0, 1).fromMs();
+    for (Verdict run : scan(ShardQuery.Detail.FULL, toMs)) {
+      if (run.place() == 0) {
+        long first = mission.windowOf(run.fromMs()) - mission.firstWindow();
+        long last = mission.windowOf(run.toMs() - 1) - mission.firstWindow();
+        assertThat(run.fromMs()).isEqualTo(reachedMs);
+        assertThat(run.answer()).isEqualTo(Answer.VIOLATION);
+        assertThat(run.events().size()).isEqualTo(5000 * (last / 10 - first / 10 + 1));
+        reachedMs = run.toMs();
+      }
+    }
+    assertThat(reachedMs).isEqualTo(toMs);
+    assertThat(mostAllocated).isLessThan(256 << 20);
+  }
+
+  @Test
+  void aLateRecordReplacesAnEarlyOneOnAnyPage() {
+    Random random = new Random(1);
+    List<Verdict> history = new ArrayList<>();
+    for (int window = 0; window < WINDOWS; ) {
+      int from = random.nextInt(200) == 0 ? random.nextInt(window + 1) : window++;
+      List<Missing> missing =
+          IntStream.range(random.nextInt(2), 40)
+              .mapToObj(agent -> new Missing(agent, from, from, 0, Missing.Cause.BLIND))
+              .toList();
+      history.add(
+          Verdict.unknown(about(from, from + 1 + random.nextInt(3)), Evidence.LOST, missing, true));
+      view.ledger.append(List.of(history.getLast()), 0);
+    }
+
+    for (int again = 0; again < 2; again++) {
+      assertThat(scan(ShardQuery.Detail.FULL, Mission.NO_END))
+          .filteredOn(run -> run.place() == 0)
+          .isEqualTo(Runs.covering(about(0, WINDOWS), history));
+    }
+    assertThat(pageCount).isGreaterThan(10);
+  }
+
+  @Test
+  void aRollUpThatWouldFillTheHeapIsRefused() {
+    RollupSweep sweep = new RollupSweep(new RangeAllowance());
+    List<EventRange> events = Collections.nCopies(100_000, new EventRange(0, 1, 1));
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 100)
+                    .forEach(
+                        i ->
+                            sweep.add(
+                                Verdict.violation(
+                                    about(i, i + 1), Evidence.COMPLETE, events, List.of()))))
+        .hasMessageContaining("a shorter span");
+  }
+
   @Test
   void pagesSplitALongHistoryWithoutLosingOrRepeatingARun() {
-    SimHost host = new World(1).addMachine().host();
-    PostedFleet fleet = new PostedFleet(World.START_MS, WINDOWS);
-    Mission mission = fleet.mission();
-    View view =
-        new View(
-            new Decider(new Rulebook(mission), (rule, place) -> true),
-            new Ledger(host.disk("ledger")),
-            mission.endsMs());
-    view.decider.decide(view.timeMs);
     List<Verdict> history = new ArrayList<>();
     for (int place = 0; place < PostedFleet.POSTS; place++) {
       for (long window = mission.firstWindow(); window <= mission.lastWindow(); window++) {
@@ -62,6 +148,17 @@ class PageBuilderTest {
         view.ledger.append(List.of(history.getLast()), 0);
       }
     }
+    assertThat(scan(ShardQuery.Detail.FULL, Mission.NO_END)).isEqualTo(history);
+    assertThat(pageCount).isGreaterThan(PostedFleet.POSTS);
+  }
+
+  /** Of the first place, by the windows' numbers in the mission. */
+  private Verdict.Subject about(int from, int to) {
+    long first = mission.firstWindow();
+    return new Verdict.Subject(0, 0, mission.startOf(first + from), mission.startOf(first + to));
+  }
+
+  private List<Verdict> scan(ShardQuery.Detail detail, long toMs) {
     List<Integer> inShardZero = Collections.nCopies(PostedFleet.POSTS, 0);
     Selector selector =
         new Selector(
@@ -75,23 +172,23 @@ class PageBuilderTest {
                 List.of(),
                 List.of(inShardZero, inShardZero)));
 
-    List<ScanPage> pages = new ArrayList<>();
-    for (ScanPage.Resume from = ScanPage.Resume.START;
-        from != null;
-        from = pages.getLast().next()) {
-      PageBuilder page =
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    RunJoiner joiner = new RunJoiner();
+    List<Verdict> runs = new ArrayList<>();
+    for (ScanPage.Resume from = ScanPage.Resume.START; from != null; pageCount++) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      PageBuilder builder =
           new PageBuilder(
-              new ShardQuery.Scan(
-                  0, new Selection(0, "", 0, Mission.NO_END), ShardQuery.Detail.FULL, from),
-              selector,
-              0);
-      while (page.copyNext(view)) {}
+              new ShardQuery.Scan(0, new Selection(0, "", 0, toMs), detail, from), selector, 0);
+      while (builder.copyNext(view)) {}
       ByteWriter out = new ByteWriter();
-      page.write(out);
-      pages.add(ScanPage.read(new ByteReader(out.toBytes())));
+      builder.write(out);
+      mostAllocated = Math.max(mostAllocated, threads.getCurrentThreadAllocatedBytes() - before);
+      assertThat(out.size()).isLessThan(Peers.MAX_MESSAGE_BYTES);
+      ScanPage page = ScanPage.read(new ByteReader(out.toBytes()));
+      runs.addAll(joiner.take(page.verdicts(), page.next()));
+      from = page.next();
     }
-    assertThat(pages.size()).isGreaterThan(PostedFleet.POSTS);
-    assertThat(pages.stream().flatMap(page -> page.verdicts().stream()).toList())
-        .isEqualTo(history);
+    return runs;
   }
 }

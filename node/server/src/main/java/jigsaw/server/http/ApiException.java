@@ -10,6 +10,7 @@ import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.files.text.Json;
 import jigsaw.mission.control.RefusedChangeException;
+import jigsaw.mission.query.RollupTooLargeException;
 import jigsaw.mission.query.UnavailableException;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class ApiException extends RuntimeException {
       case ApiException known -> known;
       case CompletionException wrapped when wrapped.getCause() != null ->
           of(Objects.requireNonNull(wrapped.getCause()));
+      case RollupTooLargeException e -> badRequest(String.valueOf(e.getMessage()));
       case UnavailableException _, UnreachableException _, TimeoutException _ ->
           unavailable(message);
       case RefusedException _ -> notFound(message);

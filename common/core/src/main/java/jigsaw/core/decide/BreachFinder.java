@@ -2,13 +2,13 @@ package jigsaw.core.decide;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges one place's windows as facts arrive and windows begin, and finds each breach once. */
 final class BreachFinder {
+  private static final int ASKED_AT_ONCE = 16;
+
+  /** The latest windows get a request each, as a leader may have asked about them already. */
+  private static final int LIVE_WINDOWS = 4;
+
   private final Rule rule;
   private final Mission mission;
   private final int place;
@@ -40,6 +45,7 @@ final class BreachFinder {
   /** Windows found broken, including those whose events are still being gathered. */
   private final RangeSet broken = new RangeSet();
 
+  /** By the last window of each. */
   private final NavigableMap<Long, PendingRequest> pendingRequests = new TreeMap<>();
 
   /**
@@ -228,8 +234,8 @@ final class BreachFinder {
 
   /** The first window from the given one on that is broken and waits for its proof. */
   long nextUnproved(long window) {
-    Long first = pendingRequests.isEmpty() ? null : pendingRequests.ceilingKey(window);
-    return first == null ? Long.MAX_VALUE : first;
+    Map.Entry<Long, PendingRequest> next = pendingRequests.ceilingEntry(window);
+    return next == null ? Long.MAX_VALUE : Math.max(window, next.getValue().firstWindow());
   }
 
   RangeSet withoutBroken(RangeSet windows) {
@@ -258,6 +264,19 @@ final class BreachFinder {
     return pendingRequests.values();
   }
 
+  /** The oldest, which hold up settling, the latest, which are live, and some others by turns. */
+  Stream<PendingRequest> pendingRequestsInTurn(long turn) {
+    int count = pendingRequests.size();
+    if (count <= 3 * ASKED_AT_ONCE) {
+      return pendingRequests.values().stream();
+    }
+    return Stream.of(
+            pendingRequests.reversed().values().stream(),
+            pendingRequests.values().stream(),
+            pendingRequests.values().stream().skip(Math.floorMod(turn * ASKED_AT_ONCE, count)))
+        .flatMap(some -> some.limit(ASKED_AT_ONCE));
+  }
+
   /** The first window that is broken but not yet proved, and so can be neither Clear nor shown. */
   long firstUnproved() {
     // A dropped window's events may expire before they are named, which must hold up no later one.
@@ -269,37 +288,45 @@ final class BreachFinder {
    * just been recalled.
    *
    * @param overdueTo earlier windows wait no longer for events that have expired
-   * @param atHand says for which windows before {@code settledTo} a record can be made now
+   * @param atHandTo gives the end of the settled windows, from one on, whose records can be made
+   *     now
    */
   List<Proof> judge(
       long limit,
       ArchivedPages.@Nullable Results recalled,
       long settledTo,
       long overdueTo,
-      LongPredicate atHand) {
+      LongUnaryOperator atHandTo) {
     if (pendingRequests.isEmpty()
         && recalled == null
         && changed.nextPresent(residentFrom) >= limit) {
       early.clear();
       return List.of();
     }
-    NavigableMap<Long, List<EventRange>> proved = new TreeMap<>();
+    NavigableMap<Long, Proof> proved = new TreeMap<>();
     RangeSet due = takeUnjudged(residentFrom, limit);
     if (recalled != null) {
       RangeSet asked = recalled.slice().judged();
       due.addAll(asked.within(0, limit - 1).minus(recalled.broken()));
       changed.addAll(asked.within(limit, Long.MAX_VALUE));
     }
-    for (long window = due.nextPresent(0); window < limit; window = due.nextPresent(window + 1)) {
-      PlaceState.Finding finding = broken.contains(window) ? null : state.judge(window);
+    for (long from = due.nextPresent(0), to; from < limit; from = due.nextPresent(to)) {
+      if (broken.contains(from)) {
+        to = broken.nextAbsent(from);
+        continue;
+      }
+      long end = Math.min(limit, Math.min(due.nextAbsent(from), broken.nextPresent(from)));
+      PlaceState.Finding finding = state.judge(from);
+      to =
+          finding instanceof PlaceState.Counted(EventRequest eventRequest)
+              ? request(eventRequest, Math.min(end, limit - LIVE_WINDOWS), settledTo)
+              : alikeTo(from, end);
       if (finding != null) {
-        broken.add(window, window);
-        unbroken.remove(window, window);
-        switch (finding) {
-          case PlaceState.Proved(List<EventRange> events) -> proved.put(window, events);
-          case PlaceState.Counted(EventRequest eventRequest) ->
-              pendingRequests.put(window, new PendingRequest(eventRequest));
-        }
+        broken.add(from, to - 1);
+        unbroken.remove(from, to - 1);
+      }
+      if (finding instanceof PlaceState.Proved(List<EventRange> events)) {
+        proved.put(from, new Proof(from, to, events));
       }
     }
     for (EventResponse eventResponse : early) {
@@ -308,18 +335,46 @@ final class BreachFinder {
       }
     }
     early.clear();
-    pendingRequests.forEach(
-        (window, pendingRequest) -> {
-          List<EventRange> events =
-              window >= settledTo && window < overdueTo
-                  ? pendingRequest.proof(rule.limit(place), true)
-                  : proofOf(pendingRequest, settledTo);
-          if (events != null && (window >= settledTo || atHand.test(window))) {
-            proved.put(window, events);
-          }
-        });
-    proved.keySet().forEach(pendingRequests::remove);
-    return joined(proved, decidesAs > 4);
+    for (Iterator<PendingRequest> all = pendingRequests.values().iterator(); all.hasNext(); ) {
+      PendingRequest pending = all.next();
+      long from = pending.firstWindow();
+      long last = pending.eventRequest().window();
+      List<EventRange> events =
+          last >= settledTo && last < overdueTo
+              ? pending.proof(rule.limit(place), true)
+              : proofOf(pending, settledTo);
+      if (events != null) {
+        long to = from >= settledTo ? last + 1 : Math.min(last + 1, atHandTo.applyAsLong(from));
+        if (to > from) {
+          proved.put(from, new Proof(from, to, events));
+          pending.resumeAt(to);
+        }
+        if (to > last) {
+          all.remove();
+        }
+      }
+    }
+    return Proofs.joined(proved.values(), decidesAs > 4);
+  }
+
+  private long alikeTo(long window, long end) {
+    return end == window + 1 ? end : Math.min(end, state.alikeTo(window));
+  }
+
+  /** Opens a request for a run of windows that ends by {@code end}, and returns where it ends. */
+  private long request(EventRequest ofFirst, long end, long settledTo) {
+    long first = ofFirst.window();
+    long alikeTo =
+        first >= settledTo
+            ? end
+            : Math.min(
+                settledTo,
+                reserved.contains(first)
+                    ? reserved.nextAbsent(first)
+                    : reserved.nextPresent(first));
+    EventRequest ofRun = decidesAs > 4 ? state.widened(ofFirst, Math.min(end, alikeTo)) : ofFirst;
+    pendingRequests.put(ofRun.window(), new PendingRequest(ofRun, first, ofRun.window() > first));
+    return ofRun.window() + 1;
   }
 
   /**
@@ -331,7 +386,10 @@ final class BreachFinder {
       if (window < residentFrom || (!broken.contains(window) && state.judge(window) != null)) {
         return false;
       }
-      changed.remove(window, window);
+      long end = Math.min(limit, changed.nextAbsent(window));
+      long to =
+          broken.contains(window) ? Math.min(end, broken.nextAbsent(window)) : alikeTo(window, end);
+      changed.remove(window, to - 1);
     }
     return true;
   }
@@ -340,7 +398,7 @@ final class BreachFinder {
   long firstGathered(long settledTo) {
     for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {
       if (proofOf(entry.getValue(), settledTo) != null) {
-        return entry.getKey();
+        return entry.getValue().firstWindow();
       }
     }
     return Long.MAX_VALUE;
@@ -350,7 +408,8 @@ final class BreachFinder {
   private @Nullable List<EventRange> proofOf(PendingRequest pendingRequest, long settledTo) {
     long window = pendingRequest.eventRequest().window();
     return pendingRequest.proof(
-        rule.limit(place), window < settledTo && !reserved.contains(window));
+        rule.limit(place),
+        window < settledTo && !reserved.intersects(pendingRequest.firstWindow(), window));
   }
 
   void keepFrom(long window) {
@@ -461,24 +520,5 @@ final class BreachFinder {
         .forEach(
             pendingRequest ->
                 pendingRequests.put(pendingRequest.eventRequest().window(), pendingRequest));
-  }
-
-  private static List<Proof> joined(NavigableMap<Long, List<EventRange>> proved, boolean bounded) {
-    List<Proof> proofs = new ArrayList<>();
-    Set<EventRange> events = new HashSet<>();
-    long from = proved.isEmpty() ? 0 : proved.firstKey();
-    for (Map.Entry<Long, List<EventRange>> entry : proved.entrySet()) {
-      events.addAll(entry.getValue());
-      long to = entry.getKey() + 1;
-      Long next = proved.ceilingKey(to);
-      if (next == null
-          || next != to
-          || (bounded && events.size() > Proof.MOST_JOINED_RANGES + 2 * entry.getValue().size())) {
-        proofs.add(new Proof(from, to, EventRange.joined(events)));
-        events.clear();
-        from = next == null ? to : next;
-      }
-    }
-    return proofs;
   }
 }

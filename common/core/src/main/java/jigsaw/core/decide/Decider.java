@@ -351,6 +351,14 @@ public final class Decider {
     return runner.eventRequests();
   }
 
+  /**
+   * Those that a leader asks about at one time: a bounded number for each place. Raise {@code turn}
+   * now and then, so that none waits for good behind others that get no answer.
+   */
+  public List<EventRequest> eventRequestsInTurn(long turn) {
+    return runner.eventRequestsInTurn(turn);
+  }
+
   /** Whether the event response says more than an open event request has from its squad. */
   public boolean needs(EventResponse eventResponse) {
     PendingRequest open =

@@ -25,13 +25,34 @@ public final class PendingRequest {
 
   private long amount;
 
+  /** It proves the windows from this one through the request's own. */
+  private long firstWindow;
+
+  /** Whether it was made for several windows, which no other lookback need prove. */
+  private final boolean ofRun;
+
   public PendingRequest(EventRequest eventRequest) {
+    this(eventRequest, eventRequest.window(), false);
+  }
+
+  PendingRequest(EventRequest eventRequest, long firstWindow, boolean ofRun) {
+    this.firstWindow = firstWindow;
+    this.ofRun = ofRun;
     this.eventRequest = eventRequest;
     this.toMs = eventRequest.toMs();
   }
 
   public EventRequest eventRequest() {
     return eventRequest;
+  }
+
+  long firstWindow() {
+    return firstWindow;
+  }
+
+  /** The earlier windows have had their records. */
+  void resumeAt(long window) {
+    firstWindow = window;
   }
 
   public Collection<EventResponse> eventResponses() {
@@ -52,6 +73,9 @@ public final class PendingRequest {
   }
 
   boolean gains(EventResponse eventResponse) {
+    if (ofRun && endOf(eventResponse) != toMs) {
+      return false;
+    }
     EventResponse held = bySquad.get(eventResponse.squad());
     return held == null
         || endOf(eventResponse) != toMs
@@ -88,11 +112,16 @@ public final class PendingRequest {
 
   void write(ByteWriter out) {
     eventRequest.write(out);
+    out.varint(firstWindow).bool(ofRun);
     out.list(bySquad.values(), EventResponse::write);
   }
 
   static PendingRequest read(ByteReader in, int version) {
-    PendingRequest pendingRequest = new PendingRequest(EventRequest.read(in));
+    EventRequest eventRequest = EventRequest.read(in);
+    PendingRequest pendingRequest =
+        version > 4
+            ? new PendingRequest(eventRequest, in.varint(), in.bool())
+            : new PendingRequest(eventRequest);
     in.list(from -> EventResponse.read(from, version)).forEach(pendingRequest::accept);
     return pendingRequest;
   }

@@ -184,7 +184,7 @@ final class PlaceDecider {
             recalled,
             settlement.settledTo(),
             settlement.decidesAs() > 4 ? now.overdue() : 0,
-            window -> recaller.atHandTo(window) > window);
+            recaller::atHandTo);
     for (Proof proof : proofs) {
       if (proof.from() < settlement.settledTo()) {
         settlement.overturn(proof, limits, out);

@@ -112,6 +112,18 @@ final class PlaceDeciderRunner {
     return eventRequests;
   }
 
+  List<EventRequest> eventRequestsInTurn(long turn) {
+    List<EventRequest> eventRequests = new ArrayList<>();
+    for (int i = pendingRequest.nextSetBit(0); i >= 0; i = pendingRequest.nextSetBit(i + 1)) {
+      placeDeciders
+          .get(i)
+          .findings()
+          .pendingRequestsInTurn(turn)
+          .forEach(open -> eventRequests.add(open.eventRequest()));
+    }
+    return eventRequests;
+  }
+
   /** The recall has been answered, or the place decider will ask again. */
   void recalled(int i) {
     recalling.remove(i);

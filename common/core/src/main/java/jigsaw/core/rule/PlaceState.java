@@ -57,6 +57,22 @@ public interface PlaceState {
   @Nullable Finding judge(long window);
 
   /**
+   * For a window that is unbroken or {@link Proved}: a later one before which all have exactly its
+   * finding.
+   */
+  default long alikeTo(long window) {
+    return window + 1;
+  }
+
+  /**
+   * For the request of a {@link Counted} window: one whose answer proves that window and as many as
+   * possible of the next before {@code toWindow}. It bears the last one's number.
+   */
+  default EventRequest widened(EventRequest request, long toWindow) {
+    return request;
+  }
+
+  /**
    * Gives the windows in {@code [fromWindow, toWindow)} that some history within the mission's
    * tolerance could break, once for each agent that would take part.
    *

@@ -118,6 +118,16 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState 
   }
 
   @Override
+  public long alikeTo(long window) {
+    return logged.alikeTo(window);
+  }
+
+  @Override
+  public EventRequest widened(EventRequest request, long toWindow) {
+    return logged.widened(request, toWindow);
+  }
+
+  @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
     return logged.atRisk(fromMs, toMs, suspects);
   }

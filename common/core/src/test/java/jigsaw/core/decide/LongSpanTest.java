@@ -5,12 +5,26 @@ import static jigsaw.core.sample.Field.lat;
 import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.report.EventResponse;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +33,88 @@ import org.junit.jupiter.params.provider.ValueSource;
  * cost is counted in bytes allocated, which no busy machine changes.
  */
 class LongSpanTest {
+  private static final int DAY = 86_400;
+  private static final long STEP_BYTES = 4 << 20;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void aStayOfDaysIsJudgedAsOneRun(int days) {
+    // The log of a release that this halted is replayed too.
+    for (int version : List.of(4, Decider.VERSION)) {
+      ScriptedShard shard = shardWith("occupancy", 0, 0);
+      shard.decider().decideAs(version);
+      shard.record(0, Event.position(at(0), lat(0), lon(0)));
+      shard.decide(days * DAY);
+      shard.record(0, Event.position(at(days * DAY), lat(0), lon(0)));
+
+      assertThat(allocatedBy(() -> shard.decide(days * DAY))).isLessThan(STEP_BYTES);
+      assertBroken(shard, 0, days * DAY, new EventRange(0, 1, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void aSiteThatOldCollectsBreakForDaysIsJudgedAsOneRun(int days) {
+    ScriptedShard shard = shardWith("collection", 0, days * DAY, "a", "b");
+    shard.decide(days * DAY + 100);
+    shard.record(0, Event.collect(at(5), lat(0), lon(0), "a", "here"));
+    shard.record(0, Event.collect(at(7), lat(0), lon(0), "b", "here"));
+
+    assertThat(allocatedBy(() -> shard.decide(days * DAY + 100))).isLessThan(STEP_BYTES);
+    assertBroken(shard, 7, days * DAY + 5, new EventRange(0, 1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void anOldEmissionThatBreaksABudgetForDaysRaisesAFewRequests(int days) {
+    ScriptedShard shard = shardWith("budget", 100, days * DAY);
+    shard.decide(days * DAY + 100);
+    shard.record(0, Event.emit(at(5), lat(0), lon(0), 100));
+
+    assertThat(allocatedBy(() -> shard.decideOnce(days * DAY + 100))).isLessThan(STEP_BYTES);
+    assertThat(shard.decider().eventRequests()).hasSizeBetween(1, 5);
+    shard.restart();
+    shard.decide(days * DAY + 100);
+    assertBroken(shard, 5, days * DAY + 4, new EventRange(0, 1, 1));
+  }
+
+  @Test
+  void aRunOfWindowsIsNotProvedByWhatProvesOnlyItsLast() {
+    ScriptedShard shard = shardWith("budget", 100, DAY);
+    shard.record(0, Event.emit(at(5), lat(0), lon(0), 100));
+    shard.decideOnce(1000);
+    EventRequest run = shard.decider().eventRequests().getFirst();
+    long lastEndsMs = shard.mission().endOf(run.window());
+    assertThat(run.toMs()).isLessThan(lastEndsMs - 1000);
+
+    List<EventRange> later = List.of(new EventRange(1, 1, 1));
+    shard.decider().accept(new EventResponse(0, 0, run.window(), 0, 100, later, false, lastEndsMs));
+    shard.decideOnce(1000);
+
+    assertThat(shard.feed()).noneMatch(record -> record.answer() == Answer.VIOLATION);
+  }
+
+  @Test
+  void aLeaderAsksAboutFewWindowsAtOnceAndInTimeAboutAll() {
+    ScriptedShard shard = shardWith("budget", 100, 1);
+    for (int second = 0; second < 1000; second++) {
+      shard.record(0, Event.emit(at(second), lat(0), lon(0), 100));
+    }
+    shard.decideOnce(999);
+    Decider decider = shard.decider();
+    assertThat(decider.eventRequests()).hasSize(1000);
+
+    assertThat(decider.eventRequestsInTurn(0))
+        .hasSizeLessThan(100)
+        .contains(decider.eventRequests().getFirst(), decider.eventRequests().getLast());
+    assertThat(
+            LongStream.range(0, 200)
+                .boxed()
+                .flatMap(turn -> decider.eventRequestsInTurn(turn).stream())
+                .distinct())
+        .hasSize(1000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2000, 20_000})
   void aBreachThatSettlesBitByBitDoesNotRepeatAllItsEventsEachTime(int seconds) {
@@ -36,6 +132,81 @@ class LongSpanTest {
     assertThat(shard.verdict(0, seconds - 1).settled()).isTrue();
     assertThat(shard.feed().stream().mapToLong(record -> record.events().size()).sum())
         .isLessThan(8 * 2L * seconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"occupancy", "collection", "budget"})
+  void aRunHasTheFindingOfEachOfItsWindows(String type) {
+    Random random = new Random(1);
+    int inRuns = 0;
+    for (int round = 0; round < 100; round++) {
+      ScriptedShard shard =
+          switch (type) {
+            case "occupancy" -> shardWith(type, round % 2, 0);
+            case "collection" -> shardWith(type, 0, 1 + round, "a", "b");
+            default -> shardWith(type, 100, 1 + round);
+          };
+      PlaceState state = new Rulebook(shard.mission()).rules().getFirst().newPlaceState(0);
+      List<Event> all = new ArrayList<>();
+      shard.reportAs(
+          report -> {
+            report.facts().forEach(fact -> state.merge(fact, (_, _) -> {}));
+            return report;
+          });
+      for (long ms = at(0); ms < at(300); ms += 250 * random.nextInt(60) + random.nextInt(2)) {
+        all.add(
+            switch (random.nextInt(3)) {
+              case 0 -> Event.position(ms, lat(0), lon(20 * random.nextInt(2)));
+              case 1 -> Event.emit(ms, lat(0), lon(0), random.nextInt(120));
+              default ->
+                  Event.collect(ms, lat(0), lon(0), random.nextBoolean() ? "a" : "b", "here");
+            });
+        shard.record(random.nextInt(2), all.getLast());
+      }
+      shard.decide(400);
+      long end = shard.mission().windowOf(at(400));
+      for (long window = shard.mission().firstWindow(); window < end; window++) {
+        PlaceState.Finding finding = state.judge(window);
+        if (finding instanceof PlaceState.Counted(EventRequest own)) {
+          EventRequest run = state.widened(own, end);
+          assertThat(run.toMs()).isEqualTo(own.toMs());
+          assertThat(run.fromMs())
+              .isGreaterThanOrEqualTo(shard.mission().startOf(run.window()) - 1000L * round);
+          assertThat(
+                  all.stream()
+                      .filter(one -> run.fromMs() <= one.timeMs() && one.timeMs() < run.toMs())
+                      .filter(one -> one.type() == EventType.EMIT)
+                      .mapToLong(Event::value)
+                      .sum())
+              .isGreaterThanOrEqualTo(100);
+          inRuns += (int) (run.window() - window);
+          continue;
+        }
+        for (long next = window + 1; next < Math.min(end, state.alikeTo(window)); next++) {
+          assertThat(state.judge(next)).isEqualTo(finding);
+          inRuns++;
+        }
+      }
+    }
+    assertThat(inRuns).isGreaterThan(10_000);
+  }
+
+  /** It is broken from the first second through the last, and in no other. */
+  private static void assertBroken(ScriptedShard shard, int first, int last, EventRange events) {
+    List<Verdict> broken =
+        shard.feed().stream().filter(record -> record.answer() == Answer.VIOLATION).toList();
+    assertThat(broken.stream().mapToLong(Verdict::fromMs).min()).hasValue(at(first));
+    assertThat(broken.stream().mapToLong(Verdict::toMs).max()).hasValue(at(last + 1));
+    for (int second : List.of(first + 1, (first + last) / 2, last)) {
+      assertThat(shard.verdict(0, second).events()).containsExactly(events);
+    }
+  }
+
+  private static long allocatedBy(Runnable step) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    step.run();
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   private static ScriptedShard shardWith(String type, long limit, int seconds, String... kinds) {

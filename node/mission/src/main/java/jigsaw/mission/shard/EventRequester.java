@@ -26,6 +26,9 @@ final class EventRequester {
 
   private static final long LEISURELY_RETRY_NANOS = 400_000_000;
 
+  /** How long a request that is asked by turns has for its answers. */
+  private static final long TURN_NANOS = 4_000_000_000L;
+
   private record Key(int rule, int place, long window) {}
 
   private static final class Open {
@@ -73,11 +76,11 @@ final class EventRequester {
   /** Follows the committed state, and asks again where that is due. */
   void update(long nowMs) {
     anticipated.update(nowMs, this::send);
+    long nowNanos = loop.monotonicNanos();
     Set<Key> committed = new HashSet<>();
-    for (EventRequest eventRequest : state.decider().eventRequests()) {
+    for (EventRequest eventRequest : state.decider().eventRequestsInTurn(nowNanos / TURN_NANOS)) {
       committed.add(ask(eventRequest, false));
     }
-    long nowNanos = loop.monotonicNanos();
     open.entrySet()
         .removeIf(entry -> !committed.contains(entry.getKey()) && isOver(entry.getValue()));
     for (Open one : open.values()) {

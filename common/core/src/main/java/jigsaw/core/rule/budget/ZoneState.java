@@ -107,6 +107,39 @@ final class ZoneState implements PlaceState {
     return to == NO_SECOND ? null : new Counted(requestUpTo(to));
   }
 
+  /** A total rises only with an emission. */
+  @Override
+  public long alikeTo(long window) {
+    long next = nextSecond(mission.endOf(window) / 1000 - 1);
+    return next == Long.MAX_VALUE ? next : mission.windowOf(next * 1000);
+  }
+
+  /** It asks for what the first window's lookback shares with the last one's earliest. */
+  @Override
+  public EventRequest widened(EventRequest request, long toWindow) {
+    long to = request.toMs() / 1000;
+    long last = request.window();
+    for (long beyond = toWindow; beyond - last > 1; ) {
+      long middle = (last + beyond) >>> 1;
+      long from = earliestSecondFor(middle);
+      if (from < to && sum(from, to) >= budget) {
+        last = middle;
+      } else {
+        beyond = middle;
+      }
+    }
+    if (last == request.window()) {
+      return request;
+    }
+    long from = earliestSecondFor(last);
+    return new EventRequest(
+        rule.index(), zone, last, from * 1000, to * 1000, squadsEmitting(from, to));
+  }
+
+  private long earliestSecondFor(long window) {
+    return mission.startOf(window) / 1000 + 1 - lookbackSeconds;
+  }
+
   @Override
   public @Nullable EventRequest anticipate(long toMs) {
     long to = toMs / 1000;
@@ -286,6 +319,9 @@ final class ZoneState implements PlaceState {
     for (long second = first; second <= last; second++) {
       if (sum(second - lookbackSeconds, second) >= amount) {
         return second;
+      }
+      if (last - second > MINUTE) {
+        second = Math.min(last, nextSecond(second - 1));
       }
     }
     return NO_SECOND;

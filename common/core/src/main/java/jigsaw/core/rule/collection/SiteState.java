@@ -80,6 +80,20 @@ final class SiteState implements PlaceState {
   }
 
   @Override
+  public long alikeTo(long window) {
+    long startMs = mission.startOf(window);
+    long nextMs = Long.MAX_VALUE;
+    long lapsesMs = Long.MAX_VALUE;
+    for (int kind = 0; kind < kinds.size(); kind++) {
+      Sighting seen = latest(kind, startMs);
+      lapsesMs = Math.min(lapsesMs, seen == null ? -1 : rule.lastAffectedMs(seen.timeMs()));
+      nextMs = Math.min(nextMs, nextMs(kind, startMs));
+    }
+    long to = Math.max(window + 1, mission.windowOf(nextMs));
+    return lapsesMs < startMs ? to : Math.min(to, mission.windowOf(lapsesMs) + 1);
+  }
+
+  @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
     List<SortedLongMap<Sighting>> needed = new ArrayList<>();
     for (int kind = 0; kind < kinds.size(); kind++) {

@@ -137,6 +137,17 @@ final class CellState implements PlaceState {
                 .toList()));
   }
 
+  /** The same stays overlap all those windows. */
+  @Override
+  public long alikeTo(long window) {
+    long to = Long.MAX_VALUE;
+    for (Visit visit : visits(mission.startOf(window), Long.MAX_VALUE, Set.of())) {
+      long first = mission.windowOf(visit.stay().fromMs());
+      to = Math.min(to, first > window ? first : mission.windowOf(visit.stay().toMs() - 1) + 1);
+    }
+    return to;
+  }
+
   @Override
   public boolean atRisk(long fromMs, long toMs, List<Suspect> suspects) {
     Set<Integer> unseen = suspects.stream().map(Suspect::agent).collect(Collectors.toSet());

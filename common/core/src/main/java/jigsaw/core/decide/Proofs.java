@@ -1,0 +1,35 @@
+package jigsaw.core.decide;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import jigsaw.core.decide.BreachFinder.Proof;
+import jigsaw.core.verdict.EventRange;
+
+/** Joins the proofs of neighbouring windows. */
+final class Proofs {
+  private Proofs() {}
+
+  /**
+   * @param bounded whether a run ends at {@link Proof#MOST_JOINED_RANGES}
+   */
+  static List<Proof> joined(Collection<Proof> inOrder, boolean bounded) {
+    List<Proof> parts = List.copyOf(inOrder);
+    List<Proof> runs = new ArrayList<>();
+    Set<EventRange> events = new HashSet<>();
+    for (int first = 0, i = 0; i < parts.size(); i++) {
+      Proof part = parts.get(i);
+      events.addAll(part.events());
+      if (i + 1 == parts.size()
+          || parts.get(i + 1).from() != part.to()
+          || (bounded && events.size() > Proof.MOST_JOINED_RANGES + 2 * part.events().size())) {
+        runs.add(new Proof(parts.get(first).from(), part.to(), EventRange.joined(events)));
+        events.clear();
+        first = i + 1;
+      }
+    }
+    return runs;
+  }
+}

@@ -12,3 +12,6 @@ acknowledgement could rest on one machine.
 **Test.** `PlacementControllerTest.aSpareOnASurvivorsHostTakesNoSecondCopyThere`, seen to fail.
 
 **Cost.** A dead node is not replaced by such a spare, so its squads keep two copies on two hosts.
+
+The first version replaced no revoked node on a cluster of one host, since a revoked node has no host in the placement. `LastCopyTest` caught
+that, and the rule now takes its last address.

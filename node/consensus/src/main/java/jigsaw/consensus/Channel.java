@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -63,6 +64,7 @@ final class Channel {
   private final Map<Integer, Session> sessions = new HashMap<>();
   private final Set<Integer> shutOut = new HashSet<>();
   private final Map<Kind, Handler> handlers = new EnumMap<>(Kind.class);
+  private IntConsumer onNewRun = _ -> {};
 
   Channel(Peers peers, String topic, Loop loop, RandomGenerator random) {
     this.peers = peers;
@@ -78,6 +80,11 @@ final class Channel {
 
   void on(Kind kind, Handler handler) {
     handlers.put(kind, handler);
+  }
+
+  /** The listener hears of a peer's run before any message of that run is handled. */
+  void onNewRun(IntConsumer listener) {
+    onNewRun = listener;
   }
 
   /** From now on nothing passes to or from that node. */
@@ -127,9 +134,13 @@ final class Channel {
       transmit(node, fromRun, Kind.PROOF, out -> out.int64(nonce));
     } else if (kind == Kind.PROOF) {
       if (in.int64() == session.nonce) {
+        boolean isNew = session.run != fromRun;
         session.run = fromRun;
         session.nonce = random.nextLong();
         session.heardNanos = loop.monotonicNanos();
+        if (isNew) {
+          onNewRun.accept(node);
+        }
       }
     } else if (fromRun != session.run) {
       challenge(node);

@@ -176,6 +176,7 @@ final class GatedGroup implements Group {
       return;
     }
     machine = started;
+    parts.channel().onNewRun(started::onNewRun);
     parts.store().recover(name);
     Set<Integer> shutOutOnDisk = parts.store().shutOutNodes();
     shutOut(shutOutOnDisk);

@@ -46,4 +46,10 @@ public interface StateMachine {
 
   /** {@link Group#leader}, {@link Group#leading} or {@link Group#serving} has changed. */
   default void onRoleChange() {}
+
+  /**
+   * A peer has started, or is heard for the first time. That run has yet to vote for this member or
+   * to take an entry from it.
+   */
+  default void onNewRun(int node) {}
 }

@@ -125,6 +125,11 @@ public final class MissionTier {
         .allMatch(member -> !isPlaced(member.getKey()) || member.getValue().isLedgerVerified());
   }
 
+  /** Whether its members' feeds have skipped all positions that a restore may have lost. */
+  public boolean isRenumbered() {
+    return members.values().stream().allMatch(ShardMember::isRenumbered);
+  }
+
   /** This node's Raft members, for their status and for the operator's override of the gate. */
   public List<Group> groups() {
     return members.values().stream().map(ShardMember::group).toList();

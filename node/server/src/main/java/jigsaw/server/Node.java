@@ -3,6 +3,7 @@ package jigsaw.server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
@@ -19,6 +20,7 @@ import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.shard.ShardConfig;
+import jigsaw.mission.shard.ShardMember;
 import jigsaw.squad.SquadTier;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.store.StoreSettings;
@@ -90,7 +92,8 @@ public final class Node {
     administration = new FencedAdministration(control, missionTier, follower);
     control.subscribe(follower, this::follow);
     control.whenConfirmed(follower, squads::confirm);
-    control.start(() -> missionTier.groups().stream().allMatch(Group::serving));
+    control.start(
+        () -> missionTier.groups().stream().allMatch(Group::serving), missionTier::isRenumbered);
   }
 
   public Control control() {
@@ -140,12 +143,14 @@ public final class Node {
     }
     CompletableFuture<CopyCheck> all = squads.checkCopies();
     for (Group group : groups()) {
+      CopyCheck behind =
+          CopyCheck.lacking("it has not caught up with the leader of " + group.status().name());
       if (group.status().voters().contains(self)) {
-        CopyCheck behind =
-            CopyCheck.lacking("it has not caught up with the leader of " + group.status().name());
         CompletableFuture<Boolean> read = new CompletableFuture<>();
         group.loop().execute(() -> group.read(read::complete));
         all = all.thenCombine(read, (some, current) -> current ? some : some.plus(behind));
+      } else if (isPlacedIn(group)) {
+        all = all.thenApply(some -> some.plus(behind));
       }
     }
     return all.thenApply(
@@ -153,6 +158,16 @@ public final class Node {
             missionTier.areLedgersVerified()
                 ? some
                 : some.plus(CopyCheck.lacking("it is still checking or repairing its ledger")));
+  }
+
+  private boolean isPlacedIn(Group group) {
+    Placement placement = control.current().placement();
+    String name = group.status().name();
+    return name.equals(Control.NAME)
+        ? placement.controlMembers().contains(self)
+        : IntStream.range(0, placement.shardCount())
+            .filter(shard -> ShardMember.groupName(shard).equals(name))
+            .anyMatch(shard -> placement.shardMembers().get(shard).contains(self));
   }
 
   public RevocationSurvey revocations() {

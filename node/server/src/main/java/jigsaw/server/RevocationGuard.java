@@ -25,7 +25,7 @@ import jigsaw.wire.Placement;
  */
 public record RevocationGuard(String name, Map<Integer, Answer> answers) {
   /** What one serving member of a Raft group takes for its voters. */
-  record View(String group, List<Integer> voters) {}
+  public record View(String group, List<Integer> voters) {}
 
   /** What one node holds: the squads of which it is up to date, and the groups that it serves. */
   public record Answer(List<Integer> upToDate, List<View> views) {
@@ -121,7 +121,8 @@ public record RevocationGuard(String name, Map<Integer, Answer> answers) {
         return;
       }
       if (views.isEmpty()) {
-        risks.add("no other member of %s serves".formatted(group));
+        // It may be changing its members, and nobody can say.
+        fatal.add("no other member of %s serves, so start one".formatted(group));
       }
       for (View view : views) {
         List<Integer> left = view.voters.stream().filter(this::stays).toList();

@@ -203,7 +203,10 @@ final class Stripe implements PeerChannels.Listener {
           "squad " + squad.index + " went back from " + before + " to " + next);
     }
     squad.enter(next, placement.stripes(), channels::peer);
-    if (next.epoch() == before.epoch() + 1) {
+    // A node leaves a squad unawares, but joins one only by taking part in the move.
+    int self = context.peers().self();
+    if (next.epoch() == before.epoch() + 1
+        || (before.members().contains(self) && next.members().contains(self))) {
       reconciler.enterEpoch(squad);
     } else if (next.epoch() == before.epoch() && squad.index >= squadsAtStart) {
       // The placement was confirmed at the start. Of a younger squad, no disk can be an old one.

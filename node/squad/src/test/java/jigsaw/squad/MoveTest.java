@@ -35,6 +35,22 @@ class MoveTest {
   }
 
   @Test
+  void aSurvivorThatMissesAnEpochDoesNotWaitForTheDeadLeaver() {
+    EventBatch log = positions(0, 1, 1000);
+    cluster.store(0, log);
+    world.runFor(2000);
+    cluster.node(0).crash();
+    cluster.step(squad -> squad.begin(0, SPARE), List.of(1, 2, SPARE));
+    cluster.awaitCaughtUp();
+
+    cluster.step(Membership::advance, List.of(1, SPARE));
+    cluster.step(Membership::retreat);
+
+    cluster.finishMove();
+    expectOnNewMembers(log);
+  }
+
+  @Test
   void theOldNodeStaysUntilBothSurvivorsHaveWhatItAcknowledgedLast() {
     cluster.step(squad -> squad.begin(0, SPARE));
     cluster.awaitCaughtUp();

@@ -75,6 +75,30 @@ class LastCopyTest {
   }
 
   @Test
+  void norWhileNoOtherMemberCanSayWhoVotes() {
+    awaitServing();
+    world.network().dropIf((_, to, topic, _) -> to < 3 && topic.startsWith("raft-shard"));
+    commit(NodeChanges.revoke("n3"));
+    cluster.switchOff(3);
+    world.runFor(8000);
+    cluster.machine(5).crash();
+
+    assertThatThrownBy(() -> rehearse("n4", true)).hasMessageContaining("no other member");
+  }
+
+  @Test
+  void aSpareThatIsStillFillingIsNoCopy() {
+    awaitServing();
+    world.network().dropIf((_, to, topic, _) -> to < 3 && topic.startsWith("squad-"));
+    cluster.machine(3).crash();
+    world.runFor(8000);
+
+    int learner = cluster.placement().membership(0).learner();
+    assertThat(await(node(learner).checkCopies()).lacks())
+        .anyMatch(lack -> lack.contains("fetching"));
+  }
+
+  @Test
   void aVoterIsNotRevokedWhileAnotherIsDown() {
     awaitServing();
     // No spare is heard, so nothing moves.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import jigsaw.consensus.Group;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
@@ -75,6 +76,33 @@ class RestoreTest {
   }
 
   @Test
+  void aNodeThatRanOnCutOffDoesNotDecideTheLostTime() {
+    backUp(1, 2);
+    cluster.world.runFor(3000);
+    cluster.world.network().dropIf((from, to, _, _) -> (from == 0) != (to == 0));
+    long fromMs = addTheFarCrew();
+    IntStream.of(1, 2).forEach(node -> cluster.world.machine(node).crash());
+    cluster.world.network().dropIf((_, _, topic, _) -> topic.startsWith("raft-control"));
+
+    restore(1, 2);
+    for (int tries = 0; tries < 20 && !shardAt(0).leading(); tries++) {
+      IntStream.of(1, 2).forEach(node -> shardAt(node).handOver());
+      cluster.world.runFor(1000);
+    }
+    assertThat(shardAt(0).leading()).isTrue();
+    cluster.world.runFor(3000);
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    awaitServing(0, 1, 2);
+
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+    cluster.order(0, MissionChanges.apply(BOTH_CREWS, fromMs));
+    cluster.order(1, Restores.resume());
+    cluster.world.runFor(3000);
+    assertThat(answerAt(fromMs - 1)).isEqualTo(Answer.CLEAR);
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
   void oneBackupIsEnoughToRaiseTheDoubtAndResumingEndsIt() {
     backUp(2);
     cluster.world.runFor(20_000);
@@ -98,6 +126,16 @@ class RestoreTest {
 
     assertThat(actions()).containsExactly("change");
     assertThat(answerAt(cluster.world.wallMs() - 15_000)).isEqualTo(Answer.CLEAR);
+  }
+
+  @Test
+  void whicheverMemberLeadsSkipsThePositionsThatABackupMayHaveLost() {
+    backUp(1);
+    long restoredMs = cluster.world.wallMs();
+    restoreAndStart(1);
+
+    Cursor now = cluster.await(cluster.node(0).missionTier().queries().now());
+    assertThat(now.positions().getFirst()).isGreaterThan(restoredMs * 1000);
   }
 
   @Test
@@ -192,9 +230,9 @@ class RestoreTest {
   /** Returns from when it applies, once that window has ended. */
   private long addTheFarCrew() {
     cluster.world.runFor(10_000);
-    cluster.order(0, MissionChanges.apply(BOTH_CREWS, MissionChanges.SOON));
+    cluster.order(1, MissionChanges.apply(BOTH_CREWS, MissionChanges.SOON));
     cluster.world.runFor(35_000);
-    return known(0).mission().history().latestFromMs();
+    return known(1).mission().history().latestFromMs();
   }
 
   private void backUp(int... nodes) {
@@ -202,8 +240,17 @@ class RestoreTest {
         .forEach(node -> backups.put(node, cluster.world.machine(node).disk().image()));
   }
 
-  /** Those without a backup start empty. */
+  private Group shardAt(int node) {
+    return cluster.node(node).missionTier().groups().getFirst();
+  }
+
   private void restoreAndStart(int... nodes) {
+    restore(nodes);
+    awaitServing(nodes);
+  }
+
+  /** Those without a backup start empty. */
+  private void restore(int... nodes) {
     IntStream.of(nodes).forEach(node -> cluster.world.machine(node).crash());
     cluster.world.runFor(1000);
     for (int node : nodes) {
@@ -219,7 +266,6 @@ class RestoreTest {
       cluster.boot(node);
       machine.restart();
     }
-    awaitServing(nodes);
   }
 
   private void awaitServing(int... nodes) {

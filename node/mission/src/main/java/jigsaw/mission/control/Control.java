@@ -72,6 +72,7 @@ public final class Control implements Administration, Start {
   private final boolean fromBackup;
   private final CompletableFuture<String> misfit = new CompletableFuture<>();
   private BooleanSupplier shardsRun = () -> true;
+  private BooleanSupplier shardsRenumbered = () -> true;
   private volatile long restoreMark;
   private int lastTold;
 
@@ -101,13 +102,15 @@ public final class Control implements Administration, Start {
 
   /** Starts to follow the control group, on a node that has no shard. */
   public void start() {
-    start(() -> true);
+    start(() -> true, () -> true);
   }
 
   /**
-   * Starts to follow the control group. {@code run} says whether this node's shards have started.
+   * Starts to follow the control group. {@code run} says whether this node's shards have started,
+   * and {@code renumbered} whether they have skipped the feed's positions that a restore has lost.
    */
-  public void start(BooleanSupplier run) {
+  public void start(BooleanSupplier run, BooleanSupplier renumbered) {
+    shardsRenumbered = renumbered;
     shardsRun = run;
     peers.listen(NAME, loop, (node, _, message) -> receive(node, new ByteReader(message)));
     gossip.start();
@@ -123,6 +126,11 @@ public final class Control implements Administration, Start {
   @Override
   public long confirmedRevision() {
     return sinceStart.result().getNow(NOT_CONFIRMED);
+  }
+
+  @Override
+  public CompletableFuture<Long> confirmAgain() {
+    return confirm(Long.MAX_VALUE);
   }
 
   @Override
@@ -248,7 +256,7 @@ public final class Control implements Administration, Start {
 
   private void tick() {
     updateMember();
-    if (restoreMark != RestoreMark.NONE && confirmed()) {
+    if (restoreMark != RestoreMark.NONE && confirmed() && shardsRenumbered.getAsBoolean()) {
       diskWorker.execute(() -> RestoreMark.remove(host.disk(RestoreMark.FOLDER)));
       restoreMark = RestoreMark.NONE;
     }
@@ -413,7 +421,10 @@ public final class Control implements Administration, Start {
       Placement placement = current.placement();
       NodeChanges.place(group, placement, placement.controlMembers());
       ControlMachine started =
-          new ControlMachine(first, (next, delta) -> loop.execute(() -> onCommitted(next, delta)));
+          new ControlMachine(
+              first,
+              (next, delta) -> loop.execute(() -> onCommitted(next, delta)),
+              node -> loop.execute(() -> restoreWatch.forget(node)));
       machine = started;
       group.start(started);
       member = group;

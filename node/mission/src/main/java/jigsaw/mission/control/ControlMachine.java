@@ -2,6 +2,7 @@ package jigsaw.mission.control;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import jigsaw.consensus.StateMachine;
 import jigsaw.core.bytes.ByteReader;
 
@@ -10,11 +11,14 @@ import jigsaw.core.bytes.ByteReader;
  */
 final class ControlMachine implements StateMachine {
   private final BiConsumer<Configuration, byte[]> onCommitted;
+  private final IntConsumer onNewRun;
   private final Configuration first;
   private volatile Configuration committed;
 
   /** {@code onCommitted} gets each state, and the delta that led to it. */
-  ControlMachine(Configuration first, BiConsumer<Configuration, byte[]> onCommitted) {
+  ControlMachine(
+      Configuration first, BiConsumer<Configuration, byte[]> onCommitted, IntConsumer onNewRun) {
+    this.onNewRun = onNewRun;
     this.onCommitted = onCommitted;
     this.first = first;
     committed = first;
@@ -40,6 +44,11 @@ final class ControlMachine implements StateMachine {
   public void restore(byte[] snapshot, Runnable complete) {
     take(first, snapshot);
     complete.run();
+  }
+
+  @Override
+  public void onNewRun(int node) {
+    onNewRun.accept(node);
   }
 
   private void take(Configuration base, byte[] delta) {

@@ -60,8 +60,22 @@ public final class NodeChanges {
     };
   }
 
+  /** The nodes, with each revoked one on the host that it had. */
+  static List<Placement.Node> atTheirLastHosts(Configuration configuration) {
+    return configuration.placement().nodes().stream()
+        .map(
+            node -> {
+              String address = configuration.settings().get(FORMER_ADDRESS + node.name());
+              return address == null
+                  ? node
+                  : new Placement.Node(
+                      node.name(), node.site(), address.split(" ", -1)[0], 0, 0, 0);
+            })
+        .toList();
+  }
+
   private static boolean hasSuccessors(Configuration configuration, int leaver) {
-    List<Placement.Node> nodes = configuration.placement().nodes();
+    List<Placement.Node> nodes = atTheirLastHosts(configuration);
     List<Integer> drained = drained(configuration);
     NodeLoads loads = new NodeLoads(nodes);
     return configuration

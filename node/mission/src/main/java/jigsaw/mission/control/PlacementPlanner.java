@@ -133,7 +133,8 @@ public final class PlacementPlanner {
     Placement placement = current.placement();
     Roster roster = new Roster(current.mission());
     Set<Integer> spares = takers(current, live);
-    NodeLoads agentLoads = new NodeLoads(placement.nodes());
+    List<Placement.Node> nodes = NodeChanges.atTheirLastHosts(current);
+    NodeLoads agentLoads = new NodeLoads(nodes);
     List<List<Integer>> squads =
         agentLoads.replace(
             placement.squadReplicas(),
@@ -146,8 +147,7 @@ public final class PlacementPlanner {
     List<List<Integer>> groups = new ArrayList<>(placement.shardMembers());
     groups.add(placement.controlMembers());
     List<List<Integer>> moved =
-        new NodeLoads(placement.nodes())
-            .replace(groups, group -> 1, group -> true, dead, live, spares);
+        new NodeLoads(nodes).replace(groups, group -> 1, group -> true, dead, live, spares);
     if (squads.equals(placement.squadReplicas()) && moved.equals(groups)) {
       return Optional.empty();
     }

@@ -62,6 +62,11 @@ final class RestoreWatch {
     heard.put(node, new Heard(word, nanos.getAsLong()));
   }
 
+  /** What a node said before it started again may not hold for the disk that it has now. */
+  void forget(int node) {
+    heard.computeIfPresent(node, (_, last) -> last.word.mark == RestoreMark.NONE ? null : last);
+  }
+
   List<Long> marks() {
     return heard.values().stream()
         .map(one -> one.word.mark)

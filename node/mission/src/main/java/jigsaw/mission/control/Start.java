@@ -1,11 +1,18 @@
 package jigsaw.mission.control;
 
+import java.util.concurrent.CompletableFuture;
+
 /** What a node knows of the disk that it started from. Any thread may ask. */
 public interface Start {
   long NOT_CONFIRMED = Long.MAX_VALUE;
 
   /** The latest revision at some time since the start, or {@link #NOT_CONFIRMED}. */
   long confirmedRevision();
+
+  /** Completes, on any thread, with the latest revision at some time after this call. */
+  default CompletableFuture<Long> confirmAgain() {
+    return CompletableFuture.completedFuture(confirmedRevision());
+  }
 
   default boolean isFromBackup() {
     return false;

@@ -7,17 +7,17 @@ import jigsaw.mission.control.Start;
 
 /** Proposes a shard's {@link ConfigEntry}s, one at a time, while this member leads. */
 final class ConfigProposer {
-  /** More than a shard can decide in that time. */
-  private static final long POSITIONS_PER_MS = 1000;
-
   private final Group group;
   private final ShardState state;
   private final Supplier<ShardConfig> known;
   private final Start start;
+  private final LostPositions lost;
   private boolean renumbered;
   private boolean proposing;
 
-  ConfigProposer(Group group, ShardState state, Supplier<ShardConfig> known, Start start) {
+  ConfigProposer(
+      Group group, ShardState state, Supplier<ShardConfig> known, Start start, LostPositions lost) {
+    this.lost = lost;
     this.start = start;
     this.group = group;
     this.state = state;
@@ -33,8 +33,7 @@ final class ConfigProposer {
   }
 
   private boolean mustRenumber() {
-    return !renumbered
-        && (start.isFromBackup() || (known.get().inDoubt() && !state.config().inDoubt()));
+    return lost.lieAhead() || (!renumbered && known.get().inDoubt() && !state.config().inDoubt());
   }
 
   /** Brings the shard to the configuration that this node knows, if that is later. */
@@ -43,7 +42,8 @@ final class ConfigProposer {
     ShardConfig held = state.config();
     if (mayPropose() && mustRenumber()) {
       if (start.confirmedRevision() != Start.NOT_CONFIRMED) {
-        propose(new ConfigEntry.Renumber(group.loop().wallMs() * POSITIONS_PER_MS));
+        long present = group.loop().wallMs() * LostPositions.POSITIONS_PER_MS;
+        propose(new ConfigEntry.Renumber(Math.max(present, lost.end())));
       }
     } else if (mayPropose() && latest.revision() > held.revision()) {
       ByteWriter config = new ByteWriter();
@@ -69,7 +69,7 @@ final class ConfigProposer {
         committed -> {
           proposing = false;
           if (committed) {
-            renumbered |= configEntry instanceof ConfigEntry.Renumber;
+            renumbered = configEntry instanceof ConfigEntry.Renumber;
             advance();
           }
         });

@@ -32,6 +32,8 @@ public final class ShardMember implements StateMachine {
 
   private final int shard;
   private final ConfigProposer configProposer;
+  private final LostPositions lost;
+  private final NewRuns newRuns;
   private final Supplier<Placement> placement;
   private final Group group;
   private final Loop worker;
@@ -71,7 +73,9 @@ public final class ShardMember implements StateMachine {
     stripes = new Stripes(shard, peers, placement, group.loop());
     Ledger ledger = new Ledger(host.disk(Ledger.folderOf(shard)));
     state = new ShardState(shard, origin, known, ledger);
-    configProposer = new ConfigProposer(group, state, known, start);
+    lost = new LostPositions(peers, shard, group.loop(), ledger, start.isFromBackup());
+    newRuns = new NewRuns(start, group.loop(), this::onRoleChange);
+    configProposer = new ConfigProposer(group, state, known, start, lost);
     // While the members change, the only whole ledgers may be those of voters that are to leave.
     Supplier<List<Integer>> holders =
         () ->
@@ -130,6 +134,11 @@ public final class ShardMember implements StateMachine {
   /** Any thread may call this. */
   public boolean isLedgerVerified() {
     return repair.isVerified();
+  }
+
+  /** Any thread may call this. */
+  public boolean isRenumbered() {
+    return lost.wereSkipped();
   }
 
   /** Takes up the node's latest configuration, if this member leads. Any thread may call this. */
@@ -196,15 +205,23 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void onRoleChange() {
-    boolean leading = group.leading() && !closed && configProposer.isUpToDate();
+    boolean leading =
+        group.leading() && !closed && configProposer.isUpToDate() && newRuns.mayGoOn();
     long term = group.status().term();
     if (leadership != null && (!leading || leadership.term() != term)) {
       endLeadership();
     }
-    if (leading && leadership == null) {
+    if (leading && leadership == null && newRuns.mayBegin(state.revision())) {
       FromShard.Leader self = new FromShard.Leader(shard, term, stripes.peers().self());
       leadership = new Leadership(self, group, state, clock, stripes, archive, this::endLeadership);
     }
+  }
+
+  @Override
+  public void onNewRun(int node) {
+    lost.tell(List.of(node));
+    newRuns.add(node);
+    onRoleChange();
   }
 
   /** If this member still leads, the next report or beat begins a new term. */
@@ -248,6 +265,7 @@ public final class ShardMember implements StateMachine {
     if (closed) {
       return;
     }
+    lost.tell(placement.get().shardMembers().get(shard));
     configProposer.advance();
     windowStart.prepare(BEAT_MICROS / 1000);
     onRoleChange();

@@ -43,6 +43,13 @@ final class ScriptedNode implements MissionQueries, Administration {
   static final long CLUSTER_ID = 7;
   private static final int EVIDENCE_PAGE = 100;
 
+  private static final RevocationGuard.Answer HOLDS_NO_SQUAD =
+      new RevocationGuard.Answer(
+          List.of(),
+          List.of(
+              new RevocationGuard.View("control", List.of(0, 1, 2)),
+              new RevocationGuard.View("shard-0", List.of(0, 1, 2))));
+
   final List<Verdict> verdicts = new ArrayList<>();
   final List<Verdict.Subject> unavailable = new ArrayList<>();
   final List<Rollup> rollups = new ArrayList<>();
@@ -79,7 +86,8 @@ final class ScriptedNode implements MissionQueries, Administration {
         List::of,
         () -> groups,
         () -> CompletableFuture.completedFuture(copies),
-        name -> CompletableFuture.completedFuture(new RevocationGuard(name, Map.of())),
+        name ->
+            CompletableFuture.completedFuture(new RevocationGuard(name, Map.of(0, HOLDS_NO_SQUAD))),
         this,
         clock);
   }

@@ -19,6 +19,7 @@ import jigsaw.squad.state.StripeContext;
  */
 public final class CopyChecker {
   private static final long PATIENCE_MS = 1500;
+  private static final String FETCHING = "it is still comparing or fetching its squads' evidence";
 
   private final StripeContext stripe;
   private final StoredLogs logs;
@@ -66,9 +67,7 @@ public final class CopyChecker {
             .filter(peer -> !peer.isHeard(stripe.nowMs()))
             .map(peer -> stripe.peers().nameOf(peer.node))
             .collect(Collectors.joining(" and "));
-    return silent.isEmpty()
-        ? "it is still comparing or fetching its squads' evidence"
-        : "it cannot compare its evidence with that of " + silent;
+    return silent.isEmpty() ? FETCHING : "it cannot compare its evidence with that of " + silent;
   }
 
   private final class Round {
@@ -83,8 +82,9 @@ public final class CopyChecker {
 
     void start() {
       for (SquadReplica squad : replicas.squads()) {
-        // Nobody relies on a learner's copy yet.
-        if (!squad.isLearner() && admits(squad)) {
+        if (squad.isLearner()) {
+          lacks.add(FETCHING);
+        } else if (admits(squad)) {
           open++;
           reconciler.awaitAcknowledged(squad, PATIENCE_MS, passed -> onBarrier(squad, passed));
         }

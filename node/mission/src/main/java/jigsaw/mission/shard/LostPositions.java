@@ -1,0 +1,62 @@
+package jigsaw.mission.shard;
+
+import java.util.List;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.host.Loop;
+import jigsaw.host.Peers;
+import jigsaw.mission.ledger.Ledger;
+
+/**
+ * How far the feed's positions may have been given out in a history that a restore has lost. Any
+ * member may come to lead, so one that started from a backup tells the others. The shard's loop
+ * owns it.
+ */
+final class LostPositions {
+  /** More than a shard can decide in that time. */
+  static final long POSITIONS_PER_MS = 1000;
+
+  private static final int FORMAT = 1;
+
+  private final Peers peers;
+  private final String topic;
+  private final Ledger ledger;
+  private long end;
+  private volatile boolean skipped;
+
+  LostPositions(Peers peers, int shard, Loop loop, Ledger ledger, boolean fromBackup) {
+    this.peers = peers;
+    this.ledger = ledger;
+    topic = "lost-positions-" + shard;
+    end = fromBackup ? loop.wallMs() * POSITIONS_PER_MS : 0;
+    skipped = !fromBackup;
+    peers.listen(topic, loop, (_, _, message) -> hear(new ByteReader(message)));
+  }
+
+  private void hear(ByteReader in) {
+    in.version(FORMAT, "a message about a restore");
+    end = Math.max(end, in.varint());
+  }
+
+  /** The position after the last that may be lost. */
+  long end() {
+    return end;
+  }
+
+  boolean lieAhead() {
+    return ledger.records() < end;
+  }
+
+  /** Whether the feed had skipped them at the last {@link #tell}. Any thread may ask. */
+  boolean wereSkipped() {
+    return skipped;
+  }
+
+  void tell(List<Integer> nodes) {
+    skipped = !lieAhead();
+    if (!skipped) {
+      byte[] message = new ByteWriter().u8(FORMAT).varint(end).toBytes();
+      nodes.forEach(node -> peers.send(node, topic, message));
+    }
+  }
+}

@@ -44,38 +44,39 @@ class LongSpanTest {
       ScriptedShard shard = shardWith("occupancy", 0, 0);
       shard.decider().decideAs(version);
       shard.record(0, Event.position(at(0), lat(0), lon(0)));
-      shard.decide(days * DAY);
-      shard.record(0, Event.position(at(days * DAY), lat(0), lon(0)));
+      shard.decide(daysInSeconds(days));
+      shard.record(0, Event.position(at(daysInSeconds(days)), lat(0), lon(0)));
 
-      assertThat(allocatedBy(() -> shard.decide(days * DAY))).isLessThan(STEP_BYTES);
-      assertBroken(shard, 0, days * DAY, new EventRange(0, 1, 2));
+      assertThat(allocatedBy(() -> shard.decide(daysInSeconds(days)))).isLessThan(STEP_BYTES);
+      assertBroken(shard, 0, daysInSeconds(days), new EventRange(0, 1, 2));
     }
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 30})
   void aSiteThatOldCollectsBreakForDaysIsJudgedAsOneRun(int days) {
-    ScriptedShard shard = shardWith("collection", 0, days * DAY, "a", "b");
-    shard.decide(days * DAY + 100);
+    ScriptedShard shard = shardWith("collection", 0, daysInSeconds(days), "a", "b");
+    shard.decide(daysInSeconds(days) + 100);
     shard.record(0, Event.collect(at(5), lat(0), lon(0), "a", "here"));
     shard.record(0, Event.collect(at(7), lat(0), lon(0), "b", "here"));
 
-    assertThat(allocatedBy(() -> shard.decide(days * DAY + 100))).isLessThan(STEP_BYTES);
-    assertBroken(shard, 7, days * DAY + 5, new EventRange(0, 1, 2));
+    assertThat(allocatedBy(() -> shard.decide(daysInSeconds(days) + 100))).isLessThan(STEP_BYTES);
+    assertBroken(shard, 7, daysInSeconds(days) + 5, new EventRange(0, 1, 2));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 30})
   void anOldEmissionThatBreaksABudgetForDaysRaisesAFewRequests(int days) {
-    ScriptedShard shard = shardWith("budget", 100, days * DAY);
-    shard.decide(days * DAY + 100);
+    ScriptedShard shard = shardWith("budget", 100, daysInSeconds(days));
+    shard.decide(daysInSeconds(days) + 100);
     shard.record(0, Event.emit(at(5), lat(0), lon(0), 100));
 
-    assertThat(allocatedBy(() -> shard.decideOnce(days * DAY + 100))).isLessThan(STEP_BYTES);
+    assertThat(allocatedBy(() -> shard.decideOnce(daysInSeconds(days) + 100)))
+        .isLessThan(STEP_BYTES);
     assertThat(shard.decider().eventRequests()).hasSizeBetween(1, 5);
     shard.restart();
-    shard.decide(days * DAY + 100);
-    assertBroken(shard, 5, days * DAY + 4, new EventRange(0, 1, 1));
+    shard.decide(daysInSeconds(days) + 100);
+    assertBroken(shard, 5, daysInSeconds(days) + 4, new EventRange(0, 1, 1));
   }
 
   @Test
@@ -225,5 +226,9 @@ class LongSpanTest {
             List.of(Field.agent("a", 0), Field.agent("b", 0)),
             List.of(),
             List.of(rule)));
+  }
+
+  private static int daysInSeconds(int days) {
+    return days * DAY;
   }
 }

@@ -200,7 +200,8 @@ final class Feeds {
       long earliestMs = Math.min(line.earliestMs(), untilMs);
       off.end(earliestMs);
       log.retract(Math.max(earliestMs, log.floorMs()));
-      long fromMs = recorder.completeMs();
+      boolean late = line.kind() == Line.Kind.LOST && recorder.isLate(line.earliestMs());
+      long fromMs = late ? line.earliestMs() : recorder.completeMs();
       doubt(Event.blind(fromMs, 0, 0, Math.max(untilMs, fromMs)));
     }
     sources.passAll(untilMs);
@@ -226,29 +227,12 @@ final class Feeds {
   private Receipt place(Line line) {
     Event event = line.event();
     undatedFix = null;
-    if (log.floorMs() - event.timeMs() > RobotClock.SLACK_MS) {
-      return takeLate(line);
-    }
     if (line.isDated()) {
       return Receipt.of(store(event));
     }
     undatedFix = event.hasFix() && event.type() != EventType.BLIND ? event : null;
     long fromMs = Math.max(line.earliestMs(), Math.min(countsFromMs, event.timeMs()));
     return Receipt.undated(store(StandIns.of(event, fromMs, event.timeMs())));
-  }
-
-  /** The one place for an event that is dated behind the log's last event or marker. */
-  private Receipt takeLate(Line line) {
-    Event event = line.event();
-    long lateMs = log.floorMs() - event.timeMs();
-    boolean outdatedFix =
-        !StandIns.isAction(event)
-            && event.type() != EventType.BLIND
-            && event.timeMs() <= recorder.fixedMs();
-    if (!outdatedFix) {
-      doubt(StandIns.of(event, log.floorMs(), clockMs.getAsLong()));
-    }
-    return Receipt.late(lateMs);
   }
 
   /** Records a blind as soon as its turn comes. */

@@ -27,8 +27,4 @@ public record Receipt(long seq, boolean repeat, boolean undated, @Nullable Strin
   static Receipt refused(String cause) {
     return new Receipt(0, false, false, cause);
   }
-
-  static Receipt late(long byMs) {
-    return refused("it is dated " + byMs + " ms before what is already recorded");
-  }
 }

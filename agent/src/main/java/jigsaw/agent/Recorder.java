@@ -41,6 +41,7 @@ final class Recorder {
   /** What has been refused since the last complete moment, if anything. */
   private @Nullable Concerns refused;
 
+  private long refusedFromMs = Long.MAX_VALUE;
   private long refusedMs;
   private long servesUntilMs;
 
@@ -71,7 +72,7 @@ final class Recorder {
   /** Returns the event as stamped and numbered, or null if there is no room for it. */
   @Nullable Event record(Event event) {
     if (!hasRoom()) {
-      refuse(Concerns.of(event), stampOf(event));
+      refuse(Concerns.of(event), Math.min(event.timeMs(), stampOf(event)));
       refusedMs = Math.max(refusedMs, event.type() == EventType.BLIND ? event.value() : 0);
       return null;
     }
@@ -80,6 +81,9 @@ final class Recorder {
 
   /** Records an event for which room was found before. */
   Event admit(Event event) {
+    if (isLate(event.timeMs())) {
+      return appendLate(event);
+    }
     long timeMs = stampOf(event);
     declareRefusals(timeMs);
     if (!event.hidesPosition() || timeMs > completeMs()) {
@@ -92,6 +96,7 @@ final class Recorder {
   /** Something of that time went unrecorded for lack of room. */
   void refuse(Concerns concerns, long timeMs) {
     refused = refused == null ? concerns : refused.and(concerns);
+    refusedFromMs = Math.min(refusedFromMs, timeMs);
     refusedMs = Math.max(refusedMs, timeMs);
     // The lost event would have ended any off, so that off proves nothing from here on.
     log.retract(Math.max(timeMs, log.floorMs()));
@@ -131,10 +136,6 @@ final class Recorder {
     }
   }
 
-  long fixedMs() {
-    return fixedMs;
-  }
-
   /** The earliest time at which new doubt can begin. */
   long completeMs() {
     return Math.max(log.completeMs(), log.floorMs());
@@ -155,6 +156,25 @@ final class Recorder {
     return spool.accepting() && (log.heldBytes() < settings.spoolBytes() || log.allAcknowledged());
   }
 
+  /** Whether an event of that time is too far behind the log's end to be moved up to it. */
+  boolean isLate(long timeMs) {
+    return log.floorMs() - timeMs > RobotClock.SLACK_MS;
+  }
+
+  /** Returns the last event that it took. */
+  private Event appendLate(Event event) {
+    Event last = log.last();
+    long endMs = log.floorMs();
+    boolean placed =
+        isPlaced(last)
+            && last.type() != EventType.OFF
+            && endMs <= placedMs
+            && endMs < servesUntilMs;
+    Event end = Event.position(endMs, placed ? last.latE7() : 0, placed ? last.lonE7() : 0);
+    LateEvents.of(event, end, fixedMs, mission.tolerance()).forEach(each -> append(each, endMs));
+    return log.last();
+  }
+
   private long stampOf(Event event) {
     return Math.max(Math.min(event.timeMs(), stampsMs.getAsLong()), log.floorMs());
   }
@@ -165,6 +185,10 @@ final class Recorder {
 
   private void declareRefusals(long timeMs) {
     if (refused != null) {
+      if (isLate(refusedFromMs)) {
+        appendLate(Event.blind(refusedFromMs, 0, 0, log.floorMs(), refused));
+      }
+      refusedFromMs = Long.MAX_VALUE;
       long fromMs = Math.min(completeMs(), timeMs);
       append(Event.blind(fromMs, 0, 0, Math.max(timeMs, refusedMs), refused), fromMs);
       refused = null;

@@ -63,11 +63,10 @@ class FeedsTest {
     assertThat(robot.squad.blinds()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {6000, -6000})
-  void anActionThatCannotKeepItsTimeIsRefusedAndBecomesDoubt(long agoMs) {
+  @Test
+  void anActionThatIsDatedAheadIsRefusedAndBecomesDoubt() {
     robot.work(15);
-    assertThat(robot.tell(robot.picture(agoMs)).refusal()).contains("it is dated");
+    assertThat(robot.tell(robot.picture(-6000)).refusal()).contains("it is dated");
     robot.work(10);
 
     assertThat(robot.stored(EventType.COLLECT)).isEmpty();

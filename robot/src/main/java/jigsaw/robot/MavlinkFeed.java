@@ -55,7 +55,10 @@ public final class MavlinkFeed {
   /** From the time by which frames arrive to that of {@link #clock}. */
   private LongUnaryOperator toClock = LongUnaryOperator.identity();
 
-  /** The recorder gets events in order, with times of the clock, which must never step. */
+  /**
+   * The recorder gets events in order, but for late ones, with times of the clock, which must never
+   * step.
+   */
   public MavlinkFeed(
       Consumer<Event> recorder,
       LongSupplier clock,

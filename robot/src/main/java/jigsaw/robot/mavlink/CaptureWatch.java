@@ -89,18 +89,9 @@ final class CaptureWatch {
     }
   }
 
-  /** Takes an event. One from before those already released can no longer keep its time. */
+  /** Takes an event. One from before those already released goes next, as a late record. */
   void hold(Event event) {
-    long lateMs = releasedMs - event.timeMs();
-    if (lateMs <= 0) {
-      held.add(new Held(event, count++));
-    } else if (event.type() == EventType.BLIND) {
-      hold(part(event, releasedMs, Math.max(event.value(), releasedMs + 1)));
-    } else if (event.type() == EventType.COLLECT) {
-      // In as long again the vehicle could be back there, so this doubt reaches the picture's
-      // place.
-      hold(Event.blind(releasedMs, 0, 0, releasedMs + lateMs, Concerns.of(event)));
-    }
+    held.add(new Held(event, count++));
   }
 
   /**

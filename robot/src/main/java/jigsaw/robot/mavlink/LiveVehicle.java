@@ -9,9 +9,11 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
 import org.jspecify.annotations.Nullable;
 
-/** One system as it is heard. It gives its events in time order, once none can come before them. */
+/**
+ * One system as it is heard. It gives its events in time order, once none should come before them.
+ */
 public final class LiveVehicle {
-  /** How late a camera may report a picture, and have it count where and when it was taken. */
+  /** How late a camera may report a picture, and not make it a late record. */
   static final long CAPTURE_DELAY_MS = 3500;
 
   /**

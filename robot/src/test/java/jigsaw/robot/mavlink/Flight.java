@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 
 /**
  * A vehicle that flies north at 15 m/s with ten positions a second, and the link that carries it.
@@ -105,7 +106,9 @@ final class Flight {
       events.addAll(vehicle.release(nowMs));
     }
     events.addAll(vehicle.finish(nowMs));
-    assertThat(events).isSortedAccordingTo(Comparator.comparingLong(Event::timeMs));
+    assertThat(events)
+        .filteredOn(event -> event.type() == EventType.POSITION)
+        .isSortedAccordingTo(Comparator.comparingLong(Event::timeMs));
     return events;
   }
 }

@@ -156,16 +156,10 @@ class RealLinksTest {
   }
 
   @Test
-  void aReportThatIsTooLateToKeepItsTimeIsDoubtThatReachesItsPlace() throws IOException {
+  void aReportThatComesAfterTheHoldKeepsItsTimeToo() throws IOException {
     flight.positions(0, 40_000).send(20_000, AUTOPILOT, captured(0, 10_000));
-    List<Event> events = hear(List::of);
-    assertThat(collects()).isEqualTo(live ? List.of() : List.of(10_000L));
-    long blindMs =
-        events.stream()
-            .filter(RealLinksTest::isBlind)
-            .mapToLong(event -> event.value() - event.timeMs())
-            .sum();
-    assertThat(blindMs).isBetween(live ? 6000L : 0, live ? 7000L : 0);
+    assertThat(collects()).containsExactly(10_000L);
+    assertThat(hear(List::of)).noneMatch(RealLinksTest::isBlind);
   }
 
   static Stream<Object> signsOfAPicture() {

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +69,16 @@ final class FinalityCheck {
             || (before.contradicted() && !after.contradicted())
             || (before.evidence() == Evidence.COMPLETE
                 && after.evidence() != Evidence.COMPLETE
-                && !isQuestioned(after)));
+                && !isMarked(after)));
   }
 
-  private static boolean isQuestioned(Verdict verdict) {
+  /**
+   * Whether it is a Clear in doubt. {@link OutcomeCheck} asks whether something late explains that.
+   */
+  static boolean isMarked(Verdict verdict) {
     return verdict.answer() == Answer.CLEAR
-        && verdict.missing().stream().anyMatch(piece -> piece.cause() == Missing.Cause.EXPIRED);
+        && verdict.evidence() == Evidence.LOST
+        && !verdict.missing().isEmpty();
   }
 
   private static void report(

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
@@ -63,7 +64,7 @@ public final class Judge {
     }
     Map<Readings.Key, Readings> readings = Readings.sort(run, keys, this::admit);
     List<Verdict.Subject> contradicted =
-        run.finalVerdicts().stream().flatMap(verdict -> verdict.contradicts().stream()).toList();
+        run.finalVerdicts().stream().flatMap(Judge::explainedBy).toList();
     // A stream splits its list into runs, and one rule's places cost far more than another's.
     Collections.shuffle(keys, new Random(0));
     List<Timing> timings =
@@ -71,6 +72,13 @@ public final class Judge {
             .map(key -> judgePlace(key, Objects.requireNonNull(readings.get(key)), contradicted))
             .toList();
     return new Judgement(findings, new TreeMap<>(answers), Timing.sum(timings));
+  }
+
+  /** A Clear that a late record contradicts names the events itself. */
+  private static Stream<Verdict.Subject> explainedBy(Verdict verdict) {
+    return verdict.contradicted() && !verdict.events().isEmpty()
+        ? Stream.of(verdict.subject())
+        : verdict.contradicts().stream();
   }
 
   private Timing judgePlace(
@@ -105,7 +113,9 @@ public final class Judge {
                 .allMatch(clear -> clear.rule() >= 0 && isOfMission(clear))
             && verdict.events().stream().allMatch(this::wasRecorded)
             && (verdict.rule() != Verdict.LIMITS || verdict.answer() == Answer.VIOLATION)
-            && (verdict.answer() != Answer.CLEAR || verdict.evidence() == Evidence.COMPLETE)
+            && (verdict.answer() != Answer.CLEAR
+                || verdict.evidence() == Evidence.COMPLETE
+                || FinalityCheck.isMarked(verdict))
             && (verdict.answer() != Answer.UNKNOWN || verdict.evidence() != Evidence.COMPLETE);
     if (!wellFormed) {
       findings.add(Fault.MALFORMED_RECORD, verdict.toString());

@@ -12,6 +12,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Loss;
+import jigsaw.judge.oracle.Oracle;
 import jigsaw.judge.oracle.OracleBlockers;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,17 @@ final class OutcomeCheck {
   private final Case subject;
   private final OracleBlockers blockers;
   private final int place;
+  private final boolean allSealed;
 
   OutcomeCheck(Case subject) {
     this.subject = subject;
     blockers = subject.oracle().blockers(subject.rule());
     place = subject.place();
+    long lastWindow = subject.oracle().markers().lastWindow();
+    allSealed =
+        IntStream.range(0, subject.oracle().mission().agents().size())
+            .allMatch(
+                agent -> subject.latest().sealedThrough(agent, Arrivals.IN_THE_END) >= lastWindow);
   }
 
   /**
@@ -58,6 +65,8 @@ final class OutcomeCheck {
             && ((owed.get(i) && !contradicted)
                 || RecordCheck.brokenByHonestAgents(subject, window))) {
           subject.report(Fault.FALSE_CLEAR, window, String.valueOf(verdict));
+        } else if (verdict != null && !contradicted) {
+          checkMark(verdict, window);
         }
       } else if (Case.answerOf(verdict) == Answer.UNKNOWN && owed.get(i)) {
         subject.report(Fault.MISSED_VIOLATION, window, String.valueOf(verdict));
@@ -66,6 +75,28 @@ final class OutcomeCheck {
       } else {
         checkEvidence(verdict, window);
       }
+    }
+  }
+
+  /** Only what came late marks a Clear, and once all has come it must. */
+  private void checkMark(Verdict clear, long window) {
+    Oracle oracle = subject.oracle();
+    if (!clear.isAllClear()) {
+      Set<Integer> may =
+          setOf(blockers.mayDoubt(place, window).filter(Loss::late).mapToInt(Loss::agent));
+      if (oracle.hasLateRecords()) {
+        may.addAll(setOf(oracle.closeness(subject.rule()).suspects(place, window)));
+      }
+      boolean last = clear.toMs() == oracle.mission().endOf(window);
+      if (may.isEmpty()
+          || (last && !clear.missing().stream().allMatch(gap -> may.contains(gap.agent())))) {
+        subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
+      }
+    } else if (allSealed
+        && (blockers.mustMark(place, window).findAny().isPresent()
+            || (oracle.hasLateRecords()
+                && oracle.closenessInTheEnd(subject.rule()).surely(place, window)))) {
+      subject.report(Fault.DOUBTFUL_CLEAR, window, "what came late has not marked " + clear);
     }
   }
 

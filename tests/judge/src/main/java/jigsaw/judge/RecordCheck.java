@@ -29,8 +29,12 @@ final class RecordCheck {
     long from = subject.firstWindow() + offsets[0];
     switch (verdict.answer()) {
       case VIOLATION -> checkViolation(verdict, from, offsets, atMs);
-      case CLEAR ->
-          Arrays.stream(offsets).forEach(i -> checkClear(subject.firstWindow() + i, atMs));
+      case CLEAR -> {
+        Arrays.stream(offsets).forEach(i -> checkClear(subject.firstWindow() + i, atMs));
+        if (!verdict.events().isEmpty()) {
+          checkViolation(verdict, from, offsets, atMs);
+        }
+      }
       case UNKNOWN -> {
         for (int i : offsets) {
           long window = subject.firstWindow() + i;
@@ -42,13 +46,21 @@ final class RecordCheck {
     }
   }
 
-  /** Whether the window is broken by what agents did before they first broke their limits. */
+  /**
+   * Whether the window is broken by what agents recorded in time, before they first broke their
+   * limits.
+   */
   static boolean brokenByHonestAgents(Case subject, long window) {
     Held honest =
         new Held() {
           @Override
           public boolean event(int agent, int seq) {
             return subject.oracle().breaches(agent).stream().allMatch(breach -> breach.seq() > seq);
+          }
+
+          @Override
+          public boolean lateRecords() {
+            return false;
           }
 
           @Override

@@ -1,7 +1,12 @@
 package jigsaw.core.check;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,6 +18,8 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.ReportOutbox;
@@ -34,6 +41,18 @@ public final class Checker {
 
   private static final long MAX_STEP_WINDOWS = 1 << 18;
   private static final long MAX_WORK_BETWEEN_EVENTS = 2_000_000;
+
+  /** Events before the lookback are kept up to this size, for late emissions to be added to. */
+  private static final long MAX_KEPT_BYTES = 128L << 20;
+
+  /** The events that a late emission would be added to have been dropped. */
+  public static final class TooLateException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private TooLateException() {
+      super("this late emission lies further back than one process keeps of so large a trace");
+    }
+  }
 
   /** A stretch without events would take too long to judge, which usually means a wrong date. */
   public static final class TooLongException extends RuntimeException {
@@ -57,6 +76,14 @@ public final class Checker {
   private final Decider decider;
   private final long lookbackMs;
   private final NavigableMap<Long, List<Verdict>> runs = new TreeMap<>();
+
+  /**
+   * What is stamped after the mission's end, which counts only for agents with late records there.
+   */
+  private final Map<Integer, RecordedLog> afterEnd = new HashMap<>();
+
+  private final BitSet lateAfterEnd = new BitSet();
+  private long keptFromMs;
   private long window = NO_WINDOW;
   private long sealedWindow;
 
@@ -90,7 +117,22 @@ public final class Checker {
   /** Takes the trace's next event. Events come in time order, and are numbered here. */
   public void accept(int agent, Event event) {
     long eventWindow = mission.windowOf(event.timeMs());
+    Event late = LateRecord.heldBy(event);
+    if (late != null
+        && late.type() == EventType.EMIT
+        && lookbackMs > 0
+        && late.timeMs() >= mission.startsMs()
+        && Math.max(mission.startsMs(), late.timeMs() - lookbackMs - mission.windowMs())
+            < keptFromMs) {
+      throw new TooLateException();
+    }
     if (eventWindow > mission.lastWindow()) {
+      afterEnd
+          .computeIfAbsent(agent, _ -> new RecordedLog(agent, mission.windowMs()))
+          .record(event);
+      if (late != null) {
+        lateAfterEnd.set(agent);
+      }
       return;
     }
     if (eventWindow > window
@@ -107,6 +149,16 @@ public final class Checker {
   public void finish() {
     long last = mission.endsMs() == Mission.NO_END ? window : mission.lastWindow();
     sealThrough(last);
+    afterEnd.forEach(
+        (agent, rest) -> {
+          if (lateAfterEnd.get(agent)) {
+            logs.get(agent).recordAll(rest);
+            logs.get(agent).fold(folds.get(roster.squadOf(agent)), run);
+          }
+        });
+    if (!lateAfterEnd.isEmpty()) {
+      decide(mission.endOf(last));
+    }
     for (List<Verdict> records : runs.values()) {
       records.forEach(out);
     }
@@ -135,6 +187,23 @@ public final class Checker {
     }
     sealedWindow = last;
     long nowMs = mission.endOf(last);
+    decide(nowMs);
+    folds.forEach(fold -> fold.reportOverdue(nowMs));
+    forgetSomeBefore(nowMs - lookbackMs);
+  }
+
+  private void forgetSomeBefore(long timeMs) {
+    if (lookbackMs == 0) {
+      keptFromMs = timeMs;
+    } else if (logs.stream().mapToLong(RecordedLog::foldedBytes).sum() > MAX_KEPT_BYTES) {
+      long fromMs = Math.max(keptFromMs, mission.startsMs());
+      keptFromMs = fromMs + Math.max(0, timeMs - fromMs) / 4;
+    }
+    logs.forEach(log -> log.forgetBefore(keptFromMs));
+  }
+
+  private void decide(long nowMs) {
+    folds.forEach(fold -> fold.catchUp(Integer.MAX_VALUE));
     decider.accept(STREAM, outbox.take(Integer.MAX_VALUE));
     decider.decide(nowMs).forEach(this::keep);
     for (EventRequest eventRequest : decider.eventRequests()) {
@@ -143,8 +212,6 @@ public final class Checker {
           .forEach(squad -> decider.accept(folds.get(squad).respondTo(eventRequest)));
     }
     decider.decide(nowMs).forEach(this::keep);
-    folds.forEach(fold -> fold.reportOverdue(nowMs));
-    logs.forEach(log -> log.forgetBefore(nowMs - lookbackMs));
   }
 
   private void keep(Verdict record) {
@@ -157,10 +224,28 @@ public final class Checker {
     }
     List<Verdict> records =
         runs.computeIfAbsent(HotPlaces.key(record.rule(), record.place()), _ -> new ArrayList<>());
-    if (!records.isEmpty() && records.getLast().isContinuedBy(record)) {
-      record = records.removeLast().continuedBy(record);
+    // A late record changes what was settled, and the later record then replaces the earlier.
+    Deque<Verdict> overlapped = new ArrayDeque<>();
+    while (record.rule() != Verdict.LIMITS
+        && !records.isEmpty()
+        && records.getLast().toMs() > record.fromMs()) {
+      overlapped.addFirst(records.removeLast());
     }
-    records.add(record);
+    Verdict first = overlapped.peekFirst();
+    if (first != null && first.fromMs() < record.fromMs()) {
+      append(first.over(first.fromMs(), record.fromMs(), first.events()), records);
+    }
+    append(record, records);
+    for (Verdict old : overlapped) {
+      if (old.toMs() > record.toMs()) {
+        append(old.over(Math.max(old.fromMs(), record.toMs()), old.toMs(), old.events()), records);
+      }
+    }
+  }
+
+  private static void append(Verdict record, List<Verdict> records) {
+    boolean continues = !records.isEmpty() && records.getLast().isContinuedBy(record);
+    records.add(continues ? records.removeLast().continuedBy(record) : record);
   }
 
   /** Events arrive in order, so only event requests read any back. */

@@ -22,6 +22,9 @@ import jigsaw.core.log.MutableEvent;
 final class RecordedLog {
   private static final byte[] UNSIGNED = new byte[Marker.SIGNATURE_BYTES];
 
+  /** Roughly what a stretch takes beside its events. */
+  private static final int STRETCH_BYTES = 100;
+
   /** Folded events, none of which is dated outside those times. */
   private record Stretch(long firstMs, long lastMs, long firstSeq, int count, byte[] encoded) {}
 
@@ -34,6 +37,7 @@ final class RecordedLog {
   private final NavigableSet<Stretch> folded =
       new TreeSet<>(Comparator.comparingLong(Stretch::lastMs).thenComparingLong(Stretch::firstSeq));
 
+  private long foldedBytes;
   private long foldedSeq;
   private int count;
   private long firstMs = Long.MAX_VALUE;
@@ -53,9 +57,16 @@ final class RecordedLog {
 
   /** Folds what was recorded, with a marker for the window. The run is only room to decode in. */
   void foldThrough(long window, SquadFold fold, DecodedRun run) {
+    fold(fold, run);
+    fold.fold(new Marker(agent, window, foldedSeq, chain.close(), true, UNSIGNED));
+  }
+
+  /** The same without a marker. */
+  void fold(SquadFold fold, DecodedRun run) {
     if (count > 0) {
       Stretch stretch = new Stretch(firstMs, lastMs, foldedSeq + 1, count, unfolded.toBytes());
       folded.add(stretch);
+      foldedBytes += stretch.encoded.length + STRETCH_BYTES;
       EventBatch batch = batchOf(stretch);
       run.open(batch);
       chain.addAll(run);
@@ -65,7 +76,17 @@ final class RecordedLog {
       firstMs = Long.MAX_VALUE;
       unfolded.clear();
     }
-    fold.fold(new Marker(agent, window, foldedSeq, chain.close(), true, UNSIGNED));
+  }
+
+  /** Records all that the other has recorded, and never folded. */
+  void recordAll(RecordedLog other) {
+    EventBatch.ofEncoded(agent, 1, other.count, other.unfolded.toBytes())
+        .events()
+        .forEach(this::record);
+  }
+
+  long foldedBytes() {
+    return foldedBytes;
   }
 
   void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
@@ -79,7 +100,7 @@ final class RecordedLog {
 
   void forgetBefore(long timeMs) {
     while (!folded.isEmpty() && folded.getFirst().lastMs < timeMs) {
-      folded.removeFirst();
+      foldedBytes -= folded.removeFirst().encoded.length + STRETCH_BYTES;
     }
   }
 

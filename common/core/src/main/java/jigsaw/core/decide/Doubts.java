@@ -26,6 +26,7 @@ final class Doubts {
   private final Pager pager;
   private final Settlement settlement;
   private final UndecidedWindows questions;
+  private final LateCloseCalls closeCalls;
   private final Mission mission;
 
   Doubts(
@@ -47,11 +48,22 @@ final class Doubts {
     this.pager = pager;
     this.settlement = settlement;
     this.questions = questions;
+    closeCalls = new LateCloseCalls(findings, questions);
     mission = rule.mission();
+  }
+
+  LateCloseCalls closeCalls() {
+    return closeCalls;
   }
 
   void accept(Doubt reported) {
     if (reported.place() != Doubt.ANY_PLACE && reported.place() != place) {
+      return;
+    }
+    if (reported.isOfLatePiece()) {
+      long lastMs =
+          rule.lastAffectedMs(reported.throughMs() + 2000 * mission.tolerance().clockSeconds());
+      closeCalls.watch(closed(mission.windowOf(reported.fromMs()), mission.windowOf(lastMs) + 1));
       return;
     }
     long leavesMs = mission.service(reported.agent()).leavesMs();
@@ -71,7 +83,8 @@ final class Doubts {
     AgentSpec agent =
         mission.rosterHistory(doubt.agent()).loosestSince(doubt.fromMs(), doubt.anchor());
     long earliestMs =
-        rule.spec().scope() == RuleSpec.Scope.FLEET || wasInReachAlready(agent, doubt)
+        rule.spec().scope() == RuleSpec.Scope.FLEET
+                || (!doubt.late() && wasInReachAlready(agent, doubt))
             ? 0
             : rulebook.reach().earliestMs(agent, doubt.anchor(), rule, place, doubt.throughMs());
     if (earliestMs != Reach.NEVER) {
@@ -79,22 +92,31 @@ final class Doubts {
           Math.max(mission.windowOf(Math.max(earliestMs, doubt.fromMs())), firstAwaited(doubt, to));
       RangeSet open = doubted(doubt, from, to);
       pager.noteInputAt(doubt.fromMs());
+      Missing missing =
+          new Missing(
+              doubt.agent(),
+              expired ? 1 : doubt.seq(),
+              doubt.seq(),
+              doubt.fromMs(),
+              doubt.cause(),
+              // A mission with no tolerance keeps the very records that its stored entries gave.
+              expired || mission.tolerance().isNone()
+                  ? Missing.UNTOLD
+                  : Math.min(mission.startOf(to), Event.MAX_TIME_MS));
       for (int i = 0; i < open.rangeCount(); i++) {
-        lost.add(
-            open.first(i),
-            open.last(i) + 1,
-            new Missing(
-                doubt.agent(),
-                expired ? 1 : doubt.seq(),
-                doubt.seq(),
-                doubt.fromMs(),
-                doubt.cause(),
-                // A mission with no tolerance keeps the very records that its stored entries gave.
-                expired || mission.tolerance().isNone()
-                    ? Missing.UNTOLD
-                    : Math.min(mission.startOf(to), Event.MAX_TIME_MS)));
+        lost.add(open.first(i), open.last(i) + 1, missing);
+      }
+      if (doubt.late()) {
+        questions.raise(closed(from, to), missing);
       }
     }
+  }
+
+  /** The windows in {@code [from, to)} whose answer is final. */
+  private RangeSet closed(long from, long to) {
+    return RangeSet.of(findings.firstWindow(), settlement.settledTo() - 1)
+        .within(from, to - 1)
+        .minus(findings.reserved());
   }
 
   /**

@@ -40,6 +40,9 @@ final class LimitsDecider {
   /** By agent, the windows of its breaches that came after it had been Clear in them. */
   private final NavigableMap<Integer, RangeSet> overturned = new TreeMap<>();
 
+  /** The agents whose entry in {@link #excusing} stands for a late record, and is never shown. */
+  private final RangeSet onlyLate = new RangeSet();
+
   private boolean blamesByCause = true;
   private final List<Breach> unpublished = new ArrayList<>();
   private final List<Contradiction> unblamed = new ArrayList<>();
@@ -61,9 +64,14 @@ final class LimitsDecider {
   }
 
   boolean knows(Breach breach) {
+    if (breach.excused()) {
+      Verdict last = excusing.get(breach.agent());
+      return last != null && last.toMs() >= mission.endOf(breach.window());
+    }
     RangeSet windows = breachedWindows.get(breach.agent());
     return breach.window() > mission.lastWindow()
-        ? !blamesByCause || excusing.containsKey(breach.agent())
+        ? !blamesByCause
+            || (excusing.containsKey(breach.agent()) && !onlyLate.contains(breach.agent()))
         : windows != null && windows.contains(breach.window());
   }
 
@@ -72,9 +80,11 @@ final class LimitsDecider {
     if (knows(breach) || breach.isOutdatedIn(mission)) {
       return;
     }
-    if (breach.window() > mission.lastWindow()) {
+    if (breach.excused()) {
+      excuse(breach, recordOf(breach, breach.window()));
+    } else if (breach.window() > mission.lastWindow()) {
       // It has no window of its own, but its event can prove a stay within the mission.
-      excusing.putLast(breach.agent(), recordOf(breach, mission.lastWindow()));
+      excuse(breach, recordOf(breach, mission.lastWindow()));
     } else {
       breachedWindows
           .computeIfAbsent(breach.agent(), _ -> new RangeSet())
@@ -88,7 +98,16 @@ final class LimitsDecider {
     }
   }
 
-  /** The events, of which some broke their agent's limits, prove a Clear wrong. */
+  private void excuse(Breach breach, Verdict record) {
+    excusing.putLast(breach.agent(), record);
+    if (breach.excused()) {
+      onlyLate.add(breach.agent(), breach.agent());
+    } else {
+      onlyLate.remove(breach.agent(), breach.agent());
+    }
+  }
+
+  /** The events, of which some came late or broke their agent's limits, prove a Clear wrong. */
   void contradicted(Verdict.Subject clear, List<EventRange> events) {
     unblamed.add(new Contradiction(clear, events));
   }
@@ -127,7 +146,7 @@ final class LimitsDecider {
         if (blamesByCause
             && (breach.limit() != Limit.MAX_EMIT
                 || mission.rosterHistory(breach.agent()).at(record.fromMs()).maxEmit() == 0)) {
-          excusing.putLast(breach.agent(), record);
+          excuse(breach, record);
         }
         if (owns(breach.agent())) {
           out.add(record);
@@ -173,6 +192,10 @@ final class LimitsDecider {
     if (breach == null) {
       return false;
     }
+    if (onlyLate.contains(breach.place())) {
+      out.add(Verdict.contradictedClear(contradiction.clear(), contradiction.events()));
+      return true;
+    }
     Verdict record =
         Verdict.limits(
             breach.place(),
@@ -202,6 +225,7 @@ final class LimitsDecider {
         .list(
             overturned.entrySet(),
             (entry, to) -> entry.getValue().write(to.varint(entry.getKey())));
+    onlyLate.write(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -225,6 +249,7 @@ final class LimitsDecider {
       for (int left = in.count(); left > 0; left--) {
         overturned.put(in.index(), RangeSet.read(in));
       }
+      onlyLate.addAll(RangeSet.read(in));
     }
   }
 }

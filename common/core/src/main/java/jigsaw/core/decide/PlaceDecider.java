@@ -89,7 +89,7 @@ final class PlaceDecider {
       if (shortens) {
         retractFrom(shownTo);
       }
-      return live && !shortens;
+      return live && !shortens && !doubts.closeCalls().hasAnyInMemory();
     }
     findings.mergeAsFormerly(fact);
     return false;
@@ -208,6 +208,7 @@ final class PlaceDecider {
           out::add);
     }
     settlement.concludeReviewed(out);
+    doubts.closeCalls().question(recalled, settlement.decidesAs());
     questions.publish(
         settlement.decidesAs() > 3 ? recaller::answeredTo : recaller::atHandTo,
         recaller,
@@ -346,6 +347,7 @@ final class PlaceDecider {
     settlement.writePending(out);
     questions.write(out);
     pager.write(out);
+    doubts.closeCalls().write(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -367,6 +369,9 @@ final class PlaceDecider {
       settlement.restorePending(in);
       questions.restore(in);
       pager.restore(in);
+    }
+    if (version > 4) {
+      doubts.closeCalls().restore(in);
     }
   }
 }

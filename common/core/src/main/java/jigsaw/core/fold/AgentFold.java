@@ -86,6 +86,10 @@ final class AgentFold {
     return log;
   }
 
+  LateEmissions lateEmissions() {
+    return late.emissions;
+  }
+
   RangeSet windows() {
     return windows;
   }
@@ -333,6 +337,9 @@ final class AgentFold {
       checks.inspect(run);
     }
     tracks.fold(run, before, after);
+    if (run.late() != null) {
+      late.fold(run.late(), run.first().timeMs());
+    }
     log.add(run);
     if (!waitingMarkers.isEmpty()) {
       for (Marker marker : waitingMarkers.descendingMap().values()) {
@@ -398,6 +405,7 @@ final class AgentFold {
     out.list(lookbacks, Lookback::write);
     late.write(out);
     checks.times.write(out.varint(mission.service(agent).leavesMs()));
+    late.emissions.write(out);
   }
 
   void restore(ByteReader in, int version) {
@@ -413,6 +421,7 @@ final class AgentFold {
     if (version > 4) {
       savedLeavesMs = in.varint();
       checks.times.restore(in);
+      late.emissions.restore(in);
     } else {
       EventView tail = log.tail();
       checks.times.assumeAnyOrderThrough(

@@ -1,6 +1,8 @@
 package jigsaw.core.fold;
 
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
@@ -52,8 +54,13 @@ public final class AgentMonitor {
       return Urgency.LATER;
     }
     long lastBreached = breachedWindows.max();
-    limits.accept(event);
-    Urgency urgency = breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
+    Event late = LateRecord.heldBy(event);
+    if (!LatePieces.isExcused(event, late, rosterHistory.service().leavesMs())) {
+      limits.accept(event);
+    }
+    boolean lateAction = late != null && late.type() != EventType.POSITION;
+    Urgency urgency =
+        lateAction || breachedWindows.max() > lastBreached ? Urgency.NOW : Urgency.LATER;
     for (int rule = 0; rule < watches.length; rule++) {
       Urgency forRule = watches[rule].observe(event, (hotRules & 1L << rule) != 0);
       if (forRule.compareTo(urgency) > 0) {

@@ -33,6 +33,7 @@ final class DoubtLimit {
     }
     Doubt cover = coverByRule[doubt.rule()];
     if (cover != null
+        && !doubt.late()
         && cover.fromMs() <= doubt.fromMs()
         && doubt.throughMs() <= cover.throughMs()) {
       return null;
@@ -48,7 +49,8 @@ final class DoubtLimit {
             throughMs,
             doubt.anchor(),
             doubt.earlierAnchors(),
-            Doubt.ANY_PLACE);
+            Doubt.ANY_PLACE,
+            doubt.late());
     coverByRule[doubt.rule()] = cover;
     return cover;
   }

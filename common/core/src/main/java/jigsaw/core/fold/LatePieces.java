@@ -8,6 +8,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.geo.Box;
 import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
@@ -20,6 +22,7 @@ import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Track;
 import jigsaw.core.spec.Fix;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Missing;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LatePieces {
   private static final long SLICE_SECONDS = 120;
+
+  final LateEmissions emissions = new LateEmissions();
 
   private final Rulebook rulebook;
   private final int agent;
@@ -61,6 +66,40 @@ final class LatePieces {
     return (long) uncountedSeconds.rangeCount() + suspects.size();
   }
 
+  /**
+   * Whether the event is a late record that says nothing of its own stamp. It then ends no off and
+   * follows no retirement against the limits.
+   */
+  static boolean isExcused(EventView event, @Nullable Event held, long leavesMs) {
+    return held != null && !event.hasFix() && held.timeMs() < leavesMs;
+  }
+
+  /** Folds what a late record with that stamp holds. */
+  void fold(Event held, long stampMs) {
+    Mission mission = rulebook.mission();
+    if (held.timeMs() < mission.countsFromMs(agent)) {
+      return;
+    }
+    sink.breach(Breach.ofLateRecord(agent, mission.windowOf(stampMs), held.seq()));
+    if (held.type() == EventType.EMIT) {
+      emissions.add(held.timeMs(), stampMs);
+    }
+    DecodedRun run = DecodedRun.of(agent, held);
+    noteFolded(run);
+    for (Track track : tracks) {
+      track.foldLate(run);
+    }
+    noteRuledOut(held, held.timeMs());
+    if (!mission.tolerance().isNone()) {
+      factsOf(run).stream()
+          .map(
+              fact ->
+                  Doubt.ofLatePiece(fact.rule(), fact.place(), agent, held.seq(), held.timeMs()))
+          .distinct()
+          .forEach(sink::doubt);
+    }
+  }
+
   /** Takes events that the tracks are given. */
   void noteFolded(DecodedRun run) {
     for (Track track : tracks) {
@@ -72,15 +111,12 @@ final class LatePieces {
    * Takes an event that a Clear may have ruled out, and whose stay lasted at least until that time.
    */
   void noteRuledOut(Event event, long staysUntilMs) {
-    DecodedRun run = DecodedRun.of(agent, event);
-    List<Fact> facts = new ArrayList<>();
-    for (Rule rule : rulebook.rules()) {
-      rule.newReducer(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
-          .newTrack(agent)
-          .fold(run, null, null);
-    }
     List<List<Integer>> places =
-        facts.stream().map(fact -> List.of(fact.rule(), fact.place())).distinct().toList();
+        factsOf(DecodedRun.of(agent, event)).stream()
+            .filter(fact -> !(fact instanceof Near))
+            .map(fact -> List.of(fact.rule(), fact.place()))
+            .distinct()
+            .toList();
     Notice notice = new Notice(event.timeMs() / 1000, staysUntilMs / 1000, places);
     if (!notice.equals(lastNotice)) {
       lastNotice = notice;
@@ -88,6 +124,17 @@ final class LatePieces {
           place ->
               report(rulebook.rules().get(place.getFirst()), place.getLast(), event, staysUntilMs));
     }
+  }
+
+  /** What the one event gives by itself. */
+  private List<Fact> factsOf(DecodedRun run) {
+    List<Fact> facts = new ArrayList<>();
+    for (Rule rule : rulebook.rules()) {
+      rule.newReducer(rulebook.roster().squadOf(agent), new FactsOnly(facts::add))
+          .newTrack(agent)
+          .foldLate(run);
+    }
+    return facts;
   }
 
   private void report(Rule rule, int place, Event event, long staysUntilMs) {
@@ -163,13 +210,11 @@ final class LatePieces {
     suspects.addAll(in.list(Doubt::read));
   }
 
-  /** Takes what a reducer proves. */
+  /** Takes a reducer's facts. */
   private record FactsOnly(Consumer<Fact> facts) implements FoldSink {
     @Override
     public void fact(Fact fact) {
-      if (!(fact instanceof Near)) {
-        facts.accept(fact);
-      }
+      facts.accept(fact);
     }
 
     @Override

@@ -8,6 +8,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.RangeSet;
@@ -91,6 +92,7 @@ final class Lookback {
     owed.remove(from, batch.lastSeq());
     long countsFromMs = rulebook.mission().countsFromMs(agent);
     List<Event> counted = new ArrayList<>(batch.events());
+    counted.replaceAll(LateRecord::unwrapped);
     counted.removeIf(event -> event.timeMs() < countsFromMs);
     for (Event event : batch.events()) {
       if (event.seq() > skippedSeq && event.seq() <= wholeThroughSeq) {

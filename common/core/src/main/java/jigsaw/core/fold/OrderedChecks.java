@@ -85,7 +85,9 @@ final class OrderedChecks {
     sealer.accept(run);
     times.accept(run);
     if (counts(first)) {
-      limits.accept(run);
+      if (!isExcused(run)) {
+        limits.accept(run);
+      }
       // No marker of a retired agent proves its stays, so its next event can prove a long one.
       Event stayedAt = first.timeMs() >= leavesMs ? positionTracker.lastCountedFix() : null;
       if (stayedAt != null) {
@@ -102,7 +104,7 @@ final class OrderedChecks {
   /** Checks events from beyond a gap against the log before it. */
   void inspect(DecodedRun run) {
     if (counts(run.first())) {
-      for (int i = 0; i < run.size(); i++) {
+      for (int i = 0; i < run.size() && !isExcused(run); i++) {
         limits.inspect(run.get(i));
       }
       reportIfBehindMarker(run.first());
@@ -152,6 +154,10 @@ final class OrderedChecks {
         || (strayCheck.lastSeq() > 0 && lost)) {
       late.noteRuledOut(event.toEvent(), sealer.markedEndMs());
     }
+  }
+
+  private boolean isExcused(DecodedRun run) {
+    return LatePieces.isExcused(run.first(), run.late(), leavesMs);
   }
 
   private boolean counts(EventView event) {

@@ -11,6 +11,7 @@ import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.MutableEvent;
 import jigsaw.core.report.Doubt;
@@ -41,6 +42,9 @@ final class PositionTracker {
   private @Nullable Event unplacedSince;
 
   private long blindUntilMs;
+
+  /** No marker was needed before this time, so a doubt may find Clears there. */
+  private long offUntilMs;
 
   /** The rare blind spells that went on after a fix: the first number of each, by its end. */
   private final NavigableMap<Long, Long> overlongBlinds = new TreeMap<>();
@@ -106,10 +110,58 @@ final class PositionTracker {
     if (run.size() > 1) {
       lastFix.set(run.last());
     }
+    doubtLate(run.late());
   }
 
   void accept(Event event) {
     accept(event, Lookalike.of(event));
+    doubtLate(LateRecord.heldBy(event));
+  }
+
+  /** Raises the doubt of what a late record holds: a blind, or an action with no fix. */
+  private void doubtLate(@Nullable Event held) {
+    if (held == null) {
+      return;
+    }
+    for (Rule rule : rulebook.rules()) {
+      if (held.type() == EventType.BLIND) {
+        if (isHidden(rule, Concerns.of(held), held.timeMs())) {
+          doubtLate(rule, Doubt.ANY_PLACE, held, Missing.Cause.BLIND, held.value());
+        }
+      } else if (!held.hasFix()) {
+        if (rule.needsFix(held)) {
+          doubtLate(rule, Doubt.ANY_PLACE, held, Missing.Cause.NO_FIX, held.timeMs());
+        }
+        for (int place : rule.laterPlacesNeedingFix(held)) {
+          doubtLate(rule, place, held, Missing.Cause.NO_FIX, held.timeMs());
+        }
+      }
+    }
+  }
+
+  private void doubtLate(Rule rule, int place, Event held, Missing.Cause cause, long untilMs) {
+    long fromMs = Math.max(held.timeMs(), countsFromMs);
+    long throughMs = Math.max(held.timeMs(), untilMs - 1);
+    Fix anchor = held.hasFix() ? fixOf(held) : lastKnown();
+    if (!held.hasFix() && isCounted() && lastFix.timeMs() > fromMs) {
+      // It was within reach of the later fix, which is the reach from one as much earlier.
+      long mirroredMs = 2 * fromMs - lastFix.timeMs();
+      anchor = mirroredMs < 0 ? null : new Fix(mirroredMs, lastFix.latE7(), lastFix.lonE7());
+    }
+    if (throughMs >= fromMs) {
+      report(
+          new Doubt(
+              rule.index(),
+              agent,
+              held.seq(),
+              cause,
+              fromMs,
+              throughMs,
+              anchor,
+              List.of(),
+              place,
+              true));
+    }
   }
 
   private void accept(EventView event, @Nullable Lookalike lookalike) {
@@ -126,6 +178,9 @@ final class PositionTracker {
 
   private void follow(EventView event) {
     boolean blind = event.type() == EventType.BLIND;
+    if (event.type() == EventType.OFF) {
+      offUntilMs = Math.max(offUntilMs, event.value());
+    }
     // A log that is read from the middle has gaps that were no silence.
     if (event.seq() == lastFix.seq() + 1) {
       reportSilenceUntil(event.timeMs(), event.hasFix());
@@ -251,19 +306,22 @@ final class PositionTracker {
     Fix anchor = lastKnown();
     List<Fix> narrowing =
         isCounted() && lastFix.timeMs() <= fromMs ? earlier.narrowing(anchor) : List.of();
-    Doubt admitted =
-        limit()
-            .admit(
-                new Doubt(
-                    rule.index(),
-                    agent,
-                    since.seq(),
-                    cause,
-                    fromMs,
-                    throughMs,
-                    anchor,
-                    narrowing,
-                    place));
+    report(
+        new Doubt(
+            rule.index(),
+            agent,
+            since.seq(),
+            cause,
+            fromMs,
+            throughMs,
+            anchor,
+            narrowing,
+            place,
+            fromMs < offUntilMs));
+  }
+
+  private void report(Doubt doubt) {
+    Doubt admitted = limit().admit(doubt);
     if (admitted != null) {
       sink.doubt(admitted);
     }
@@ -293,6 +351,7 @@ final class PositionTracker {
             overlongBlinds.entrySet(),
             (spell, to) -> to.varint(spell.getKey()).varint(spell.getValue()));
     earlier.write(out);
+    out.varint(offUntilMs);
   }
 
   void restore(@Nullable EventView tail, ByteReader in, int version) {
@@ -305,5 +364,6 @@ final class PositionTracker {
     if (version > 3) {
       earlier.restore(in);
     }
+    offUntilMs = version > 4 ? in.varint() : lastFix.type() == EventType.OFF ? lastFix.value() : 0;
   }
 }

@@ -3,16 +3,22 @@ package jigsaw.core.fold;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.spec.Mission;
 
-/** The stored events of one squad, as far as they are folded. */
+/** The stored events of one squad, as far as they are folded. A scan unwraps late records. */
 record SquadEvents(
-    Mission mission, List<Integer> members, EventSource source, IntFunction<RangeSet> folded)
+    Mission mission,
+    List<Integer> members,
+    EventSource source,
+    IntFunction<RangeSet> folded,
+    IntFunction<LateEmissions> late)
     implements Reducer.FoldedEvents {
   @Override
   public RangeSet of(int agent) {
@@ -25,11 +31,13 @@ record SquadEvents(
       source.scan(
           agent,
           Math.max(fromMs, mission.countsFromMs(agent)),
-          toMs,
+          late.apply(agent).stampedBeforeMs(fromMs, toMs),
           stored -> {
             RangeSet own = of(agent).within(stored.firstSeq(), stored.lastSeq());
             for (int i = 0; i < own.rangeCount(); i++) {
-              batches.accept(stored.slice(own.first(i), own.last(i)));
+              List<Event> events = stored.slice(own.first(i), own.last(i)).events();
+              batches.accept(
+                  new EventBatch(agent, events.stream().map(LateRecord::unwrapped).toList()));
             }
           });
     }

@@ -70,7 +70,12 @@ public final class SquadFold {
     this.roster = rulebook.roster();
     this.squad = squad;
     this.stored =
-        new SquadEvents(rulebook.mission(), roster.members(squad), source, this::foldedEvents);
+        new SquadEvents(
+            rulebook.mission(),
+            roster.members(squad),
+            source,
+            this::foldedEvents,
+            agent -> of(agent).lateEmissions());
     this.sink = sink;
     this.reducers = rulebook.rules().stream().map(rule -> rule.newReducer(squad, sink)).toList();
     this.agents =

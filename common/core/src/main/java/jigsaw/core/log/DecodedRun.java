@@ -19,6 +19,7 @@ public final class DecodedRun {
   private final EventReader reader = new EventReader();
   private final LookalikeFilter lookalikes = new LookalikeFilter();
   private @Nullable Lookalike lookalike;
+  private @Nullable Event late;
   private final ByteWriter encoded = new ByteWriter();
   private final ByteWriter rewritten = new ByteWriter();
   private MutableEvent[] events = {};
@@ -92,7 +93,8 @@ public final class DecodedRun {
     south = north = next.latE7();
     west = east = next.lonE7();
     lookalike = lookalikes.find(next);
-    boolean alone = !keepBytesOfFirst() || !next.isRoutine() || lookalike != null;
+    late = LookalikeFilter.findLate(next);
+    boolean alone = !keepBytesOfFirst() || !next.isRoutine() || lookalike != null || late != null;
     long lastSeq = alone ? next.seq() : Math.min(throughSeq, next.seq() + MOST_EVENTS - 1);
     makeRoom((int) (Math.min(lastSeq, next.lastSeq()) - next.seq()) + 1);
     while (true) {
@@ -107,7 +109,8 @@ public final class DecodedRun {
           || next.timeMs() >= beforeMs
           || !next.isRoutine()
           || !next.isCanonical()
-          || lookalikes.find(next) != null) {
+          || lookalikes.find(next) != null
+          || LookalikeFilter.findLate(next) != null) {
         return;
       }
       longestStepMs = Math.max(longestStepMs, stepMs);
@@ -164,6 +167,11 @@ public final class DecodedRun {
   /** What its one event looks like, if that is not what its type says. */
   public @Nullable Lookalike lookalike() {
     return lookalike;
+  }
+
+  /** What its one event holds, if that is a {@link LateRecord}. */
+  public @Nullable Event late() {
+    return late;
   }
 
   public int size() {

@@ -35,7 +35,7 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
           action(EventType.BLIND, "until", "blind"),
           action(EventType.OFF, "until", "^off|off$"));
 
-  static final List<String> FIELDS = List.of("kind", "site", "amount", "until");
+  static final List<String> FIELDS = List.of("kind", "site", "amount", "until", LateRecord.FIELD);
   private static final JsonFactory JSON = new JsonFactory();
 
   private static Action action(EventType type, String field, String stems) {
@@ -54,6 +54,11 @@ public record Lookalike(Set<EventType> meant, String kind, long untilMs) {
       meant.add(EventType.COLLECT);
     }
     Map<String, String> fields = fieldsOf(event.extra());
+    if (LateRecord.isNamedAsOne(event)
+        && fields.containsKey(LateRecord.FIELD)
+        && LateRecord.heldBy(event) == null) {
+      meant.add(EventType.BLIND);
+    }
     // Another type may explain such a field. A position does not.
     if (!other && fields.containsKey("site")) {
       meant.add(EventType.COLLECT);

@@ -55,6 +55,16 @@ final class LookalikeFilter {
     return found;
   }
 
+  /** What the event holds, if it is a {@link LateRecord}. */
+  static @Nullable Event findLate(EventReader event) {
+    if (event.type() != EventType.OTHER || (event.head() & EventCodec.HAS_TEXT) == 0) {
+      return null;
+    }
+    boolean mayBe =
+        !event.isCanonical() || event.bytes()[event.valueStart()] == LateRecord.TYPE.length();
+    return mayBe ? LateRecord.heldBy(event.toEvent()) : null;
+  }
+
   private static boolean hasTelltale(byte[] bytes, int from, int to) {
     for (int at = from; at < to - 1; at++) {
       for (byte[] word : TELLTALES) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param anchor the agent's last fix before the span, if any
  * @param earlierAnchors those of earlier windows. A place beyond the reach of one is not in doubt
  * @param place the only one that is in doubt, or {@link #ANY_PLACE}
+ * @param late whether the agent had vouched for some of the span, so that Clears may have been
+ *     given
  */
 public record Doubt(
     int rule,
@@ -27,11 +29,14 @@ public record Doubt(
     long throughMs,
     @Nullable Fix anchor,
     List<Fix> earlierAnchors,
-    int place) {
+    int place,
+    boolean late) {
   public static final int ANY_PLACE = -1;
 
   /** Added to the stored cause if a place follows it. */
   private static final int HAS_PLACE = 0x40;
+
+  private static final int LATE = 0x20;
 
   /**
    * With this cause it stands for a known piece, at the anchor, that the agent's own marker or its
@@ -47,7 +52,17 @@ public record Doubt(
       long fromMs,
       long throughMs,
       @Nullable Fix anchor) {
-    this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of(), ANY_PLACE);
+    this(rule, agent, seq, cause, fromMs, throughMs, anchor, List.of(), ANY_PLACE, false);
+  }
+
+  /** Tells a place that a late record of that time is a piece for it, or nearly one. */
+  public static Doubt ofLatePiece(int rule, int place, int agent, long seq, long timeMs) {
+    return new Doubt(
+        rule, agent, seq, Missing.Cause.TOO_CLOSE, timeMs, timeMs, null, List.of(), place, true);
+  }
+
+  public boolean isOfLatePiece() {
+    return late && cause == Missing.Cause.TOO_CLOSE;
   }
 
   /**
@@ -68,15 +83,17 @@ public record Doubt(
         Math.min(throughMs, timeMs - 1),
         anchor,
         earlierAnchors,
-        place);
+        place,
+        late);
   }
 
   public void write(ByteWriter out) {
     out.varint(rule).varint(agent).varint(seq);
+    int code = cause.ordinal() | (late ? LATE : 0);
     if (place == ANY_PLACE) {
-      out.choice(cause);
+      out.u8(code);
     } else {
-      out.u8(cause.ordinal() | HAS_PLACE).varint(place);
+      out.u8(code | HAS_PLACE).varint(place);
     }
     out.varint(fromMs).varint(throughMs - fromMs);
     out.list(
@@ -89,10 +106,10 @@ public record Doubt(
     int agent = in.index();
     long seq = in.varint();
     int code = in.u8();
-    if ((code & ~HAS_PLACE) >= Missing.Cause.values().length) {
+    if ((code & ~(HAS_PLACE | LATE)) >= Missing.Cause.values().length) {
       throw new MalformedException("a doubt has the unknown cause " + code);
     }
-    Missing.Cause cause = Missing.Cause.values()[code & ~HAS_PLACE];
+    Missing.Cause cause = Missing.Cause.values()[code & ~(HAS_PLACE | LATE)];
     int place = (code & HAS_PLACE) == 0 ? ANY_PLACE : in.index();
     long fromMs = in.varint();
     long throughMs = fromMs + in.varint();
@@ -106,6 +123,7 @@ public record Doubt(
         throughMs,
         anchors.isEmpty() ? null : anchors.getFirst(),
         anchors.subList(Math.min(1, anchors.size()), anchors.size()),
-        place);
+        place,
+        (code & LATE) != 0);
   }
 }

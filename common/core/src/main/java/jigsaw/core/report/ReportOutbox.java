@@ -13,7 +13,7 @@ public final class ReportOutbox implements FoldSink {
   /** Like items are neighbours in this order, which makes a report short. */
   private static final Comparator<Fact> FACT_ORDER = Comparator.comparingLong(ReportOutbox::rank);
 
-  private record BreachKey(int agent, long window, int changeNumber) {}
+  private record BreachKey(int agent, long window, int changeNumber, boolean excused) {}
 
   private record DoubtKey(int rule, int place, int agent, long seq, int cause, long fromMs) {}
 
@@ -45,7 +45,8 @@ public final class ReportOutbox implements FoldSink {
   @Override
   public void breach(Breach breach) {
     breaches.putIfAbsent(
-        new BreachKey(breach.agent(), breach.window(), breach.changeNumber()), breach);
+        new BreachKey(breach.agent(), breach.window(), breach.changeNumber(), breach.excused()),
+        breach);
   }
 
   @Override

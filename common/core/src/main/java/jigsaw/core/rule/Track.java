@@ -22,6 +22,13 @@ public interface Track {
     return 0;
   }
 
+  /**
+   * Folds the one event that a late record holds. It has no neighbours, and counts for its instant.
+   */
+  default void foldLate(DecodedRun run) {
+    fold(run, null, null);
+  }
+
   /** A marker proves that the agent had no event after this one for so long. */
   default void stayed(Event last, Promise promise) {}
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * INCOMPLETE is settled: only a contradiction follows it.
  *
  * @param rule an index into the mission's rules, or {@link #LIMITS}, whose place is an agent
- * @param contradicted a Clear that later evidence, from an agent beyond its limits, proved wrong
+ * @param contradicted a Clear that later evidence, late or beyond its agent's limits, proved wrong
  * @param broke for {@link #LIMITS}, the limit that was broken
  * @param contradicts for {@link #LIMITS}, the Clears that the agent's events proved wrong
  */
@@ -52,7 +52,12 @@ public record Verdict(
     return of(about, Answer.CLEAR, Evidence.COMPLETE, List.of(), List.of(), false, contradicted);
   }
 
-  /** A Clear that a late piece may break, where too little evidence is left to tell. */
+  /** A Clear that these events, with a late record among them, have proved wrong. */
+  public static Verdict contradictedClear(Subject about, List<EventRange> events) {
+    return of(about, Answer.CLEAR, Evidence.COMPLETE, events, List.of(), false, true);
+  }
+
+  /** A Clear that something which came late has put in doubt. */
   public static Verdict questionedClear(Subject about, List<Missing> missing) {
     return of(about, Answer.CLEAR, Evidence.LOST, List.of(), missing, false, false);
   }

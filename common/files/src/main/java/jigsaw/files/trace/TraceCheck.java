@@ -51,10 +51,11 @@ public final class TraceCheck {
       long lastLine = 0;
       try {
         for (TraceLine line = trace.next(); line != null; line = trace.next()) {
-          if (line instanceof TraceLine.Recorded(int agent, Event event)
-              && mission.windowOf(event.timeMs()) <= mission.lastWindow()) {
+          if (line instanceof TraceLine.Recorded(int agent, Event event)) {
             long number = trace.here("").line();
-            lastLine = event.timeMs() < mission.startsMs() ? 0 : number;
+            if (mission.windowOf(event.timeMs()) <= mission.lastWindow()) {
+              lastLine = event.timeMs() < mission.startsMs() ? 0 : number;
+            }
             check.add(new Line(number, agent, event));
           }
           progress.accept(line);
@@ -94,6 +95,11 @@ public final class TraceCheck {
       } catch (Checker.TooLongException e) {
         throw new InputException(
             file, line.number, "before this line, " + e.getMessage() + "; is its time right?");
+      } catch (Checker.TooLateException e) {
+        throw new InputException(
+            file,
+            line.number,
+            e.getMessage() + "; play the trace to a cluster with `jigsaw swarm`");
       }
     }
     return checker;

@@ -125,10 +125,14 @@ public final class VerdictText {
 
   private String meaning(Verdict verdict) {
     if (verdict.contradicted()) {
-      return "was Clear, until an agent beyond its limits brought a piece; see its limits Violation";
+      return verdict.events().isEmpty()
+          ? "was Clear, until a piece came for it; a later record names the events"
+          : "was Clear, until a late record came: the rule is broken";
     }
     if (verdict.answer() == Answer.CLEAR && !verdict.isAllClear()) {
-      return "in question: a late piece may break it, and the evidence that would tell has expired";
+      return verdict.missing().stream().allMatch(gap -> gap.cause() == Missing.Cause.EXPIRED)
+          ? "in question: a late piece may break it, and the evidence that would tell has expired"
+          : "in question: what came after this Clear leaves it in doubt";
     }
     if (verdict.answer() == Answer.UNKNOWN) {
       return verdict.atRisk()

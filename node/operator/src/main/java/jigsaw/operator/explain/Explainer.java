@@ -145,10 +145,12 @@ public final class Explainer {
     return total;
   }
 
-  /** The events that proved a Clear wrong are in the limits records that name it. */
+  /**
+   * The events that proved a Clear wrong are its own, or those of the limits records that name it.
+   */
   private long addContradiction(Verdict clear, Page page, ObjectNode document) {
     ArrayNode records = document.putArray("contradicted_by");
-    List<EventRange> events = new ArrayList<>();
+    List<EventRange> events = new ArrayList<>(clear.events());
     boolean whole =
         cluster.verdicts(
             new VerdictQuery(Names.LIMITS, "", "", "", ""),
@@ -195,7 +197,8 @@ public final class Explainer {
             first,
             last,
             line -> {
-              ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
+              ObjectNode stored = (ObjectNode) Json.MAPPER.readTree(line);
+              ObjectNode event = rule == null ? stored : LateLines.unwrapped(stored);
               if (ExpiredLine.matches(event)) {
                 document.withArray("expired").add(event);
               } else if (rule == null

@@ -23,6 +23,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.Json;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** By how little the log keeps a rule in a window that is too close, as its named events show. */
 final class Margin {
@@ -62,15 +63,18 @@ final class Margin {
             gap.last(),
             period,
             line -> events.add(Json.MAPPER.readTree(line)));
-        if (events.isEmpty() && rule.countsPresence()) {
-          // It has been off since before the window.
+        if (events.isEmpty()) {
+          // It has been off since before the window, or its record is late.
           cluster.evidence(
               gap.agent(),
               gap.first(),
               gap.first(),
               line -> events.add(Json.MAPPER.readTree(line)));
         }
-        events.forEach(event -> pieceOf(gap.agent(), event).ifPresent(pieces::add));
+        events.forEach(
+            event ->
+                pieceOf(gap.agent(), LateLines.unwrapped((ObjectNode) event))
+                    .ifPresent(pieces::add));
       }
     }
     if (pieces.isEmpty()) {

@@ -74,7 +74,8 @@ final class Measure {
     for (EventRange range : violation.events()) {
       read(
           range,
-          event -> {
+          stored -> {
+            JsonNode event = LateLines.unwrapped((ObjectNode) stored);
             if (Explainer.emitsInside(event, rule, violation.place())) {
               bySecond.merge(
                   event.path("t").asLong() / 1000 * 1000,
@@ -108,7 +109,8 @@ final class Measure {
     Map<Integer, Double> deepestM = new HashMap<>();
     for (EventRange range : violation.events()) {
       List<Fix> fixes = new ArrayList<>();
-      Consumer<JsonNode> keep = event -> fixOf(event).ifPresent(fixes::add);
+      Consumer<JsonNode> keep =
+          event -> fixOf(LateLines.unwrapped((ObjectNode) event)).ifPresent(fixes::add);
       cluster.evidence(
           range.agent(),
           range.first(),

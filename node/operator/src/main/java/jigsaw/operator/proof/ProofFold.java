@@ -9,6 +9,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.LogBase;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
@@ -41,7 +42,8 @@ final class ProofFold implements EventSource {
           nameOf(batch.agent()) + " has a gap or a repeat before event " + batch.firstSeq());
     }
     fold.fold(batch);
-    if (batch.events().stream().anyMatch(event -> requested.contains(event.timeMs()))) {
+    if (batch.events().stream()
+        .anyMatch(event -> requested.contains(LateRecord.unwrapped(event).timeMs()))) {
       recent.computeIfAbsent(batch.agent(), _ -> new ArrayList<>()).add(batch);
     }
   }

@@ -26,7 +26,7 @@ public final class Closeness {
   private final Map<Integer, List<Leeway>> byPlace;
   private final Map<Integer, Windows> windows = new ConcurrentHashMap<>();
 
-  Closeness(Oracle oracle, OracleRule rule, OracleBlockers blockers) {
+  Closeness(Oracle oracle, OracleRule rule, OracleBlockers blockers, boolean sureOfLate) {
     this.oracle = oracle;
     this.rule = rule;
     this.blockers = blockers;
@@ -34,7 +34,7 @@ public final class Closeness {
     byPlace =
         IntStream.range(0, mission.tolerance().isNone() ? 0 : mission.agents().size())
             .parallel()
-            .mapToObj(agent -> new Leeways(oracle.trace(), agent, rule).find())
+            .mapToObj(agent -> new Leeways(oracle.trace(), agent, rule, sureOfLate).find())
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(Leeway::place));
   }

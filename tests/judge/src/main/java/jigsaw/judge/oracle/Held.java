@@ -11,6 +11,11 @@ public interface Held {
 
   boolean event(int agent, int seq);
 
+  /** Whether what its late records hold counts. */
+  default boolean lateRecords() {
+    return true;
+  }
+
   default boolean marker(int agent, long window) {
     return true;
   }

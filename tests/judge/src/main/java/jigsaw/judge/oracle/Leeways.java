@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -31,9 +32,13 @@ final class Leeways {
   private final long clockMs;
   private final long endMs;
   private final double metresPerMs;
+  private final boolean sureOfLate;
   private final Map<Integer, Tallies> byPlace = new HashMap<>();
+  private boolean discardsSure;
 
-  Leeways(Trace trace, int agent, OracleRule rule) {
+  /** {@code sureOfLate} is false for a monitor that may not have the late records yet. */
+  Leeways(Trace trace, int agent, OracleRule rule, boolean sureOfLate) {
+    this.sureOfLate = sureOfLate;
     this.agent = agent;
     this.rule = rule;
     mission = trace.mission();
@@ -61,6 +66,10 @@ final class Leeways {
       } else if (counts && rule.type() == OracleRule.Type.COLLECTION) {
         addCollect(event);
       }
+      Event late = LateRecord.heldBy(event);
+      if (late != null && late.timeMs() >= mission.startsMs()) {
+        addLate(late);
+      }
     }
     return byPlace.entrySet().stream()
         .map(
@@ -68,6 +77,18 @@ final class Leeways {
                 new Leeway(
                     e.getKey(), agent, e.getValue().surely.spans(), e.getValue().possibly.spans()))
         .toList();
+  }
+
+  private void addLate(Event late) {
+    discardsSure = !sureOfLate;
+    if (rule.type() == OracleRule.Type.COLLECTION) {
+      addCollect(late);
+    } else if (rule.type() == OracleRule.Type.BUDGET && late.type() == EventType.EMIT) {
+      addEmit(late);
+    } else if (rule.type() == OracleRule.Type.OCCUPANCY && late.hasFix()) {
+      addPresence(late, Event.position(late.timeMs(), 0, 0), true);
+    }
+    discardsSure = false;
   }
 
   private void addCollect(Event event) {
@@ -213,7 +234,8 @@ final class Leeways {
   }
 
   private Tallies of(int place) {
-    return byPlace.computeIfAbsent(
-        place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans()));
+    Tallies own =
+        byPlace.computeIfAbsent(place, _ -> new Tallies(new WeightedSpans(), new WeightedSpans()));
+    return discardsSure ? new Tallies(new WeightedSpans(), own.possibly) : own;
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -62,7 +63,8 @@ public final class Limits {
         offUntilMs = event.type() == EventType.OFF ? event.value() : 0;
         continue;
       }
-      if (event.timeMs() < offUntilMs && !(event.type() == EventType.BLIND && !event.hasFix())) {
+      boolean agentsOwn = event.type() == EventType.BLIND || LateRecord.heldBy(event) != null;
+      if (event.timeMs() < offUntilMs && !(agentsOwn && !event.hasFix())) {
         add(Limit.OFF, event, first);
       }
       if (event.hasFix()) {

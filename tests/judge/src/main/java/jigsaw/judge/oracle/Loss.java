@@ -2,9 +2,13 @@ package jigsaw.judge.oracle;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -20,9 +24,19 @@ import org.jspecify.annotations.Nullable;
  * @param toMs the end of the span, exclusive, in which a piece could lie; it may be empty
  * @param unsureUntilMs when the agent's position is known again
  * @param anchor the agent's last fix, or null if it has none
+ * @param late whether the agent had vouched for some of the span, so that it may only mark a Clear
  */
 public record Loss(
-    int agent, long seq, long fromMs, long toMs, long unsureUntilMs, @Nullable Fix anchor) {
+    int agent,
+    long seq,
+    long fromMs,
+    long toMs,
+    long unsureUntilMs,
+    @Nullable Fix anchor,
+    boolean late) {
+  Loss(int agent, long seq, long fromMs, long toMs, long unsureUntilMs, @Nullable Fix anchor) {
+    this(agent, seq, fromMs, toMs, unsureUntilMs, anchor, false);
+  }
 
   static List<Loss> of(Trace trace, int agent, OracleRule rule) {
     OracleLog log = trace.log(agent);
@@ -31,12 +45,23 @@ public record Loss(
     AgentSpec spec = trace.mission().agents().get(agent);
     Fix anchor = spec.start();
     int nextFixSeq = 0;
+    long fixedMs = 0;
+    NavigableMap<Long, Long> offUntilBySeq = new TreeMap<>(Map.of(0L, 0L));
     for (int seq = 1; seq <= log.size(); seq++) {
       Event event = Lookalike.asBlind(log.event(seq));
       boolean blind = event.type() == EventType.BLIND;
       if (event.hasFix()) {
         Fix fix = Markers.lastFixOf(event);
         anchor = event.timeMs() >= startsMs ? fix : earlyAnchor(fix, spec, trace.mission());
+        fixedMs = event.timeMs();
+      }
+      if (event.type() == EventType.OFF) {
+        offUntilBySeq.put(
+            (long) seq, Math.max(event.value(), offUntilBySeq.lastEntry().getValue()));
+      }
+      Event held = LateRecord.heldBy(event);
+      if (held != null && isLostOrUnplaced(held, rule, spec)) {
+        losses.add(ofLate(agent, held, anchor, fixedMs));
       }
       Lookalike lookalike = Lookalike.of(event);
       Concerns actions = lookalike == null ? null : lookalike.actions();
@@ -80,12 +105,38 @@ public record Loss(
     }
     return losses.stream()
         .filter(loss -> loss.fromMs >= startsMs || loss.toMs > startsMs)
-        .map(loss -> loss.from(startsMs))
+        .map(loss -> loss.from(startsMs, offUntilBySeq.floorEntry(loss.seq).getValue()))
         .toList();
   }
 
-  private Loss from(long startsMs) {
-    return new Loss(agent, seq, Math.max(fromMs, startsMs), toMs, unsureUntilMs, anchor);
+  private static boolean isLostOrUnplaced(Event held, OracleRule rule, AgentSpec spec) {
+    return rule.type() == OracleRule.Type.OCCUPANCY
+        ? names(held, "position")
+        : hidesActions(held, rule, spec) || (!held.hasFix() && isUnplacedPiece(held, rule));
+  }
+
+  /** Going back from a later fix reaches as far as going on from one that is as much earlier. */
+  private static Loss ofLate(int agent, Event held, @Nullable Fix last, long fixedMs) {
+    long t = held.timeMs();
+    Fix anchor = last;
+    if (held.hasFix()) {
+      anchor = new Fix(t, held.latE7(), held.lonE7());
+    } else if (last != null && fixedMs > t) {
+      anchor = new Fix(t - (fixedMs - t), last.latE7(), last.lonE7());
+    }
+    long toMs = held.type() == EventType.BLIND ? held.value() : t + 1;
+    return new Loss(agent, held.seq(), t, toMs, Math.max(t + 1, toMs), anchor, true);
+  }
+
+  private Loss from(long startsMs, long offUntilMs) {
+    return new Loss(
+        agent,
+        seq,
+        Math.max(fromMs, startsMs),
+        toMs,
+        unsureUntilMs,
+        anchor,
+        late || fromMs < offUntilMs);
   }
 
   /** The roster says where an agent is at the start, unless an earlier fix rules that out. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +24,25 @@ public final class Oracle {
   private final List<Pieces> pieces;
   private final List<OracleBlockers> blockers;
   private final List<Closeness> closeness;
+  private final Map<Integer, Closeness> lateCloseness = new ConcurrentHashMap<>();
+  private final boolean anyLate;
 
   /** The trace must not grow afterwards. */
   public Oracle(Trace trace) {
     this.trace = trace;
     markers = new Markers(trace);
+    anyLate =
+        IntStream.range(0, trace.mission().agents().size())
+            .parallel()
+            .anyMatch(
+                a -> trace.log(a).events().stream().anyMatch(e -> LateRecord.heldBy(e) != null));
     rules = trace.mission().rules().stream().map(OracleRule::new).toList();
     areas = trace.mission().areas().stream().map(area -> new OracleShape(area.shape())).toList();
     pieces = rules.stream().map(rule -> new Pieces(trace, markers, rule)).toList();
     blockers = rules.stream().map(rule -> new OracleBlockers(this, rule)).toList();
     closeness =
         IntStream.range(0, rules.size())
-            .mapToObj(i -> new Closeness(this, rules.get(i), blockers.get(i)))
+            .mapToObj(i -> new Closeness(this, rules.get(i), blockers.get(i), false))
             .toList();
   }
 
@@ -68,6 +76,18 @@ public final class Oracle {
 
   public Closeness closeness(int rule) {
     return closeness.get(rule);
+  }
+
+  public boolean hasLateRecords() {
+    return anyLate;
+  }
+
+  /** The same once every late record has come. */
+  public Closeness closenessInTheEnd(int rule) {
+    return anyLate
+        ? lateCloseness.computeIfAbsent(
+            rule, _ -> new Closeness(this, rule(rule), blockers(rule), true))
+        : closeness(rule);
   }
 
   /** The windows that the whole trace proves broken. Bit 0 is the mission's first window. */

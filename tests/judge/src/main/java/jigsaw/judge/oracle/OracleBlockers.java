@@ -4,6 +4,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
 
 /** Which agents block one rule's verdicts: those that a monitor must name, and those it may. */
@@ -82,6 +84,23 @@ public final class OracleBlockers {
 
   /** The losses that could hide a piece for this verdict. */
   public Stream<Loss> mustDoubt(int place, long window) {
+    return blocking(place, window).filter(loss -> !loss.late() || isBeyondOff(loss, window));
+  }
+
+  /** Those that may come after a Clear, and must then mark it. */
+  public Stream<Loss> mustMark(int place, long window) {
+    return blocking(place, window).filter(Loss::late);
+  }
+
+  /** Only the windows before the end of an off can be Clear without the events that follow it. */
+  private boolean isBeyondOff(Loss loss, long window) {
+    OracleLog log = oracle.trace().log(loss.agent());
+    return LateRecord.heldBy(log.event((int) loss.seq())) == null
+        && log.events(1, (int) loss.seq()).stream()
+            .noneMatch(e -> e.type() == EventType.OFF && e.value() >= mission.endOf(window));
+  }
+
+  private Stream<Loss> blocking(int place, long window) {
     // Every agent has a loss after its last fix, and a large run has millions of verdicts.
     return losses.stream()
         .takeWhile(loss -> loss.fromMs() < mission.endOf(window))

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Unicode;
 import org.locationtech.jts.geom.Envelope;
@@ -16,7 +17,11 @@ import org.locationtech.jts.geom.Envelope;
 /** Where each agent's events count under one rule, and what any part of them proves. */
 public final class Pieces {
   /** Consecutive events of one agent, under one window's marker, that all count for a place. */
-  private record Visit(int agent, long window, int firstSeq, int lastSeq) {}
+  private record Visit(int agent, long window, int firstSeq, int lastSeq, boolean late) {
+    Visit(int agent, long window, int firstSeq, int lastSeq) {
+      this(agent, window, firstSeq, lastSeq, false);
+    }
+  }
 
   /** A visit can affect only the instants in {@code [fromMs, toMs)}. */
   private record Bounded(int place, Visit visit, long fromMs, long toMs) {}
@@ -86,8 +91,28 @@ public final class Pieces {
       } else {
         addRunsInside(agent, window, events, visits);
       }
+      for (Event event : events) {
+        Event late = LateRecord.heldBy(event);
+        if (late != null && late.timeMs() >= mission.startsMs()) {
+          addLate(agent, late, visits);
+        }
+      }
     }
     return visits;
+  }
+
+  private void addLate(int agent, Event late, List<Bounded> visits) {
+    Visit visit = new Visit(agent, 0, (int) late.seq(), (int) late.seq(), true);
+    if (rule.type() != OracleRule.Type.COLLECTION) {
+      IntStream.range(0, rule.spec().places().size())
+          .filter(place -> inside(place, late))
+          .forEach(place -> addBounded(place, visit, visits));
+    } else if (late.type() == EventType.COLLECT
+        && Unicode.contains(rule.spec().kinds(), late.label())) {
+      for (int site : rule.sitesOf(late, mission.agents().get(agent).sensorRangeM())) {
+        addBounded(site, visit, visits);
+      }
+    }
   }
 
   private void addSightings(int agent, long window, List<Event> events, List<Bounded> visits) {
@@ -145,8 +170,9 @@ public final class Pieces {
     long withinMs = rule.spec().withinMs();
     OracleLog log = trace.log(visit.agent);
     for (int seq = visit.firstSeq; seq <= visit.lastSeq; seq++) {
-      Event event = log.event(seq);
+      Event event = visit.late ? LateRecord.unwrapped(log.event(seq)) : log.event(seq);
       if ((rule.type() == OracleRule.Type.BUDGET && event.type() != EventType.EMIT)
+          || (visit.late && !held.lateRecords())
           || !held.event(visit.agent, seq)) {
         continue;
       }
@@ -177,7 +203,7 @@ public final class Pieces {
     int agent = visit.agent;
     int seq = (int) event.seq();
     long untilMs = event.timeMs() + 1;
-    if (Loss.names(event, "position")) {
+    if (visit.late || Loss.names(event, "position")) {
       return untilMs;
     }
     if (seq < trace.log(agent).size() && held.event(agent, seq + 1)) {

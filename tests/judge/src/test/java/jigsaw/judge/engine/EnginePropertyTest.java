@@ -89,12 +89,30 @@ public class EnginePropertyTest {
             "CLEAR COMPLETE", "VIOLATION COMPLETE", "too close 0", "too close 1", "too close 2");
   }
 
+  @Test
+  void lateRecordsCountBreakNoLimitAndMarkTheClearsThatTheyAffect() {
+    Set<String> seen =
+        forEachSeed(
+            random -> {
+              Mission mission = random.nextBoolean() ? tolerant(random) : RandomMission.of(random);
+              Trace trace = LateLogs.of(RandomLog.trace(mission, random, true), random);
+              return random.nextBoolean() ? playAndJudge(trace, random) : checkAndJudge(trace);
+            });
+    assertThat(seen)
+        .contains("contradicted", "CLEAR LOST", "CLEAR COMPLETE", "VIOLATION COMPLETE")
+        .noneMatch(outcome -> outcome.startsWith("limits"));
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }
 
   private static Stream<String> playAndJudge(Mission mission, Random random, boolean allHonest) {
-    Oracle oracle = new Oracle(RandomLog.trace(mission, random, allHonest));
+    return playAndJudge(RandomLog.trace(mission, random, allHonest), random);
+  }
+
+  private static Stream<String> playAndJudge(Trace trace, Random random) {
+    Oracle oracle = new Oracle(trace);
     ReplicaArrivals.Losses losses = ReplicaArrivals.Losses.values()[random.nextInt(3)];
     return judge(
         oracle,
@@ -102,7 +120,11 @@ public class EnginePropertyTest {
   }
 
   private static Stream<String> checkAndJudge(Mission mission, Random random) {
-    Trace trace = RandomLog.trace(mission, random, random.nextBoolean());
+    return checkAndJudge(RandomLog.trace(mission, random, random.nextBoolean()));
+  }
+
+  private static Stream<String> checkAndJudge(Trace trace) {
+    Mission mission = trace.mission();
     List<Map.Entry<Integer, Event>> lines = new ArrayList<>();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       for (Event event : trace.log(agent).events()) {

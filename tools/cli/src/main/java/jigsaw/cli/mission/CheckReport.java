@@ -80,9 +80,12 @@ final class CheckReport {
         .sum();
   }
 
-  /** A contradicted Clear must never read as all-clear. */
+  /** A marked Clear must never read as all-clear. */
   private static Answer shown(Verdict verdict) {
-    return verdict.contradicted() ? Answer.VIOLATION : verdict.answer();
+    if (verdict.answer() != Answer.CLEAR || verdict.isAllClear()) {
+      return verdict.answer();
+    }
+    return verdict.contradicted() ? Answer.VIOLATION : Answer.UNKNOWN;
   }
 
   private static String count(int count, String noun) {

@@ -78,6 +78,20 @@ final class StayTrack implements Track {
     }
   }
 
+  @Override
+  public void foldLate(DecodedRun run) {
+    EventView event = run.first();
+    if (event.hasFix()) {
+      report(
+          rule.places().holding(event),
+          new Stay(event.timeMs(), event.timeMs() + 1, event.seq(), event.seq(), false),
+          false);
+      if (!rule.mission().tolerance().isNone()) {
+        new NearStays(rule, sink).fold(agent, List.of(event), 0, false);
+      }
+    }
+  }
+
   private static boolean leadsInto(EventView first, DecodedRun run) {
     return first.isRoutine() && run.first().isRoutine() && first.timeMs() <= run.first().timeMs();
   }

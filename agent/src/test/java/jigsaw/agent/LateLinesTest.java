@@ -1,0 +1,112 @@
+package jigsaw.agent;
+
+import static jigsaw.agent.LineRig.LAT;
+import static jigsaw.agent.LineRig.LON;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
+import org.junit.jupiter.api.Test;
+
+/** Lines that are dated behind the log's end. */
+class LateLinesTest {
+  private final LineRig robot = new LineRig();
+
+  @Test
+  void aLatePictureKeepsItsTimeAndPlaceAndAHealthyRobotStaysClear() {
+    robot.work(40);
+    long takenMs = robot.world.wallMs() - 25_000;
+    Receipt receipt =
+        robot.tell(
+            Line.of(
+                Event.collect(robot.rig.systemMs() - 25_000, LAT + 50, LON, "imagery", "site")));
+    robot.work(15);
+
+    assertThat(receipt.refusal()).isNull();
+    assertThat(late())
+        .singleElement()
+        .satisfies(
+            held -> {
+              assertThat(held.timeMs()).isBetween(takenMs - 100, takenMs + 100);
+              assertThat(held.stamped(receipt.seq(), 0))
+                  .isEqualTo(
+                      Event.collect(0, LAT + 50, LON, "imagery", "site").stamped(held.seq(), 0));
+            });
+    assertThat(robot.squad.blinds()).noneMatch(blind -> blind.timeMs() > takenMs);
+    robot.assertAllClear();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aLateActionAfterAnOffBreaksNoLimit() {
+    robot.work(20);
+    robot.tell(robot.off(robot.rig.systemMs() + 30_000));
+    robot.world.runFor(15_000);
+    robot.tell(robot.picture(20_000));
+    robot.world.runFor(16_000);
+    robot.work(25);
+
+    assertThat(late()).extracting(Event::type).contains(EventType.COLLECT);
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aBlindBehindTheLogKeepsItsOwnSpan() {
+    robot.work(50);
+    long nowMs = robot.rig.systemMs();
+    long fromMs = robot.world.wallMs() - 25_000;
+    robot.tell(Line.of(Event.blind(nowMs - 25_000, 0, 0, nowMs - 24_000, Concerns.COLLECT)));
+    robot.work(15);
+
+    assertThat(robot.verdicts())
+        .anyMatch(record -> record.isAllClear() && record.toMs() <= fromMs + 100)
+        .filteredOn(record -> record.fromMs() <= fromMs + 1000 && fromMs + 1000 < record.toMs())
+        .singleElement()
+        .matches(record -> record.answer() == Answer.CLEAR && record.evidence() == Evidence.LOST);
+  }
+
+  @Test
+  void aLateFixThatIsTheNewestPutsThePositionInDoubtFromItsOwnTime() {
+    robot.work(10, robot::numbered);
+    for (int i = 0; i < 5; i++) {
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(1000);
+    }
+    robot.tell(
+        robot.numbered(Line.of(Event.position(robot.rig.systemMs() - 4000, LAT + 2000, LON))));
+    long toldSeq = robot.squad.events.lastKey() + 2;
+    for (int i = 0; i < 25; i++) {
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(1000);
+    }
+
+    assertThat(late()).extracting(Event::type).containsExactly(EventType.BLIND, EventType.POSITION);
+    assertThat(late()).allMatch(held -> held.latE7() == LAT + 2000);
+    assertThat(late().getFirst().value() - late().getFirst().timeMs()).isGreaterThan(2500);
+    assertThat(robot.squad.events.tailMap(toldSeq).values()).noneMatch(Event::hasFix);
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void anOlderFixThatComesLateRaisesNoDoubt() {
+    robot.work(20);
+    robot.tell(Line.of(Event.position(robot.rig.systemMs() - 4500, LAT + 100, LON)));
+    robot.work(15);
+
+    assertThat(late()).extracting(Event::type).containsExactly(EventType.POSITION);
+    assertThat(robot.stored(EventType.OTHER)).allMatch(Event::hasFix);
+  }
+
+  private List<Event> late() {
+    return robot.squad.events.values().stream()
+        .map(LateRecord::heldBy)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+}

@@ -1,0 +1,61 @@
+package jigsaw.core.decide;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Marks one place's Clears that a late record has made too close to call. Its facts may come before
+ * or after the notice of it, so its windows are looked at whenever they are at hand.
+ */
+final class LateCloseCalls {
+  private final BreachFinder findings;
+  private final UndecidedWindows questions;
+  private final RangeSet watched = new RangeSet();
+
+  LateCloseCalls(BreachFinder findings, UndecidedWindows questions) {
+    this.findings = findings;
+    this.questions = questions;
+  }
+
+  /** A late record bears on these windows, which are settled. */
+  void watch(RangeSet windows) {
+    watched.addAll(windows);
+    findings.judgeAgain(windows.within(0, findings.residentFrom() - 1));
+  }
+
+  boolean hasAnyInMemory() {
+    return !watched.isEmpty() && watched.max() >= findings.residentFrom();
+  }
+
+  /** Is called once the windows in memory, and any that are recalled, have been judged. */
+  void question(ArchivedPages.@Nullable Results recalled, int decidesAs) {
+    if (watched.isEmpty()) {
+      return;
+    }
+    RangeSet atHand = watched.within(findings.residentFrom(), watched.max());
+    if (recalled != null) {
+      RangeSet judged = recalled.slice().judged();
+      atHand.addAll(judged.minus(judged.minus(watched)));
+    }
+    RangeSet unbroken = findings.withoutBroken(atHand);
+    for (int i = 0; i < unbroken.rangeCount(); i++) {
+      findings
+          .state()
+          .tooClose(
+              unbroken.first(i),
+              unbroken.last(i) + 1,
+              decidesAs,
+              (from, to, piece) -> questions.raise(RangeSet.of(from, to - 1), piece));
+    }
+  }
+
+  void write(ByteWriter out) {
+    watched.write(out);
+  }
+
+  void restore(ByteReader in) {
+    watched.addAll(RangeSet.read(in));
+  }
+}

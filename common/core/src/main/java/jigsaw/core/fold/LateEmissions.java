@@ -1,0 +1,31 @@
+package jigsaw.core.fold;
+
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
+
+/**
+ * How far one agent's late emissions are stored from their own times, since a store goes by stamps.
+ */
+final class LateEmissions {
+  private long mostLateMs;
+  private long latestMs = -1;
+
+  void add(long ownMs, long stampMs) {
+    mostLateMs = Math.max(mostLateMs, stampMs - ownMs);
+    latestMs = Math.max(latestMs, ownMs);
+  }
+
+  /** Every emission of {@code [fromMs, toMs)} is stamped before this. */
+  long stampedBeforeMs(long fromMs, long toMs) {
+    return fromMs > latestMs ? toMs : Math.max(toMs, Math.min(toMs, latestMs + 1) + mostLateMs);
+  }
+
+  void write(ByteWriter out) {
+    out.varint(mostLateMs).signed(latestMs);
+  }
+
+  void restore(ByteReader in) {
+    mostLateMs = in.varint();
+    latestMs = in.signed();
+  }
+}

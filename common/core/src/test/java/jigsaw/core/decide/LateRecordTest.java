@@ -1,0 +1,185 @@
+package jigsaw.core.decide;
+
+import static jigsaw.core.decide.ScriptedShard.CELLS;
+import static jigsaw.core.decide.ScriptedShard.SITES;
+import static jigsaw.core.decide.ScriptedShard.ZONES;
+import static jigsaw.core.decide.ScriptedShard.at;
+import static jigsaw.core.sample.Field.agent;
+import static jigsaw.core.sample.Field.lat;
+import static jigsaw.core.sample.Field.lon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import jigsaw.core.check.Checker;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
+import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Missing;
+import jigsaw.core.verdict.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Late records come while their windows are in memory (40 s), and once they are archived. */
+class LateRecordTest {
+  private static final int LATE = 0;
+  private static final int OTHER = 1;
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void aLateCollectContradictsItsSitesClearsWhereverTheAgentIsNow(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.record(OTHER, Event.collect(at(12), lat(0), lon(0), "a", "near"));
+    shard.run(10, seconds, LATE, OTHER);
+
+    tellLate(shard, Event.collect(at(15), lat(0), lon(0), "b", ""), seconds, 300);
+
+    assertContradicted(shard, SITES, new EventRange(LATE, 1, 1), new EventRange(OTHER, 1, 1));
+    assertThat(shard.verdict(SITES, 30).isAllClear()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void lateEmissionsAddUpWithEachOtherAndWithTheTimelyOnes(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.record(OTHER, Event.emit(at(12), lat(0), lon(0), 40));
+    shard.run(10, seconds - 10, LATE, OTHER);
+    shard.record(OTHER, Event.emit(at(seconds - 9), lat(0), lon(0), 1));
+    shard.run(seconds, seconds, LATE, OTHER);
+
+    tellLate(shard, Event.emit(at(12), lat(0), lon(0), 30), seconds, 100);
+    assertThat(shard.verdict(ZONES, 10).isAllClear()).isTrue();
+    tellLate(shard, Event.emit(at(12), lat(0), lon(0), 30), seconds + 10, 100);
+
+    assertContradicted(shard, ZONES, new EventRange(LATE, 1, 2), new EventRange(OTHER, 1, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void aLateFixMeetsWhoeverWasInTheCell(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 20), agent("b", 0));
+    shard.record(OTHER, Event.position(at(12), lat(0), lon(0)));
+    shard.record(OTHER, Event.position(at(18), lat(0), lon(-20)));
+    shard.run(10, seconds, LATE, OTHER);
+
+    tellLate(shard, Event.position(at(15), lat(0), lon(0)), seconds, 20);
+
+    assertContradicted(shard, CELLS, new EventRange(LATE, 1, 1), new EventRange(OTHER, 1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void lateDoubtMarksTheClearsOfItsOwnTimeAndKind(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.run(10, seconds, LATE, OTHER);
+
+    tellLate(shard, Event.blind(at(11), 0, 0, at(13), Concerns.EMIT), seconds, 250);
+
+    assertMarked(shard.verdict(ZONES, 10), Missing.Cause.BLIND);
+    assertThat(List.of(shard.verdict(ZONES, 0), shard.verdict(ZONES, 20), shard.verdict(SITES, 10)))
+        .allMatch(Verdict::isAllClear);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void aLateEmissionJustOutsideAZoneMakesItsClearTooClose(long seconds) {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Field.mission(agent("a", 0), agent("b", 0))
+                .endingAt(Mission.NO_END)
+                .withTolerance(Tolerance.DEFAULT));
+    shard.run(10, seconds, LATE, OTHER);
+
+    tellLate(shard, Event.emit(at(12), lat(0), lon(30), 100), seconds, 30);
+    assertThat(shard.verdict(ZONES, 10).isAllClear()).isTrue();
+    tellLate(shard, Event.emit(at(12), lat(0), lon(12), 100), seconds + 10, 30);
+
+    assertMarked(shard.verdict(ZONES, 10), Missing.Cause.TOO_CLOSE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 900})
+  void aBlindWithinAnOffMarksTheClearsThatTheOffGave(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 30));
+    shard.record(LATE, Event.off(at(5), lat(0), lon(0), at(2000)));
+    shard.seal(10, LATE);
+    shard.run(10, seconds, OTHER);
+    assertThat(shard.verdict(ZONES, 20).isAllClear()).isTrue();
+
+    shard.record(LATE, Event.blind(at(21), 0, 0, at(23)));
+    shard.decide(seconds + 4);
+
+    assertMarked(shard.verdict(ZONES, 20), Missing.Cause.BLIND);
+    assertThat(shard.verdict(ZONES, 10).isAllClear()).isTrue();
+    assertThat(shard.feed()).noneMatch(record -> record.rule() == Verdict.LIMITS);
+  }
+
+  @Test
+  void checkCountsALateRecordThatIsStampedAfterTheMissionsEnd() {
+    List<Verdict> records = new ArrayList<>();
+    Checker checker = new Checker(Field.mission(agent("a", 0)), records::add);
+    checker.accept(0, Event.emit(at(12), lat(0), lon(0), 60));
+    checker.accept(0, Event.position(at(41), lat(0), lon(0)));
+    checker.accept(0, late(Event.emit(at(13), lat(0), lon(0), 60), 41, 0));
+    checker.finish();
+
+    assertThat(records)
+        .filteredOn(record -> record.rule() == ZONES && record.place() == 0)
+        .extracting(Verdict::contradicted)
+        .containsExactly(false, true, false);
+  }
+
+  @Test
+  void aRecordThatCannotBeReadIsDoubt() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0));
+    String record = "{\"record\":{\"t\":" + at(11) + ",\"type\":\"emit\"}}";
+    shard.record(
+        LATE, new Event(0, at(12), EventType.OTHER, lat(0), lon(0), 0, "late", "", record));
+    shard.run(20, 20, LATE);
+
+    assertThat(shard.verdict(ZONES, 10).evidence()).isEqualTo(Evidence.LOST);
+  }
+
+  private static Event late(Event held, long seconds, double eastM) {
+    return Objects.requireNonNull(
+        LateRecord.holding(held, Event.position(at(seconds), lat(0), lon(eastM))));
+  }
+
+  /** It goes through saved state on both sides, and nothing changes when the squads fold anew. */
+  private static void tellLate(ScriptedShard shard, Event held, long seconds, double eastM) {
+    shard.restart();
+    shard.record(LATE, late(held, seconds, eastM));
+    shard.decideOnce(seconds + 4);
+    shard.restart();
+    shard.run(seconds + 10, seconds + 10, LATE, OTHER);
+    int records = shard.feed().size();
+    shard.refill();
+    shard.decide(seconds + 13);
+    assertThat(shard.feed()).hasSize(records).noneMatch(record -> record.rule() == Verdict.LIMITS);
+  }
+
+  private static void assertContradicted(ScriptedShard shard, int rule, EventRange... events) {
+    Verdict record = shard.verdict(rule, 10);
+    assertThat(record.answer()).isEqualTo(Answer.CLEAR);
+    assertThat(record.contradicted()).isTrue();
+    assertThat(record.events()).containsExactly(events);
+  }
+
+  private static void assertMarked(Verdict record, Missing.Cause cause) {
+    assertThat(record.answer()).isEqualTo(Answer.CLEAR);
+    assertThat(record.evidence()).isEqualTo(Evidence.LOST);
+    assertThat(record.missing())
+        .singleElement()
+        .returns(LATE, Missing::agent)
+        .returns(cause, Missing::cause);
+  }
+}

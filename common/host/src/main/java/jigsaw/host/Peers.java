@@ -1,5 +1,7 @@
 package jigsaw.host;
 
+import java.util.List;
+
 /**
  * Messages between authenticated nodes, on named topics. A message may be lost, delayed, repeated
  * or reordered, but never altered. Each topic has its own bounded queue for each peer.
@@ -28,6 +30,11 @@ public interface Peers {
 
   /** Delivers the topic's messages on the loop, in place of any earlier receiver. */
   void listen(String topic, Loop loop, Receiver receiver);
+
+  /** Where this node last knew a Raft group to be, even if it has lost its data. */
+  default List<Integer> rememberedMembers(String group) {
+    return List.of();
+  }
 
   /** Takes one topic's messages. One that it finds malformed is logged and dropped. */
   interface Receiver {

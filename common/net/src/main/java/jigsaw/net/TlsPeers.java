@@ -35,6 +35,7 @@ public final class TlsPeers implements Peers {
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
   private final Map<String, PeerInbox.Listener> listeners = new ConcurrentHashMap<>();
   private boolean open;
+  private volatile Map<String, List<Integer>> remembered = Map.of();
 
   /**
    * Touches no socket until {@link #open}.
@@ -66,6 +67,16 @@ public final class TlsPeers implements Peers {
     include(nodes);
     shutOutRevoked(nodes);
     peers.get(self).inbox.admit(incarnation, 1);
+  }
+
+  /** Takes each Raft group's members by its name, before any group is opened. */
+  public void remember(Map<String, List<Integer>> groups) {
+    remembered = Map.copyOf(groups);
+  }
+
+  @Override
+  public List<Integer> rememberedMembers(String group) {
+    return remembered.getOrDefault(group, List.of());
   }
 
   public static InetSocketAddress directAddress(Placement.Node node) {

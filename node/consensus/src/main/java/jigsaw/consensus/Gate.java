@@ -35,6 +35,7 @@ final class Gate {
   private final Map<Integer, Standing> standings = new TreeMap<>();
   private final Set<Integer> candidates = new TreeSet<>();
   private final int self;
+  private List<Integer> remembered = List.of();
   private int highestTerm;
   private @Nullable Fetch fetch;
 
@@ -77,6 +78,12 @@ final class Gate {
   /** More nodes that may know the group. */
   void alsoAsk(List<Integer> nodes) {
     candidates.addAll(nodes);
+  }
+
+  /** Where the node last knew the group to be, which an empty or old disk has forgotten. */
+  void remember(List<Integer> members) {
+    remembered = members;
+    alsoAsk(members);
   }
 
   void tick() {
@@ -161,7 +168,8 @@ final class Gate {
             ? IntStream.range(0, heard.stream().mapToInt(Standing::nodeCount).max().orElse(0))
                 .boxed()
             : goal.members().stream();
-    return successors
+    return Stream.concat(successors, remembered.stream())
+        .distinct()
         .filter(node -> !answers.containsKey(node) && !channel.isShutOut(node))
         .toList();
   }

@@ -22,6 +22,7 @@ final class GatedGroup implements Group {
 
   private final String name;
   private final List<Integer> founders;
+  private final List<Integer> remembered;
   private final Loop loop;
   private final RaftMember.Parts parts;
   private @Nullable StateMachine machine;
@@ -36,6 +37,7 @@ final class GatedGroup implements Group {
 
   GatedGroup(Host host, Peers peers, String name, List<Integer> members, GroupSettings settings) {
     this.name = name;
+    remembered = peers.rememberedMembers(name);
     founders = members.stream().sorted().toList();
     String label = labelOf(name);
     loop = host.newLoop(label);
@@ -193,6 +195,7 @@ final class GatedGroup implements Group {
             new RaftHistory(0, RaftSnapshot.founding(founders), List.of(), Committed.NOTHING));
     gate = new Gate(parts.channel(), parts.random(), own, responder, shutOutOnDisk, this::pass);
     gate.alsoAsk(founders);
+    gate.remember(remembered);
     gate.start();
     responder.start();
     tick();

@@ -3,7 +3,6 @@ package jigsaw.server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
@@ -20,7 +19,6 @@ import jigsaw.mission.control.Control;
 import jigsaw.mission.control.ControlSettings;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.shard.ShardConfig;
-import jigsaw.mission.shard.ShardMember;
 import jigsaw.squad.SquadTier;
 import jigsaw.squad.query.CopyCheck;
 import jigsaw.store.StoreSettings;
@@ -161,13 +159,9 @@ public final class Node {
   }
 
   private boolean isPlacedIn(Group group) {
-    Placement placement = control.current().placement();
-    String name = group.status().name();
-    return name.equals(Control.NAME)
-        ? placement.controlMembers().contains(self)
-        : IntStream.range(0, placement.shardCount())
-            .filter(shard -> ShardMember.groupName(shard).equals(name))
-            .anyMatch(shard -> placement.shardMembers().get(shard).contains(self));
+    return PlacedGroups.of(control.current().placement())
+        .getOrDefault(group.status().name(), List.of())
+        .contains(self);
   }
 
   public RevocationSurvey revocations() {

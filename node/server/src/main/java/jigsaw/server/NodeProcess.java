@@ -68,6 +68,7 @@ public final class NodeProcess {
             folder.index(),
             nodes,
             peer -> detours.getOrDefault(peer.name(), TlsPeers.directAddress(peer)));
+    peers.remember(PlacedGroups.of(folder.latestPlacement()));
     node =
         new Node(
             data,

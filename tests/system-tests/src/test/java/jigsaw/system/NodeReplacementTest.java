@@ -118,6 +118,29 @@ class NodeReplacementTest {
   }
 
   @Test
+  void emptiedFoundersDoNotStartAGroupAgainBehindTheirSuccessor() {
+    SimulatedOperations cluster = new SimulatedOperations(0);
+    cluster.order(1, NodeChanges.add(SimulatedOperations.at(3)));
+    cluster.boot(3);
+    cluster.world.machine(0).crash();
+    cluster.order(1, NodeChanges.drain("n0"));
+    cluster.await(() -> !cluster.node(3).control().current().placement().holdsAnything(0));
+    cluster.world.runFor(10_000);
+
+    cluster.world.network().dropIf((from, to, _, _) -> (from == 3) != (to == 3));
+    IntStream.of(1, 2).forEach(node -> cluster.world.machine(node).crash());
+    IntStream.of(1, 2).forEach(node -> cluster.world.machine(node).disk().wipe());
+    IntStream.of(0, 1, 2).forEach(node -> cluster.world.machine(node).restart());
+    cluster.world.runFor(5000);
+    assertThat(cluster.node(1).groupStatuses()).isNotEmpty().noneMatch(GroupStatus::serving);
+
+    cluster.world.network().dropIf((_, _, _, _) -> false);
+    cluster.await(
+        () -> IntStream.of(1, 2).allMatch(node -> cluster.node(node).awaited().isEmpty()));
+    assertThat(cluster.statusAfterWindow(1).blockers()).isEmpty();
+  }
+
+  @Test
   void ordersThatWouldLeaveTooFewNodesOrReuseANameAreRefused() {
     SimulatedOperations cluster = new SimulatedOperations(0);
     assertThatThrownBy(() -> cluster.order(0, NodeChanges.drain("n1")))

@@ -23,6 +23,8 @@ import jigsaw.mission.control.Outcome;
 import jigsaw.mission.control.RestoreMark;
 import jigsaw.mission.control.Restores;
 import jigsaw.mission.query.Feed;
+import jigsaw.mission.query.MissionQueries;
+import jigsaw.mission.query.Rollup;
 import jigsaw.mission.query.Selection;
 import jigsaw.mission.query.VerdictScan;
 import jigsaw.wire.Cursor;
@@ -192,6 +194,39 @@ class RestoreTest {
     assertThat(known(0).keys()).isEqualTo(lost.keys());
     assertThat(known(0).mission().history().revocations()).containsOnlyKeys(0);
     assertThat(kept.unknownTo(known(0).mission(), known(0).keys())).isEmpty();
+  }
+
+  @Test
+  void aKeyIsRevokedAgainFromItsTheftAndNotFromAnEarlierRotation() {
+    cluster.order(0, KeyChanges.rotate(Map.of("a0", Posts.key(8).publicBase64()), 0));
+    cluster.world.runFor(20_000);
+    Configuration backedUp = known(0);
+    long stolenMs = cluster.world.wallMs() - 5000;
+    cluster.order(0, KeyChanges.revoke("a0", Posts.key(9).publicBase64(), stolenMs));
+    RevokedKeys kept = RevokedKeys.in(known(0).mission(), known(0).keys());
+
+    Configuration again = KeyChanges.revokeAgain(kept).applyTo(backedUp, stolenMs + 9000).next();
+
+    assertThat(again.keys()).isEqualTo(known(0).keys());
+    assertThat(again.mission().history()).isEqualTo(known(0).mission().history());
+  }
+
+  @Test
+  void noAgentIsClearOfItsLimitsDuringTheDoubt() {
+    backUp(0, 1, 2);
+    restoreAndStart(0, 1, 2);
+    long atMs = cluster.world.wallMs() - 12_000;
+    Selection limits = new Selection(Verdict.LIMITS, "a0", atMs, atMs + 1);
+    MissionQueries queries = cluster.node(0).missionTier().queries();
+    assertThat(cluster.await(queries.rollups(Rollup.Level.AGENT, limits)))
+        .extracting(Rollup::answer)
+        .containsOnly(Answer.UNKNOWN);
+
+    cluster.order(0, Restores.resume());
+    cluster.world.runFor(3000);
+    assertThat(cluster.await(queries.rollups(Rollup.Level.AGENT, limits)))
+        .extracting(Rollup::answer)
+        .containsOnly(Answer.CLEAR);
   }
 
   @Test

@@ -21,6 +21,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.Loop;
+import jigsaw.host.Peers;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
 import jigsaw.host.sim.World;
@@ -31,6 +32,7 @@ import jigsaw.mission.control.Order;
 import jigsaw.mission.control.PlacementPlanner;
 import jigsaw.mission.query.MissionStatus;
 import jigsaw.server.Node;
+import jigsaw.server.PlacedGroups;
 import jigsaw.squad.query.EvidencePage;
 import jigsaw.store.StoreSettings;
 import jigsaw.wire.Placement;
@@ -81,10 +83,47 @@ final class SimulatedOperations {
             host -> {
               Node node =
                   new Node(
-                      host, host.peers(), 1, first, ControlSettings.DEFAULT, StoreSettings.DEFAULT);
+                      host,
+                      remembering(host.peers()),
+                      1,
+                      first,
+                      ControlSettings.DEFAULT,
+                      StoreSettings.DEFAULT);
               host.acceptByFirstFrame(node.squads()::loopFor, node.squads()::accept);
               nodes.put(index, node);
             });
+  }
+
+  /** A node's folder keeps the latest placement outside its data. */
+  private Peers remembering(Peers peers) {
+    Node earlier = nodes.get(peers.self());
+    Placement last = earlier == null ? first.placement() : earlier.control().current().placement();
+    return new Peers() {
+      @Override
+      public int self() {
+        return peers.self();
+      }
+
+      @Override
+      public long incarnation() {
+        return peers.incarnation();
+      }
+
+      @Override
+      public boolean send(int node, String topic, byte[] message) {
+        return peers.send(node, topic, message);
+      }
+
+      @Override
+      public void listen(String topic, Loop loop, Receiver receiver) {
+        peers.listen(topic, loop, receiver);
+      }
+
+      @Override
+      public List<Integer> rememberedMembers(String group) {
+        return PlacedGroups.of(last).getOrDefault(group, List.of());
+      }
+    };
   }
 
   Node node(int index) {

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Revocation;
 
 /**
  * Agents' revoked keys, in a form that outlives a restore: it only grows, and names no agent by its
@@ -21,11 +22,18 @@ public record RevokedKeys(Map<String, RevokedKeys.Theft> byKey) {
 
   public static RevokedKeys in(Mission mission, KeyRing ring) {
     Map<String, Theft> byKey = new TreeMap<>();
-    for (int log : mission.history().revocations().keySet()) {
+    for (Map.Entry<Integer, Revocation> revoked : mission.history().revocations().entrySet()) {
+      int log = revoked.getKey();
+      // A key that had been rotated out ended before any theft.
+      long firstTheftMs = revoked.getValue().stolenMs();
       String newest = ring.of(mission, log).getFirst().base64();
       ring.of(mission, log).stream()
           .filter(KeyRing.Key::isRevoked)
-          .forEach(key -> byKey.put(key.base64(), new Theft(key.markersUntilMs(), newest)));
+          .forEach(
+              key ->
+                  byKey.put(
+                      key.base64(),
+                      new Theft(Math.max(firstTheftMs, key.markersUntilMs()), newest)));
     }
     return new RevokedKeys(byKey);
   }

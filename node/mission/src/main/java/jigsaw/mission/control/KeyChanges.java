@@ -97,8 +97,8 @@ public final class KeyChanges {
       List<KeyRing.Key> keys, RevokedKeys.Theft theft, RevokedKeys revoked) {
     List<KeyRing.Key> all = new ArrayList<>();
     for (KeyRing.Key key : keys) {
-      boolean stolen = revoked.byKey().containsKey(key.base64());
-      all.add(stolen ? key.limitedTo(0, theft.stolenMs()) : key);
+      RevokedKeys.Theft own = revoked.byKey().get(key.base64());
+      all.add(own == null ? key : key.limitedTo(0, own.stolenMs()));
     }
     if (all.getFirst().isRevoked() && !revoked.byKey().containsKey(theft.successor())) {
       all.addFirst(KeyRing.Key.unlimited(theft.successor()));

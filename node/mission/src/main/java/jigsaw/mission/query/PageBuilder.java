@@ -44,6 +44,7 @@ final class PageBuilder {
   private int nextIndex;
   private int copiedMissing;
   private boolean fenced;
+  private long doubtFromMs;
 
   PageBuilder(ShardQuery.Scan scan, Selector selector, int shard) {
     this.scan = scan;
@@ -57,6 +58,7 @@ final class PageBuilder {
   /** Copies the page's next place, and says whether more remain. */
   boolean copyNext(ShardView state) {
     fenced = state.decider().isFenced();
+    doubtFromMs = state.doubtFromMs();
     if (hasRoom()) {
       int index = nextIndex++;
       Selector.Place place = chosen.get(index);
@@ -170,7 +172,9 @@ final class PageBuilder {
     ServicePeriod service = mission.service(span.place());
     long toMs = Math.min(span.toMs(), service.leavesMs());
     DeciderView.Sealed sealed = decider.view().sealed(span.place());
-    long clearToMs = mission.startOf(mission.windowOf(Math.min(sealed.throughMs(), nowMs)));
+    long clearToMs =
+        mission.startOf(
+            mission.windowOf(Math.min(sealed.throughMs(), Math.min(nowMs, doubtFromMs))));
     long markedToMs =
         Math.max(clearToMs, mission.startOf(mission.windowOf(sealed.revokedThroughMs())));
     Selector.Place agent = new Selector.Place(Verdict.LIMITS, span.place());

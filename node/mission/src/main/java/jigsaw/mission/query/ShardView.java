@@ -1,6 +1,7 @@
 package jigsaw.mission.query;
 
 import jigsaw.core.decide.Decider;
+import jigsaw.core.spec.Mission;
 import jigsaw.mission.ledger.Ledger;
 
 /** A member's committed state, to be read on the shard's loop and never changed. */
@@ -13,6 +14,11 @@ public interface ShardView {
   Ledger ledger();
 
   long timeMs();
+
+  /** From when orders may have been lost in a restore, so that nothing is Clear. */
+  default long doubtFromMs() {
+    return Mission.NO_END;
+  }
 
   /** The configuration that the shard has reached. */
   long revision();

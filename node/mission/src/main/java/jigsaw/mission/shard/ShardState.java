@@ -141,6 +141,11 @@ final class ShardState implements ShardView {
   }
 
   @Override
+  public long doubtFromMs() {
+    return config.inDoubt() ? fenceMs : Mission.NO_END;
+  }
+
+  @Override
   public Ledger ledger() {
     return ledger;
   }

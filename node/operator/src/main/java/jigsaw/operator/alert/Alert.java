@@ -67,21 +67,6 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
         .put(REGION_LABEL, String.join(",", incident.firstRegions()));
   }
 
-  static Alert nodeDown(String id, String node, long sinceMs) {
-    String summary = "Node %s has not served since %s".formatted(node, Times.format(sinceMs));
-    return new Alert(aboutNode(id, node, summary).putNull("resolved"), true, sinceMs, 0);
-  }
-
-  static Alert nodeBack(String id, String node, long downMs, long nowMs) {
-    ObjectNode content = aboutNode(id, node, "Node " + node + " serves again, or is revoked");
-    return new Alert(content.put("resolved", Times.format(nowMs)), false, downMs, nowMs);
-  }
-
-  private static ObjectNode aboutNode(String id, String node, String summary) {
-    ObjectNode content = Json.MAPPER.createObjectNode().put("id", id).put("kind", "node");
-    return content.put(SEVERITY, "warning").put("node", node).put("summary", summary);
-  }
-
   static Alert heartbeat(AlertRoute route, long nowMs) {
     ObjectNode content =
         Json.MAPPER.createObjectNode().put("id", HEARTBEAT + nowMs / route.heartbeatMs());

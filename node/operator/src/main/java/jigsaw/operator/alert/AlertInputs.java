@@ -11,11 +11,13 @@ import jigsaw.operator.incident.IncidentAcknowledgements;
  * @param incidents newest first
  * @param nodes by name, since when each has not served, or 0 if it does. One that has not been
  *     watched long enough is left out
- * @param judging whether every shard is heard
+ * @param judging whether every shard is heard, and may decide
+ * @param doubtSinceMs since when a restore keeps the cluster from deciding, or 0
  */
 record AlertInputs(
     List<Incident> incidents,
     IncidentAcknowledgements acknowledgements,
     Map<String, Long> nodes,
     boolean judging,
+    long doubtSinceMs,
     long nowMs) {}

@@ -12,6 +12,7 @@ import jigsaw.client.RefusedException;
 import jigsaw.files.text.Json;
 import jigsaw.host.Disk;
 import jigsaw.mission.control.Configuration;
+import jigsaw.mission.control.Restores;
 import jigsaw.operator.SavedState;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
@@ -170,9 +171,15 @@ public final class Dispatcher {
     long nowMs = clockMs.getAsLong();
     // A shard that is away must not silence the others' breaches, nor the news of dead nodes.
     List<Incident> incidents = tracker.isCaughtUp() ? tracker.recentIncidents() : List.of();
+    long doubtSinceMs = Restores.doubtSinceMs(now).orElse(0);
     AlertInputs news =
         new AlertInputs(
-            incidents, tracker.acknowledgements(), nodes.nodes(nowMs), tracker.isCurrent(), nowMs);
+            incidents,
+            tracker.acknowledgements(),
+            nodes.nodes(nowMs),
+            tracker.isCurrent() && doubtSinceMs == 0,
+            doubtSinceMs,
+            nowMs);
     for (AlertRoute route : routes) {
       alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now)).deliver(news);
     }

@@ -25,7 +25,7 @@ final class PendingAlerts {
 
   private long seenMark;
 
-  /** By id, the nodes' alerts that have fallen due. An outage may end before one is delivered. */
+  /** By id, the outages' alerts that have fallen due. An outage may end before one is delivered. */
   private final Map<String, Alert> outages = new HashMap<>();
 
   /** By id, the closed incidents that need no more firing, as they were then. Most are. */
@@ -59,7 +59,11 @@ final class PendingAlerts {
         addUnfired(incident, news.acknowledgements(), due);
       }
     }
-    news.nodes().forEach((node, sinceMs) -> addNode(node, sinceMs, news.nowMs(), due));
+    news.nodes()
+        .forEach(
+            (node, sinceMs) ->
+                addOutage(new MonitorFault.OfNode(node), sinceMs, news.nowMs(), due));
+    addOutage(new MonitorFault.AfterRestore(), news.doubtSinceMs(), news.nowMs(), due);
     Alert heartbeat = Alert.heartbeat(route, news.nowMs());
     if (news.judging() && !route.hasEnded() && !has(heartbeat.id(), true)) {
       due.add(heartbeat);
@@ -147,22 +151,22 @@ final class PendingAlerts {
   }
 
   /** An outage is numbered by those that the route has seen end, so every sender gives one id. */
-  private void addNode(String node, long downSinceMs, long nowMs, List<Alert> due) {
+  private void addOutage(MonitorFault fault, long downSinceMs, long nowMs, List<Alert> due) {
     String id =
         IntStream.iterate(1, outage -> outage + 1)
-            .mapToObj(outage -> "node-%s-%s-%s".formatted(node, route.serial(), outage))
+            .mapToObj(outage -> "%s-%s-%s".formatted(fault.name(), route.serial(), outage))
             .filter(candidate -> !has(candidate, false) || isFiring(candidate))
             .findFirst()
             .orElseThrow();
     if (downSinceMs != 0 && (isFiring(id) ? needsRefresh(id, nowMs) : !route.hasEnded())) {
-      outages.put(id, Alert.nodeDown(id, node, downSinceMs));
+      outages.put(id, fault.firing(id, downSinceMs));
       due.add(outages.get(id));
     } else if (!has(id, true) && outages.containsKey(id)) {
       due.add(outages.get(id));
     } else if (downSinceMs == 0 && isFiring(id) && mayEnd(id, nowMs)) {
       due.add(
-          Alert.nodeBack(
-              id, node, firedMs(id) == Deliveries.UNDATED ? route.addedMs() : firedMs(id), nowMs));
+          fault.resolved(
+              id, firedMs(id) == Deliveries.UNDATED ? route.addedMs() : firedMs(id), nowMs));
     }
   }
 

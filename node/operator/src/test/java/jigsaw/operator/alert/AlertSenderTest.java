@@ -47,6 +47,7 @@ class AlertSenderTest {
       new Configuration(
           ScriptedShift.MISSION,
           new Placement(1, List.of(), 1, List.of(), List.of(), List.of(), List.of()));
+  private long doubtSinceMs;
 
   AlertSenderTest() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -265,6 +266,20 @@ class AlertSenderTest {
   }
 
   @Test
+  void aRestoreThatKeepsTheClusterFromDecidingPagesUntilItIsResumed() {
+    AlertSender alertSender = route("webhook", url(""));
+    doubtSinceMs = shift.nowMs;
+    round(alertSender, 1000);
+    round(alertSender, 1000);
+    doubtSinceMs = 0;
+    round(alertSender, 1000);
+
+    String id = "restore-" + AlertRoute.in(configuration).getFirst().serial() + "-1";
+    assertThat(told()).containsExactly(id + " firing", id + " resolved");
+    assertThat(accepted.getFirst().path("severity").asString()).isEqualTo("critical");
+  }
+
+  @Test
   void eachOutageOfANodeIsOneAlertWhoeverSendsIt() {
     for (int outage = 0; outage < 2; outage++) {
       nodes.note("n2", false, shift.nowMs);
@@ -332,7 +347,12 @@ class AlertSenderTest {
     long nowMs = shift.nowMs += afterMs;
     AlertInputs news =
         new AlertInputs(
-            shift.book().incidents(nowMs), shift.notes(), nodes.nodes(nowMs), false, nowMs);
+            shift.book().incidents(nowMs),
+            shift.notes(),
+            nodes.nodes(nowMs),
+            false,
+            doubtSinceMs,
+            nowMs);
     for (Thread sending : alertSender.deliver(news)) {
       assertThatCode(sending::join).doesNotThrowAnyException();
     }

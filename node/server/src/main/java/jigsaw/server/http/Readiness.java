@@ -4,12 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.mission.control.Configuration;
-import jigsaw.mission.control.Control;
-import jigsaw.mission.shard.ShardMember;
+import jigsaw.server.PlacedGroups;
 import jigsaw.squad.query.TierStatus;
 import jigsaw.wire.Placement;
 
@@ -33,11 +31,7 @@ final class Readiness {
     if (tier.diskFull()) {
       lacks.add("its disk is full");
     }
-    Map<String, List<Integer>> placed = new TreeMap<>();
-    placed.put(Control.NAME, placement.controlMembers());
-    for (int shard = 0; shard < placement.shardCount(); shard++) {
-      placed.put(ShardMember.groupName(shard), placement.shardMembers().get(shard));
-    }
+    Map<String, List<Integer>> placed = PlacedGroups.of(placement);
     placed.values().removeIf(members -> !members.contains(self));
     List<GroupStatus> groups = services.groupStatuses().get();
     placed.forEach(

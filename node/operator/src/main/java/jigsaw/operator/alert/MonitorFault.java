@@ -1,0 +1,77 @@
+package jigsaw.operator.alert;
+
+import jigsaw.files.text.Json;
+import jigsaw.files.text.Times;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A fault of the monitor itself, which can end and come back. */
+sealed interface MonitorFault {
+  /** What the ids of its alerts begin with. */
+  String name();
+
+  ObjectNode content(String id);
+
+  String began(long sinceMs);
+
+  String ended();
+
+  default Alert firing(String id, long sinceMs) {
+    ObjectNode content = content(id).put("summary", began(sinceMs));
+    return new Alert(content.putNull("resolved"), true, sinceMs, 0);
+  }
+
+  default Alert resolved(String id, long sinceMs, long nowMs) {
+    ObjectNode content = content(id).put("summary", ended());
+    return new Alert(content.put("resolved", Times.format(nowMs)), false, sinceMs, nowMs);
+  }
+
+  private static ObjectNode about(String id, String kind, String severity) {
+    return Json.MAPPER.createObjectNode().put("id", id).put("kind", kind).put("severity", severity);
+  }
+
+  record OfNode(String node) implements MonitorFault {
+    @Override
+    public String name() {
+      return "node-" + node;
+    }
+
+    @Override
+    public ObjectNode content(String id) {
+      return about(id, "node", "warning").put("node", node);
+    }
+
+    @Override
+    public String began(long sinceMs) {
+      return "Node %s has not served since %s".formatted(node, Times.format(sinceMs));
+    }
+
+    @Override
+    public String ended() {
+      return "Node " + node + " serves again, or is revoked";
+    }
+  }
+
+  /** It is critical because no breach can page meanwhile. */
+  record AfterRestore() implements MonitorFault {
+    @Override
+    public String name() {
+      return "restore";
+    }
+
+    @Override
+    public ObjectNode content(String id) {
+      return about(id, "restore", "critical");
+    }
+
+    @Override
+    public String began(long sinceMs) {
+      return "The cluster was restored, and judges nothing since %s until 'jigsaw cluster resume'"
+          .formatted(Times.format(sinceMs));
+    }
+
+    @Override
+    public String ended() {
+      return "The cluster judges again";
+    }
+  }
+}

@@ -19,6 +19,9 @@ public record AgentSettings(long spoolBytes, long silenceMs) {
   /** A snapshot of the spool is one array. */
   public static final long MAX_SPOOL_BYTES = 512 << 20;
 
+  /** Storing and recovering a spool takes several copies of it, beside the rest of the program. */
+  private static final int HEAP_PARTS = 12;
+
   public AgentSettings {
     if (spoolBytes < MIN_SPOOL_BYTES || spoolBytes > MAX_SPOOL_BYTES) {
       throw new IllegalArgumentException("spoolBytes is " + spoolBytes + ", not 16 KiB to 512 MiB");
@@ -26,5 +29,11 @@ public record AgentSettings(long spoolBytes, long silenceMs) {
     if (silenceMs < 1 || silenceMs > Event.MAX_TIME_MS) {
       throw new IllegalArgumentException("silenceMs is " + silenceMs + ", not a positive time");
     }
+  }
+
+  /** The same, with a spool that fills before a heap of that size does. */
+  AgentSettings fitting(long heapBytes) {
+    return new AgentSettings(
+        Math.clamp(heapBytes / HEAP_PARTS, MIN_SPOOL_BYTES, spoolBytes), silenceMs);
   }
 }

@@ -166,8 +166,14 @@ final class Feeds {
     while (!waits.isEmpty() && waits.getFirst().timeMs <= throughMs) {
       waits.removeFirst();
     }
-    if (!waits.isEmpty() && recorder.hasRoom()) {
-      if (presentMs.getAsLong() - waits.getFirst().sinceMs >= PATIENCE_MS) {
+    // Lines that waited for the time come all at once, so their room must stand for patience.
+    boolean crowded = nextWaitingMs != Long.MAX_VALUE && recorder.isQueueLong();
+    if (crowded) {
+      gathersUntilMs = 0;
+    }
+    if (!waits.isEmpty() && recorder.hasRoomInLog()) {
+      if (presentMs.getAsLong() - waits.getFirst().sinceMs >= PATIENCE_MS
+          || (crowded && waits.getLast().timeMs - waits.getFirst().timeMs >= PATIENCE_MS)) {
         sources.giveUpBefore(waits.getFirst().timeMs);
       }
       sources.passStuckFeeds(waits.getLast().timeMs);
@@ -237,8 +243,11 @@ final class Feeds {
 
   /** Records a blind as soon as its turn comes. */
   private void doubt(Event blind) {
+    if (recorder.putsOff(blind)) {
+      return;
+    }
     if (staging.first() == null && blind.timeMs() <= horizonMs()) {
-      recorder.record(blind);
+      recordOwn(blind);
     } else {
       enqueue(blind);
     }
@@ -246,7 +255,7 @@ final class Feeds {
 
   /** Returns the event's number, which is a forecast if it has to wait. */
   private long store(Event event) {
-    if (staging.first() == null && event.timeMs() <= horizonMs() && recorder.hasRoom()) {
+    if (staging.first() == null && event.timeMs() <= horizonMs()) {
       record(event);
     } else {
       enqueue(event);
@@ -268,8 +277,7 @@ final class Feeds {
   }
 
   private void releaseThrough(long throughMs) {
-    for (Event next;
-        (next = staging.first()) != null && next.timeMs() <= throughMs && recorder.hasRoom(); ) {
+    for (Event next; (next = staging.first()) != null && next.timeMs() <= throughMs; ) {
       staging.dequeue();
       record(next);
     }
@@ -287,7 +295,15 @@ final class Feeds {
 
   private void requireReporters(long timeMs) {
     Event blind = sources.doubtOfUnreported(timeMs);
-    if (blind != null) {
+    if (blind != null && !recorder.putsOff(blind)) {
+      recordOwn(blind);
+    }
+  }
+
+  private void recordOwn(Event blind) {
+    if (recorder.hasRoomInLog()) {
+      recorder.admit(blind);
+    } else {
       recorder.record(blind);
     }
   }

@@ -33,6 +33,7 @@ final class Recorder {
    */
   private final LongSupplier stampsMs;
 
+  private final boolean ofRobot;
   private final Spool spool;
   private final SpooledLog log;
   private final AgentMonitor monitor;
@@ -44,6 +45,9 @@ final class Recorder {
   private long refusedFromMs = Long.MAX_VALUE;
   private long refusedMs;
   private long servesUntilMs;
+
+  /** From then on a robot's agent writes nothing by itself. Its doubt waits for a real event. */
+  private long retiredMs;
 
   /** The robot was where the log last put it until then. */
   private long placedMs;
@@ -57,6 +61,7 @@ final class Recorder {
     settings = group.settings();
     clockMs = group.clockMs();
     stampsMs = group.robotClock() == null ? clockMs : group::presentMs;
+    ofRobot = group.robotClock() != null;
     spool = group.spool();
     this.log = log;
     this.monitor = monitor;
@@ -66,7 +71,18 @@ final class Recorder {
   }
 
   void follow(Mission latest) {
-    servesUntilMs = Math.min(latest.endsMs(), latest.service(log.agent()).leavesMs());
+    long leavesMs = latest.service(log.agent()).leavesMs();
+    servesUntilMs = Math.min(latest.endsMs(), leavesMs);
+    retiredMs = ofRobot ? leavesMs : Mission.NO_END;
+  }
+
+  /** Keeps a blind of the agent's own for later, if it would begin after the robot's service. */
+  boolean putsOff(Event blind) {
+    boolean late = blind.timeMs() >= retiredMs && blind.extra().isEmpty();
+    if (late) {
+      owe(Concerns.of(blind), blind.value());
+    }
+    return late;
   }
 
   /** Returns the event as stamped and numbered, or null if there is no room for it. */
@@ -95,11 +111,15 @@ final class Recorder {
 
   /** Something of that time went unrecorded for lack of room. */
   void refuse(Concerns concerns, long timeMs) {
-    refused = refused == null ? concerns : refused.and(concerns);
     refusedFromMs = Math.min(refusedFromMs, timeMs);
-    refusedMs = Math.max(refusedMs, timeMs);
+    owe(concerns, timeMs);
     // The lost event would have ended any off, so that off proves nothing from here on.
     log.retract(Math.max(timeMs, log.floorMs()));
+  }
+
+  private void owe(Concerns concerns, long untilMs) {
+    refused = refused == null ? concerns : refused.and(concerns);
+    refusedMs = Math.max(refusedMs, untilMs);
   }
 
   /**
@@ -107,10 +127,11 @@ final class Recorder {
    *
    * @param still whether the robot has not moved either
    */
-  void markComplete(long timeMs, boolean still) {
-    if (!hasRoom() || timeMs < log.floorMs()) {
+  void markComplete(long throughMs, boolean still) {
+    if (!hasRoomInLog() || throughMs < log.floorMs() || completeMs() >= retiredMs) {
       return;
     }
+    long timeMs = Math.min(throughMs, retiredMs);
     declareRefusals(timeMs);
     if (still) {
       placedMs = Math.max(placedMs, timeMs);
@@ -129,10 +150,10 @@ final class Recorder {
         && isPlaced(last)
         && last.type() != EventType.OFF
         && refused == null
-        && hasRoom()
+        && hasRoomInLog()
         && timeMs < servesUntilMs
         && timeMs >= Math.max(log.floorMs(), last.timeMs() + REPEAT_FIX_AFTER_MS)) {
-      append(Event.position(timeMs, last.latE7(), last.lonE7()), timeMs);
+      append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()), timeMs);
     }
   }
 
@@ -143,8 +164,10 @@ final class Recorder {
 
   /** Marks every window that has ended and is accounted for. */
   void markEndedWindows() {
-    if (hasRoom() && refused == null) {
+    if (hasRoomInLog() && refused == null) {
       markThrough(Math.min(clockMs.getAsLong(), log.completeMs()));
+    } else if (hasRoomInLog() && log.completeMs() >= retiredMs) {
+      markThrough(Math.min(clockMs.getAsLong(), retiredMs));
     }
   }
 
@@ -173,6 +196,18 @@ final class Recorder {
     Event end = Event.position(endMs, placed ? last.latE7() : 0, placed ? last.lonE7() : 0);
     LateEvents.of(event, end, fixedMs, mission.tolerance()).forEach(each -> append(each, endMs));
     return log.last();
+  }
+
+  /** The same without the lines that wait, which only the log's progress can take away. */
+  boolean hasRoomInLog() {
+    return spool.accepting()
+        && (log.heldBytes() - log.staging().bytes() < settings.spoolBytes()
+            || log.allAcknowledged());
+  }
+
+  /** Whether the lines that wait for a feed take half of the spool. */
+  boolean isQueueLong() {
+    return log.staging().bytes() > settings.spoolBytes() / 2;
   }
 
   private long stampOf(Event event) {

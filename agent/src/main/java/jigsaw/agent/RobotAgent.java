@@ -81,7 +81,7 @@ public final class RobotAgent implements AutoCloseable {
         enrolment,
         new Roster(enrolment.mission()).agentNamed(enrolment.name()),
         folder,
-        settings,
+        settings.fitting(Runtime.getRuntime().maxMemory()),
         listener,
         Mission.NO_END);
   }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.change.MissionUpdate;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
@@ -57,7 +59,8 @@ final class FakeSquad {
   final List<FromAgent.Events> queuedReplay = new ArrayList<>();
 
   private final World world;
-  private final Mission mission;
+  private Mission mission;
+  private long placementVersion = 1;
   private final VerifyingKey key;
 
   FakeSquad(World world, Mission mission) {
@@ -73,6 +76,19 @@ final class FakeSquad {
                 Loop loop = host.newLoop("squad");
                 host.accept(loop, link -> new Replica(node, loop, link));
               });
+    }
+  }
+
+  /** Tells the agent that the mission has changed. */
+  void follow(Mission changed) {
+    mission = changed;
+    placementVersion++;
+    links.forEach(this::announce);
+  }
+
+  private void announce(Link link) {
+    if (placementVersion > 1) {
+      link.send(ToAgent.Moved.of(Rig.PLACEMENT.withVersion(placementVersion), 0).encode());
     }
   }
 
@@ -134,11 +150,12 @@ final class FakeSquad {
           assertThat(key.signed(hello, link.binding())).isTrue();
           loop.schedule(
               welcomeDelayMs * 1000,
-              () ->
-                  link.send(
-                      new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode()));
+              () -> {
+                link.send(new ToAgent.Welcome(FromAgent.VERSION, world.wallMs(), grant()).encode());
+                announce(link);
+              });
         }
-        case FromAgent.Ask _ -> {}
+        case FromAgent.Ask ask -> answer(ask);
         case FromAgent.Polling(boolean allowed) -> {
           polled.remove(node);
           if (allowed) {
@@ -166,6 +183,17 @@ final class FakeSquad {
     @Override
     public void onClose() {
       links.remove(link);
+    }
+
+    private void answer(FromAgent.Ask ask) {
+      int known = ask.changeNumber();
+      ByteWriter update = new ByteWriter();
+      if (known < mission.changeNumber()) {
+        update.raw(MissionUpdate.forAll(mission, known));
+        update.raw(MissionUpdate.forAgent(mission, known, 0));
+      }
+      int number = Math.max(known, mission.changeNumber());
+      link.send(new ToAgent.Page(placementVersion, ask, number, true, update.toBytes()).encode());
     }
 
     private void charge(Lane lane, byte[] frame) {

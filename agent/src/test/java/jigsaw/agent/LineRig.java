@@ -35,6 +35,10 @@ final class LineRig {
   long number;
 
   LineRig(long seed, long windowMs, long startsAfterMs) {
+    this(seed, windowMs, startsAfterMs, AgentSettings.DEFAULT);
+  }
+
+  LineRig(long seed, long windowMs, long startsAfterMs, AgentSettings settings) {
     AgentSpec robot =
         new AgentSpec(
             "robot", "s", "r", null, 20, List.of("imagery"), 100, 1000, -1, Rig.KEY.publicBase64());
@@ -60,7 +64,7 @@ final class LineRig {
                 List.of(),
                 List.of(rule))
             .withTolerance(Tolerance.DEFAULT);
-    rig = new Rig(seed, AgentSettings.DEFAULT, mission, true);
+    rig = new Rig(seed, settings, mission, true);
     world = rig.world;
     squad = rig.squad;
   }

@@ -85,7 +85,10 @@ final class FailureDetector {
   /** A quiet link needs a heartbeat, and a suspect one a chance to show that it is alive. */
   long pingDueMs(long nowMs) {
     if (awaitsPong() || !health(nowMs).answers()) {
-      return accused && !awaitsPong() ? nowMs : lastPingMs + Timings.PROBE_INTERVAL_MS;
+      // A backlog goes only while no pong is awaited, so a probe must not come before each pong.
+      long probeMs =
+          Math.clamp(3 * roundTripMs / 2, Timings.PROBE_INTERVAL_MS, Timings.LINK_IDLE_MS / 2);
+      return accused && !awaitsPong() ? nowMs : lastPingMs + probeMs;
     }
     return heardMs + Timings.AGENT_HEARTBEAT_MS;
   }

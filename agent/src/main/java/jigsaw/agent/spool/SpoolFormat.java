@@ -62,7 +62,7 @@ final class SpoolFormat {
       }
     }
     for (SpooledLog log : logs) {
-      log.restore(in);
+      log.restore(in, version);
       if (version >= 3) {
         log.staging().restore(in, version);
       }

@@ -43,6 +43,9 @@ public final class SpooledLog {
 
   private long completeMs;
 
+  /** The chain's last closed digest covers the events through this number. */
+  private long closedSeq;
+
   SpooledLog(int slot, int agent, Mission mission) {
     this.slot = slot;
     this.agent = agent;
@@ -185,6 +188,10 @@ public final class SpooledLog {
   void add(Event event, ByteWriter record) {
     int start = record.size();
     EventCodec.write(event, last(), record);
+    if (!chain.continues(event)) {
+      // After the mission's end no marker closes a window, but the end may yet be put off.
+      closeSegment();
+    }
     held.add(event, record.array(), start, record.size() - start);
     chain.add(event, record.array(), start, record.size() - start);
     last = event;
@@ -196,14 +203,19 @@ public final class SpooledLog {
 
   /** Closes the window that is, or was when it was first marked, the next. */
   Marker mark(long window, boolean withinLimits) {
-    long before = markedSeq();
     Marker marker = new Marker(agent, window, lastSeq(), chain.close(), withinLimits, new byte[0]);
     markers.put(marker.window(), marker);
     setLastMarker(marker);
     markComplete(markedThroughMs);
-    held.closeTail();
-    release(before + 1, marker.lastSeq());
+    closeSegment();
     return marker;
+  }
+
+  private void closeSegment() {
+    long before = closedSeq;
+    closedSeq = lastSeq();
+    held.closeTail();
+    release(before + 1, closedSeq);
   }
 
   /** Captures the present state cheaply; any thread may then write it out. */
@@ -215,6 +227,7 @@ public final class SpooledLog {
         (event, out) -> EventCodec.write(event, EventCodec.ORIGIN, out.varint(event.seq())));
     head.list(
         lastMarker == null ? List.<Marker>of() : List.of(lastMarker), SpooledLog::writeAccount);
+    head.varint(closedSeq).raw(chain.lastClosed());
     List<Marker> accounts = List.copyOf(markers.values());
     List<Chunk> chunks = held.chunks();
     return out ->
@@ -223,7 +236,7 @@ public final class SpooledLog {
             .list(chunks, Chunk::write);
   }
 
-  void restore(ByteReader in) {
+  void restore(ByteReader in, int version) {
     completeMs = in.varint();
     acknowledged = RangeSet.read(in);
     in.list(from -> EventCodec.read(from.varint(), EventCodec.ORIGIN, from)).forEach(e -> last = e);
@@ -231,13 +244,27 @@ public final class SpooledLog {
       setLastMarker(marker);
       chain = new DigestChain(mission.windowMs(), marker.digest());
     }
+    closedSeq = markedSeq();
+    if (version >= 4) {
+      closedSeq = in.varint();
+      chain = new DigestChain(mission.windowMs(), in.raw(DigestChain.BYTES));
+    }
     in.list(this::readAccount).forEach(marker -> markers.put(marker.window(), marker));
     for (Chunk chunk : in.list(Chunk::read)) {
       held.add(chunk);
-      if (chunk.firstSeq() > markedSeq()) {
-        chunk.events().forEach(chain::add);
+    }
+    long hashedSeq = closedSeq;
+    for (Chunk chunk : held.chunks()) {
+      if (chunk.lastSeq() > hashedSeq) {
+        chunk.events().stream().filter(event -> event.seq() > hashedSeq).forEach(this::rehash);
       }
     }
+  }
+
+  /** Earlier releases kept every event since the last marker, which may be many windows. */
+  private void rehash(Event event) {
+    closedSeq = chain.continues(event) ? closedSeq : event.seq() - 1;
+    chain.add(event);
   }
 
   private void setLastMarker(Marker marker) {
@@ -250,8 +277,7 @@ public final class SpooledLog {
   }
 
   private void release(long first, long last) {
-    boolean moreMarkers = nextWindow() <= mission.lastWindow();
-    long through = moreMarkers ? Math.min(last, markedSeq()) : last;
+    long through = Math.min(last, closedSeq);
     if (first <= through) {
       held.release(first, through, acknowledged);
     }

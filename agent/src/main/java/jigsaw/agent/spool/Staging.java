@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the spool's log, so it is durable together with the events of the same task.
  */
 public final class Staging {
-  /** Roughly what a queued event takes in memory. */
+  /** Roughly what a queued event takes in memory, beside its other fields. */
   private static final int EVENT_BYTES = 200;
 
   /** Of each feed, so many lines are remembered. */
@@ -57,6 +57,7 @@ public final class Staging {
   private final SequencedMap<String, SequencedMap<Long, SeenLine>> seen = new LinkedHashMap<>();
   private ByteWriter undated = new ByteWriter(0);
   private int queuedEvents;
+  private long queuedBytes;
   private String locator = "";
   private LastOff lastOff = LastOff.NONE;
   private boolean uncleanStop;
@@ -106,6 +107,7 @@ public final class Staging {
     EventCodec.write(event, EventCodec.ORIGIN, begin(Change.ENQUEUE));
     queue.computeIfAbsent(event.timeMs(), _ -> new ArrayDeque<>(1)).add(event);
     queuedEvents++;
+    queuedBytes += bytesOf(event);
   }
 
   public void dequeue() {
@@ -114,11 +116,15 @@ public final class Staging {
       throw new MalformedException("the spool's log takes from an empty queue");
     }
     Deque<Event> earliest = queue.firstEntry().getValue();
-    earliest.remove();
+    queuedBytes -= bytesOf(earliest.remove());
     if (earliest.isEmpty()) {
       queue.pollFirstEntry();
     }
     queuedEvents--;
+  }
+
+  private static long bytesOf(Event event) {
+    return (long) EVENT_BYTES + event.extra().length();
   }
 
   public Collection<LineSource> sources() {
@@ -195,8 +201,9 @@ public final class Staging {
     return undated.size() == 0 && queuedEvents == 0;
   }
 
-  long bytes() {
-    return undated.size() + (long) queuedEvents * EVENT_BYTES;
+  /** Roughly the memory that it takes. */
+  public long bytes() {
+    return undated.size() + queuedBytes;
   }
 
   /** What a snapshot holds beside {@link #bytes}. It takes no room from events. */

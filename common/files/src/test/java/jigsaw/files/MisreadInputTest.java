@@ -72,6 +72,15 @@ class MisreadInputTest {
         .hasMessageContainingAll("trace:1", "would count only as a position");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"collect", "emit"})
+  void aLineWithTwoActionsIsRefused(String type) {
+    String fields = "\"type\":\"%s\",\"kind\":\"imagery\",\"amount\":5".formatted(type);
+
+    assertThatThrownBy(() -> events(bytes(LINE.formatted(fields))))
+        .hasMessageContainingAll("trace:1", "write a 'collect' and an 'emit'");
+  }
+
   @Test
   void alsoAfterHarmlessLinesOfThatType() {
     String trace =

@@ -55,13 +55,17 @@ public final class MissionUpdate {
     return new ByteWriter().u8(VERSION).blob(news).raw(ended.toBytes()).toBytes();
   }
 
-  /** A mission with only that agent and the areas. It is empty unless its limits have changed. */
+  /**
+   * A mission with only that agent and the areas. It is empty unless its limits have changed, or
+   * its service has an end.
+   */
   public static byte[] forAgent(Mission latest, int knownChangeNumber, int agent) {
     long sinceMs = latest.history().agreesWithUntilMs(knownChangeNumber);
     AgentSpec row = latest.agents().get(agent);
     ServicePeriod service = latest.service(agent);
-    if (service.earlierRows().stream()
-        .allMatch(earlier -> earlier.untilMs() < sinceMs || sameLimits(earlier.spec(), row))) {
+    if (!service.leaves()
+        && service.earlierRows().stream()
+            .allMatch(earlier -> earlier.untilMs() < sinceMs || sameLimits(earlier.spec(), row))) {
       return new byte[0];
     }
     return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, service)));

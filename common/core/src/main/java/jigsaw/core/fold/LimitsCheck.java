@@ -146,7 +146,7 @@ final class LimitsCheck {
 
   private void check(EventView event, boolean next) {
     Limits spec = limitsAt(event);
-    if (event.timeMs() >= leavesMs) {
+    if (event.timeMs() >= leavesMs && event.showsService()) {
       report(Limit.RETIRED, event, 0);
     }
     checkClock(event);

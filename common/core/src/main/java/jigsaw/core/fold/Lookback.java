@@ -114,7 +114,7 @@ final class Lookback {
     long reported = -1;
     for (Event event : events) {
       long window = mission.windowOf(event.timeMs());
-      if (event.timeMs() >= fromMs && window != reported) {
+      if (event.timeMs() >= fromMs && event.showsService() && window != reported) {
         reported = window;
         sink.breach(
             new Breach(

@@ -34,10 +34,17 @@ public record Event(
   /** The {@code until} of an off that lasts to the agent's next event, whenever that is. */
   public static final long NO_UNTIL = 0;
 
+  /** The other fields of a repeated fix. */
+  static final String STILL = "{\"still\":true}";
+
   static final Set<String> BUILT_IN_TYPES = Set.of("position", "collect", "emit", "blind", "off");
 
   public static Event position(long timeMs, int latE7, int lonE7) {
     return new Event(0, timeMs, EventType.POSITION, latE7, lonE7, 0, "", "", "");
+  }
+
+  public static Event repeatedFix(long timeMs, int latE7, int lonE7) {
+    return new Event(0, timeMs, EventType.POSITION, latE7, lonE7, 0, "", "", STILL);
   }
 
   public static Event collect(long timeMs, int latE7, int lonE7, String kind, String site) {
@@ -58,6 +65,11 @@ public record Event(
 
   public static Event off(long timeMs, int latE7, int lonE7, long untilMs) {
     return new Event(0, timeMs, EventType.OFF, latE7, lonE7, untilMs, "", "", "");
+  }
+
+  @Override
+  public boolean isRepeatedFix() {
+    return type == EventType.POSITION && extra.equals(STILL);
   }
 
   @Override

@@ -128,12 +128,19 @@ public final class EventReader {
     return (row.latE7 | row.lonE7) != 0 && count(EventType.BLIND) + count(EventType.OFF) == 0;
   }
 
+  /** As {@link EventView#isRepeatedFix}. Each of the three texts has a byte for its length. */
+  boolean isRepeatedFix() {
+    return row.head == (EventType.POSITION.ordinal() | EventCodec.HAS_TEXT)
+        && position() - row.textStart == 3 + Event.STILL.length()
+        && text(2).equals(Event.STILL);
+  }
+
   /** 1 if it has that type, and otherwise 0. */
   int count(EventType type) {
     return (((row.head & EventCodec.TYPE_MASK) ^ type.ordinal()) - 1) >>> 31;
   }
 
-  /** Its label for 0, and its site for 1. */
+  /** Its label for 0, its site for 1 and its other fields for 2. */
   String text(int index) {
     if ((row.head & EventCodec.HAS_TEXT) == 0) {
       return "";

@@ -27,6 +27,14 @@ public interface EventView {
     return (latE7() | lonE7()) != 0;
   }
 
+  /** Whether it is a position that the agent wrote by itself, for a robot that has not moved. */
+  boolean isRepeatedFix();
+
+  /** Whether the robot did or reported something by it. A blind or a repeated fix says no more. */
+  default boolean showsService() {
+    return type() != EventType.BLIND && !isRepeatedFix();
+  }
+
   /** Whether it has a fix, and says nothing about the time after it. */
   default boolean isRoutine() {
     return hasFix() && type() != EventType.BLIND && type() != EventType.OFF;

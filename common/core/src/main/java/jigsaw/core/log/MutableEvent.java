@@ -17,6 +17,7 @@ public final class MutableEvent implements EventView {
   /** An ordinal, since storing a reference makes work for the collector. */
   private int type;
 
+  private boolean repeatedFix;
   private String label = "";
   private String site = "";
 
@@ -32,6 +33,7 @@ public final class MutableEvent implements EventView {
 
   public MutableEvent set(EventView event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
+    repeatedFix = event.isRepeatedFix();
     if (hasTexts()) {
       label = event.label();
       site = event.site();
@@ -41,6 +43,7 @@ public final class MutableEvent implements EventView {
 
   void set(EventReader event) {
     set(event.seq(), event.timeMs(), event.type(), event.latE7(), event.lonE7(), event.value());
+    repeatedFix = event.isRepeatedFix();
     if (hasTexts()) {
       label = event.text(0);
       site = event.text(1);
@@ -98,6 +101,11 @@ public final class MutableEvent implements EventView {
   @Override
   public String site() {
     return hasTexts() ? site : "";
+  }
+
+  @Override
+  public boolean isRepeatedFix() {
+    return repeatedFix;
   }
 
   @Override

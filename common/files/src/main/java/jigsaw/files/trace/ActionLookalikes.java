@@ -26,6 +26,7 @@ public final class ActionLookalikes {
     if (event.type() == EventType.OTHER) {
       fieldsOf(event);
     }
+    refuseSecondAction(event, kinds);
     Lookalike lookalike = Lookalike.of(event);
     if (lookalike == null) {
       return;
@@ -43,6 +44,24 @@ public final class ActionLookalikes {
                   event.type() == EventType.OTHER
                       ? ""
                       : " If not, give its 'kind', 'site' or 'amount' another name"));
+    }
+  }
+
+  /** An event counts as one action, so the other one would be lost. */
+  private static void refuseSecondAction(Event event, Set<String> kinds) {
+    boolean both =
+        switch (event.type()) {
+          case COLLECT -> event.extra().contains("amount") && fieldsOf(event).hasNonNull("amount");
+          case EMIT ->
+              event.extra().contains("kind")
+                  && kinds.contains(
+                      Names.spelling(kinds, fieldsOf(event).path("kind").asString("")));
+          default -> false;
+        };
+    if (both) {
+      throw new IllegalArgumentException(
+          "it has both a 'kind' and an 'amount', and would count only as its type; write a 'collect'"
+              + " and an 'emit', or give the other field another name");
     }
   }
 

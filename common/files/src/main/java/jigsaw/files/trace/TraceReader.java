@@ -183,7 +183,7 @@ public final class TraceReader implements TraceSource {
       throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
     } else if (event.type() == EventType.OTHER) {
       vetOtherType(event);
-    } else if (event.type() == EventType.POSITION && !event.extra().isEmpty()) {
+    } else if (!event.extra().isEmpty()) {
       ActionLookalikes.refuse(event, kinds);
     }
   }

@@ -1,0 +1,76 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import jigsaw.core.log.EventType;
+import jigsaw.core.log.RangeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What was answered as recorded is delivered, however it had to wait. */
+class LongBacklogTest {
+  private static final int LINES = 2000;
+
+  /** Lines take several times as much room in the queue for a feed as they did without a time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesThatFillHalfOfTheSpoolOutOfRangeAreAllDeliveredSoon(boolean cameraHangs) {
+    LineRig robot = new LineRig(1, 10_000, -1000, new AgentSettings(192 << 10, 3000));
+    robot.squad.refusing.addAll(List.of(0, 1, 2));
+    for (int line = 0; line < LINES; line++) {
+      if (line == 0 || (line % 20 == 0 && !cameraHangs)) {
+        robot.tell(robot.alive().numbered("camera", 0));
+      }
+      assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
+      robot.world.runFor(49);
+    }
+    robot.tell(robot.numbered(robot.picture(0)));
+    robot.squad.refusing.clear();
+    for (int second = 0; second < 20; second++) {
+      assertThat(robot.tell(robot.alive().numbered("camera", 0)).refusal()).isNull();
+      assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
+      robot.world.runFor(998);
+    }
+
+    assertThat(robot.stored(EventType.POSITION)).hasSizeGreaterThan(LINES);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    robot.squad.assertSealed();
+    if (!cameraHangs) {
+      robot.assertAllClear();
+    }
+  }
+
+  @Test
+  void aBacklogIsSentWhereARoundTripTakesLongerThanAProbe() {
+    Rig rig = new Rig(1);
+    rig.work(15_000);
+    rig.robot.radio().jam();
+    rig.work(42_000);
+    rig.robot.radio().reset();
+    long last = rig.recorded.getLast().seq();
+    rig.robot.radio().up();
+    // A modem on the robot takes the call, so only what follows it is slow.
+    for (int hellos = rig.squad.hellos; hellos == rig.squad.hellos; ) {
+      rig.world.runFor(1);
+    }
+    rig.robot.radio().delay(1_200_000, 0);
+    rig.work(60_000);
+
+    assertThat(rig.acknowledged.within(1, last)).isEqualTo(RangeSet.of(1, last));
+  }
+
+  @Test
+  void aFeedThatSpeaksFarBehindHoldsTheOthersNoLongerThanASilentOne() {
+    LineRig robot = new LineRig(1, 10_000, -80_000);
+    for (int second = 0; second < 45; second++) {
+      robot.tell(Line.of(Line.Kind.VOUCH, robot.rig.systemMs() - 70_000).numbered("radio", 0));
+      robot.tell(robot.numbered(second == 10 ? robot.picture(0) : robot.position(0)));
+      robot.world.runFor(998);
+    }
+
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.squad.blinds()).isNotEmpty();
+  }
+}

@@ -5,6 +5,7 @@ import io.microraft.impl.task.FlushTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -83,11 +84,18 @@ final class RaftTasks implements RaftNodeExecutor {
     }
     draining = true;
     for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
-      task.run();
+      try {
+        task.run();
+        if (failure == null) {
+          afterEach.run();
+        }
+      } catch (MalformedException e) {
+        // The peer's message was read already. Its deliverer would drop this, and go on.
+        failure = e;
+      }
       if (failure != null) {
         throw new IllegalStateException("a Raft member cannot go on", failure);
       }
-      afterEach.run();
     }
     draining = false;
   }

@@ -14,6 +14,7 @@ import jigsaw.core.spec.Roster;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
+import jigsaw.host.WallClock;
 import jigsaw.mission.MissionTier;
 import jigsaw.mission.control.Administration;
 import jigsaw.mission.control.Configuration;
@@ -40,6 +41,7 @@ public final class Retention {
 
   private final Loop loop;
   private final Disk disk;
+  private final WallClock clock;
   private final Administration control;
   private final MissionTier missionTier;
   private final SquadTier squads;
@@ -52,6 +54,7 @@ public final class Retention {
       Host host, int self, Administration control, MissionTier missionTier, SquadTier squads) {
     this.loop = host.newBackgroundWorker("retention");
     this.disk = host.disk("retention");
+    this.clock = host.clock();
     this.self = self;
     this.control = control;
     this.missionTier = missionTier;
@@ -75,7 +78,7 @@ public final class Retention {
     long pauseMs = Math.min(keepMs / ROUNDS_PER_KEEP, LONGEST_PAUSE_MS);
     if (keepMs == 0
         || !squads.ready()
-        || mayLackOrders()
+        || isInDoubt()
         || loop.monotonicNanos() - lastRoundNanos < pauseMs * 1_000_000) {
       rest();
       return;
@@ -83,9 +86,9 @@ public final class Retention {
     then(missionTier.needs(), shards -> new Round(shards).start());
   }
 
-  /** One of them may have made the retention longer. */
-  private boolean mayLackOrders() {
-    return Restores.doubtSinceMs(control.current()).isPresent();
+  /** A lost order may have made the retention longer, and one clock alone may be days ahead. */
+  private boolean isInDoubt() {
+    return Restores.doubtSinceMs(control.current()).isPresent() || !clock.isAgreed();
   }
 
   private void rest() {
@@ -171,7 +174,7 @@ public final class Retention {
 
     private void expire() {
       OptionalLong keepMs = RetentionSetting.keepMs(control.current());
-      if (keepMs.isEmpty() || mayLackOrders()) {
+      if (keepMs.isEmpty() || isInDoubt()) {
         rest();
         return;
       }

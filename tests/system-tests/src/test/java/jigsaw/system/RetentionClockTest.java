@@ -1,0 +1,54 @@
+package jigsaw.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import jigsaw.host.sim.World;
+import jigsaw.mission.control.Outcome;
+import jigsaw.mission.control.RetentionSetting;
+import jigsaw.squad.query.EvidencePage;
+import org.junit.jupiter.api.Test;
+
+/** After a mission's end no shard has a time, so evidence ages by the nodes' clocks alone. */
+class RetentionClockTest {
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+
+  private final SimulatedOperations cluster =
+      new SimulatedOperations(1, Posts.mission(1, World.START_MS, World.START_MS + 150_000));
+
+  RetentionClockTest() {
+    cluster.order(
+        0,
+        (now, _) -> new Outcome(RetentionSetting.with(now, OptionalLong.of(HOUR_MS)), List.of()));
+    cluster.world.runFor(145_000);
+    cluster.robots.kill();
+    // Evidence ages from the next round of retention.
+    cluster.world.runFor(250_000);
+  }
+
+  @Test
+  void aClockThatNoOtherHasConfirmedExpiresNothing() {
+    cluster.world.network().dropIf((_, to, topic, _) -> to == 0 && topic.equals("clock"));
+    cluster.world.machine(0).crash();
+    cluster.world.machine(0).stepClock(48 * HOUR_MS);
+    cluster.world.machine(0).restart();
+    cluster.world.runFor(500_000);
+
+    assertThat(firstPage()).isInstanceOf(EvidencePage.Events.class);
+  }
+
+  @Test
+  void clocksThatAgreeDo() {
+    IntStream.range(0, 3).forEach(node -> cluster.world.machine(node).stepClock(48 * HOUR_MS));
+    cluster.world.runFor(500_000);
+
+    assertThat(firstPage()).isInstanceOf(EvidencePage.Expired.class);
+  }
+
+  private EvidencePage firstPage() {
+    return cluster.await(cluster.node(1).squads().evidence(0, 1));
+  }
+}

@@ -25,11 +25,15 @@ import jigsaw.host.Disk;
  * sees the ledger as it was at the call, and may throw {@link DamagedLedgerException}.
  */
 public final class Ledger implements Archive {
+  /** Of its part of a snapshot. */
+  public static final int VERSION = 2;
+
   /** The first byte of the payload of a block that holds a page of the archive. */
   private static final int ARCHIVED = 0x31;
 
   private static final int USUAL_ARCHIVED_BYTES = 1024;
   private static final int BLOCK_BYTES = 32 << 10;
+  private static final int BUNDLE_BLOCKS = 32;
   private static final int PAGE_BYTES = 512 << 10;
   private static final int PAGE_RECORDS = 8192;
   private static final int RECENT_BYTES = 4 << 20;
@@ -46,6 +50,8 @@ public final class Ledger implements Archive {
   private long recentBytes;
   private Extent extent = Extent.EMPTY;
   private long records;
+  private FeedBundle.Base base = FeedBundle.Base.NONE;
+  private boolean avoidsRepeats = true;
 
   /** The histories that the last snapshot has yet to encode, numbered as their keys are. */
   private DeferredWriter.Pieces unsaved = DeferredWriter.Pieces.none();
@@ -66,6 +72,11 @@ public final class Ledger implements Archive {
     return records;
   }
 
+  /** Writes from here on as that version of the decider had it, since a replay must agree. */
+  public void storeAs(int version) {
+    avoidsRepeats = version > 4;
+  }
+
   public long sizeBytes() {
     return extent.bytes();
   }
@@ -77,8 +88,22 @@ public final class Ledger implements Archive {
 
   /** The same, and runs {@code show} as soon as {@link #recentFrom} has the records. */
   public void append(List<Verdict> decided, long decidedMs, Runnable show) {
-    for (RecordCodec packed : decided.equals(expected) ? expectedPacked : pack(decided)) {
-      add(FeedBlock.of(records, decidedMs, packed));
+    long start = records;
+    List<FeedBlock> blocks =
+        numbered(decided.equals(expected) ? expectedPacked : pack(decided), start, decidedMs);
+    for (int i = 0; i < blocks.size(); i += BUNDLE_BLOCKS) {
+      List<FeedBlock> some = blocks.subList(i, Math.min(blocks.size(), i + BUNDLE_BLOCKS));
+      List<Verdict> theirs =
+          decided.subList((int) (records - start), (int) (some.getLast().endPosition() - start));
+      if (avoidsRepeats && FeedBundle.suits(theirs)) {
+        FeedBundle bundle = FeedBundle.of(records, decidedMs, theirs, base);
+        if (bundle.baseOffset() == FeedBundle.NO_BASE) {
+          base = FeedBundle.Base.of(extent.bytes(), bundle.blockers());
+        }
+        add(some, bundle.payload());
+      } else {
+        some.forEach(this::add);
+      }
     }
     show.run();
     for (Verdict verdict : decided) {
@@ -87,8 +112,8 @@ public final class Ledger implements Archive {
         unsaved.keep(Collections.binarySearch(savedKeys, key));
         PlaceHistory history = histories.computeIfAbsent(key, _ -> new PlaceHistory());
         history.add(verdict);
-        if (history.isFull()) {
-          extend(history.spill(extent.bytes()));
+        if (history.isFull(avoidsRepeats)) {
+          extend(history.spill(extent.bytes(), avoidsRepeats));
         }
       }
     }
@@ -106,10 +131,23 @@ public final class Ledger implements Archive {
   }
 
   private void add(FeedBlock block) {
+    add(List.of(block), block.payload());
+  }
+
+  private void add(List<FeedBlock> blocks, byte[] stored) {
     positions.note(records, extent.bytes());
-    records = block.endPosition();
-    keepRecent(block);
-    extend(LedgerBlock.at(extent.bytes(), block.payload()));
+    records = blocks.getLast().endPosition();
+    blocks.forEach(this::keepRecent);
+    extend(LedgerBlock.at(extent.bytes(), stored));
+  }
+
+  private static List<FeedBlock> numbered(List<RecordCodec> packed, long position, long decidedMs) {
+    List<FeedBlock> blocks = new ArrayList<>();
+    for (RecordCodec some : packed) {
+      blocks.add(FeedBlock.of(position, decidedMs, some));
+      position += some.count();
+    }
+    return blocks;
   }
 
   /** Encodes records ahead of time. The work is used if exactly these are appended next. */
@@ -170,19 +208,36 @@ public final class Ledger implements Archive {
     long endOffset = extent.bytes();
     return () -> {
       List<FeedBlock> page = new ArrayList<>();
+      long bytes = 0;
       for (long offset = startOffset; page.isEmpty(); ) {
         for (LedgerBlock block : file.require(offset, PAGE_BYTES)) {
           offset = block.end();
-          if (offset <= endOffset && FeedBlock.isOne(block.payload())) {
-            FeedBlock found = FeedBlock.parse(block.payload());
-            if (found.endPosition() > position && found.firstPosition() - position < PAGE_RECORDS) {
-              page.add(found);
+          if (offset > endOffset) {
+            continue;
+          }
+          for (FeedBlock found : feedIn(block.payload(), position)) {
+            if (bytes >= PAGE_BYTES || found.firstPosition() - position >= PAGE_RECORDS) {
+              return page;
             }
+            page.add(found);
+            bytes += found.payload().length;
           }
         }
       }
       return page;
     };
+  }
+
+  /** What a stored block has of the feed, from the feed block that holds the position. */
+  private List<FeedBlock> feedIn(byte[] stored, long position) {
+    List<FeedBlock> blocks = FeedBlock.isOne(stored) ? List.of(FeedBlock.parse(stored)) : List.of();
+    if (FeedBundle.isOne(stored)) {
+      FeedBundle bundle = FeedBundle.parse(stored);
+      if (bundle.endPosition() > position) {
+        blocks = numbered(pack(bundle.records(file)), bundle.firstPosition(), bundle.decidedMs());
+      }
+    }
+    return blocks.stream().filter(block -> block.endPosition() > position).toList();
   }
 
   /** Reads a place's settled records into a sink, which must be for that place. */
@@ -224,6 +279,7 @@ public final class Ledger implements Archive {
   public void write(DeferredWriter out) {
     unsaved.keepAll();
     positions.write(out.now().varint(records).varint(extent.bytes()).int64(extent.chain()));
+    base.write(out.now());
     List<Long> keys = List.copyOf(histories.keySet());
     List<PlaceHistory> saved = List.copyOf(histories.values());
     savedKeys = keys;
@@ -232,10 +288,11 @@ public final class Ledger implements Archive {
   }
 
   /** Takes a snapshot's part. The file may lack what it describes: see {@link LedgerRepair}. */
-  public void restore(ByteReader in) {
+  public void restore(ByteReader in, int version) {
     records = in.varint();
     extent = new Extent(in.varint(), in.int64());
     positions.restore(in);
+    base = version > 1 ? FeedBundle.Base.read(in) : FeedBundle.Base.NONE;
     histories.clear();
     reader = new HistoryReader(file);
     for (int left = in.count(); left > 0; left--) {

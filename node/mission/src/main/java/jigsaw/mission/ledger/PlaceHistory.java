@@ -45,23 +45,34 @@ final class PlaceHistory {
     }
   }
 
-  boolean isFull() {
+  /**
+   * @param keepsLatest whether a run that may go on stays in memory, however large
+   */
+  boolean isFull(boolean keepsLatest) {
     int items = clearSeconds.rangeCount();
-    for (Verdict other : others) {
+    for (Verdict other : others.subList(0, spillable(keepsLatest))) {
       items += 1 + other.events().size() + other.missing().size() + other.contradicts().size();
     }
     return items > MAX_ITEMS_IN_MEMORY;
   }
 
+  private int spillable(boolean keepsLatest) {
+    boolean mayGoOn = !others.isEmpty() && clearSeconds.max() < others.getLast().toMs() / 1000;
+    return others.size() - (keepsLatest && mayGoOn ? 1 : 0);
+  }
+
   /** Moves what is in memory into a block for that offset. */
-  LedgerBlock spill(long offset) {
+  LedgerBlock spill(long offset, boolean keepsLatest) {
+    List<Verdict> latest = others.subList(spillable(keepsLatest), others.size());
+    List<Verdict> kept = new ArrayList<>(latest);
+    latest.clear();
     ByteWriter out = new ByteWriter().u8(FORMAT);
     write(out);
     earlierOffset = offset;
     earlierToMs = Math.max(earlierToMs, (clearSeconds.max() + 1) * 1000);
     others.forEach(other -> earlierToMs = Math.max(earlierToMs, other.toMs()));
     clearSeconds = new RangeSet();
-    others = new ArrayList<>();
+    others = kept;
     return LedgerBlock.at(offset, out.toBytes());
   }
 

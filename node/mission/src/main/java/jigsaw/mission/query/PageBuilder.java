@@ -113,7 +113,12 @@ final class PageBuilder {
         ScanPage.write(fenced, page, new ScanPage.Resume(copy.index, 0), out);
         return;
       }
-      PlacePage part = new PlacePage(copy.span, limits.allEvents(), bytesLeft);
+      PlacePage part =
+          new PlacePage(
+              copy.span,
+              limits.allEvents(),
+              limits.allEvents() ? 0 : latestEndMs(copy.span),
+              bytesLeft);
       if (copy.span.rule() != Verdict.LIMITS) {
         copy.open.forEach(part::add);
       }
@@ -139,8 +144,12 @@ final class PageBuilder {
 
   /** Keeps one range for each agent of a Violation that goes on, and no other events. */
   private Verdict withFewEvents(Verdict run, Verdict.Subject span) {
-    boolean latest = run.toMs() >= Math.min(span.toMs(), scan.selection().blockersToMs());
+    boolean latest = run.toMs() >= latestEndMs(span);
     return run.over(run.fromMs(), run.toMs(), latest ? PlacePage.fewEventsOf(run) : List.of());
+  }
+
+  private long latestEndMs(Verdict.Subject span) {
+    return Math.min(span.toMs(), scan.selection().blockersToMs());
   }
 
   private boolean hasRoom() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.mission.ledger.HistorySink;
+import jigsaw.mission.ledger.RecordCodec;
 
 /** The records of as much of the start of one place's span as a page can hold and read. */
 final class PlacePage implements HistorySink {
@@ -16,12 +17,17 @@ final class PlacePage implements HistorySink {
 
   private final Verdict.Subject span;
   private final boolean allEvents;
+  private final long detailedFromMs;
   private final List<Verdict> records = new ArrayList<>();
   private long toMs;
   private long bytesLeft;
   private long room = 2L * ITEMS;
 
-  PlacePage(Verdict.Subject span, boolean allEvents, long bytesLeft) {
+  /**
+   * @param detailedFromMs a settled record that ends earlier is kept without events and blockers
+   */
+  PlacePage(Verdict.Subject span, boolean allEvents, long detailedFromMs, long bytesLeft) {
+    this.detailedFromMs = detailedFromMs;
     this.span = span;
     this.allEvents = allEvents;
     this.bytesLeft = bytesLeft;
@@ -51,10 +57,7 @@ final class PlacePage implements HistorySink {
   @Override
   public void add(Verdict record) {
     if (record.toMs() > span.fromMs() && record.fromMs() < toMs) {
-      records.add(
-          allEvents || record.events().size() < 2
-              ? record
-              : record.over(record.fromMs(), record.toMs(), fewEventsOf(record)));
+      records.add(trimmed(record));
       room -= itemsOf(records.getLast());
       if (room < 0) {
         shorten();
@@ -82,6 +85,16 @@ final class PlacePage implements HistorySink {
   /** In the order added. They may reach past {@link #toMs}. */
   List<Verdict> records() {
     return records;
+  }
+
+  private Verdict trimmed(Verdict record) {
+    if (record.settled() && record.toMs() < detailedFromMs) {
+      return RecordCodec.withMissing(
+          record.over(record.fromMs(), record.toMs(), List.of()), List.of());
+    }
+    return allEvents || record.events().size() < 2
+        ? record
+        : record.over(record.fromMs(), record.toMs(), fewEventsOf(record));
   }
 
   /** Keeps at least the first window, so that a scan always gets further. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard's log has decided. It is the same on every member after the same entries. */
 final class ShardState implements ShardView {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = Ledger.VERSION;
 
   private final int shard;
   private final ShardConfig origin;
@@ -179,6 +179,7 @@ final class ShardState implements ShardView {
     }
     Entry entry = Entry.read(config.rules(), encoded);
     decider.decideAs(encoded[0]);
+    ledger.storeAs(decider.decidesAs());
     timeMs = Math.max(timeMs, entry.timeMs());
     ledger.append(decider.begin(timeMs), timeMs, show);
     decider.acceptUrgent(entry.urgent());
@@ -229,15 +230,16 @@ final class ShardState implements ShardView {
 
   void restore(byte[] snapshot) {
     ByteReader in = new ByteReader(snapshot);
-    in.version(FORMAT, "a shard's snapshot");
+    int version = in.versionUpTo(FORMAT, "a shard's snapshot");
     timeMs = in.varint();
     streams.restore(in);
-    ledger.restore(in);
+    ledger.restore(in, version);
     savedConfig = in.blob();
     config = origin.readNext(new ByteReader(savedConfig), known.get());
     long savedFenceMs = in.varint();
     decider = newDecider();
     decider.restore(in);
+    ledger.storeAs(decider.decidesAs());
     noteFence(savedFenceMs);
   }
 }

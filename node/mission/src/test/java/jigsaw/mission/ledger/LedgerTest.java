@@ -61,10 +61,55 @@ class LedgerTest {
   }
 
   @Test
+  void aLongListOfLostAgentsIsNotStoredAgainInEachWindow() {
+    Ledger ledger = ledgers.getFirst();
+    Ledger twin = ledgers.getLast();
+    List<Missing> lost =
+        IntStream.range(0, 500)
+            .mapToObj(agent -> new Missing(agent, 1, 1, World.START_MS, Missing.Cause.BLIND))
+            .toList();
+    List<Verdict> written = new ArrayList<>();
+    for (int window = 0; window < 20; window++) {
+      int now = window;
+      List<Verdict> records =
+          IntStream.range(0, 200)
+              .mapToObj(
+                  place ->
+                      Verdict.unknown(
+                          about(place, now),
+                          Evidence.LOST,
+                          place % 50 == 9 ? lost.subList(place, 400).reversed() : lost,
+                          true))
+              .toList();
+      // A shard's routine work comes a few places at a time.
+      int step = window == 0 ? 200 : 10;
+      for (int from = 0; from < 200; from += step) {
+        ledger.append(records.subList(from, from + step), 0);
+        twin.append(records.subList(from, from + step), 0);
+      }
+      twin.restore(new ByteReader(snapshot(twin)), Ledger.VERSION);
+      written.addAll(records);
+    }
+    assertThat(twin.extent()).isEqualTo(ledger.extent());
+    assertThat(ledger.sizeBytes() / ledger.records()).isLessThan(150);
+
+    ledger.append(List.of(Verdict.clear(about(7, 20), false)), 0);
+    written.add(Verdict.clear(about(7, 20), false));
+    ledger.restore(new ByteReader(snapshot(ledger)), Ledger.VERSION);
+    assertThat(feed(ledger, 0)).isEqualTo(written);
+    assertThat(feed(ledger, 333)).isEqualTo(written.subList(333, written.size()));
+    for (int place : List.of(7, 8)) {
+      Verdict.Subject all = new Verdict.Subject(0, place, 0, 200_000);
+      assertThat(ledger.settled(all).get())
+          .containsExactly(Verdict.unknown(all, Evidence.LOST, lost, true));
+    }
+  }
+
+  @Test
   void theFeedAndEachPlaceReadBackAsWritten() {
     Ledger ledger = ledgers.getFirst();
     List<Verdict> written = fill(ledger, 1);
-    ledger.restore(new ByteReader(snapshot(ledger)));
+    ledger.restore(new ByteReader(snapshot(ledger)), Ledger.VERSION);
     assertThat(feed(ledger, 0)).isEqualTo(written);
     assertThat(feed(ledger, 33_333)).isEqualTo(written.subList(33_333, written.size()));
     for (long fromMs : List.of(0L, 2_000_000L)) {
@@ -107,7 +152,7 @@ class LedgerTest {
   void anotherHistoryIsReplacedAndCompletionWaitsForIt() {
     List<Verdict> written = fill(ledgers.get(0), 1);
     fill(ledgers.get(1), 2);
-    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))));
+    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))), Ledger.VERSION);
     world.network().isolate(0);
     CompletableFuture<Boolean> complete = new CompletableFuture<>();
     repairs.get(1).complete(() -> complete.complete(true));
@@ -142,7 +187,7 @@ class LedgerTest {
     archive(ledgers.get(1), 2);
     repairs.get(1).scrub();
     world.runFor(2000);
-    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))));
+    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))), Ledger.VERSION);
 
     assertThat(completes(1)).isTrue();
     assertThat(ledgers.get(1).archived(first)).startsWith(1);
@@ -151,7 +196,7 @@ class LedgerTest {
   @Test
   void aLongLedgerIsFetchedAtTheSpeedOfASlowLink() {
     long first = archive(ledgers.get(0), 1);
-    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))));
+    ledgers.get(1).restore(new ByteReader(snapshot(ledgers.get(0))), Ledger.VERSION);
     world.network().throttle(1, 250_000);
     CompletableFuture<Boolean> complete = new CompletableFuture<>();
 

@@ -116,6 +116,24 @@ class PageBuilderTest {
   }
 
   @Test
+  void theStatusGetsOnlyTheLatestListOfLostAgents() {
+    List<Missing> lost = new ArrayList<>();
+    for (int window = 0; window < 500; window++) {
+      lost.add(new Missing(window, 1, 1, 0, Missing.Cause.BLIND));
+      view.ledger.append(
+          List.of(
+              Verdict.unknown(about(window, window + 1), Evidence.LOST, List.copyOf(lost), true)),
+          0);
+    }
+
+    assertThat(scan(ShardQuery.Detail.FOR_STATUS, about(0, 500).toMs()))
+        .filteredOn(run -> run.place() == 0)
+        .containsExactly(
+            Verdict.unknown(about(0, 499), Evidence.LOST, List.of(), true),
+            Verdict.unknown(about(499, 500), Evidence.LOST, lost, true));
+  }
+
+  @Test
   void aRollUpThatWouldFillTheHeapIsRefused() {
     RollupSweep sweep = new RollupSweep(new RangeAllowance());
     List<EventRange> events = Collections.nCopies(100_000, new EventRange(0, 1, 1));

@@ -11,3 +11,6 @@
 **Test.** `LateLinesTest.aBlindBehindTheLogKeepsItsOwnSpan`, and `LateRecordTest.aBlindWithinAnOffMarksTheClearsThatTheOffGave`.
 
 **Cost.** Such a doubt recalls the archived results of the places that it reaches.
+
+The doubt for a line that cannot be read had the same fault: it began when the line came. It now covers the line's `t` too
+(`LineFeedTest`, `LateLinesTest.aLineThatIsLostAtItsOwnEarlierTimeMarksThatTime`).

@@ -18,11 +18,10 @@ final class LateEvents {
    * The events to append, all stamped like {@code end}.
    *
    * @param end the log's end, with a fix if the log places the robot there
-   * @param fixedMs when the robot itself last gave a fix. The log has only assumed its place since
+   * @param displaces whether the event shows that the log has had the robot's place wrong since
    */
-  static List<Event> of(Event event, Event end, long fixedMs, Tolerance tolerance) {
+  static List<Event> of(Event event, Event end, boolean displaces) {
     List<Event> events = new ArrayList<>();
-    boolean displaces = event.timeMs() >= fixedMs && displaces(event, end, tolerance);
     Event at = displaces ? Event.position(end.timeMs(), 0, 0) : end;
     if (event.type() != EventType.BLIND) {
       if (displaces) {
@@ -43,16 +42,19 @@ final class LateEvents {
     return events;
   }
 
-  /** An action's own fix may differ from the log's by as much as two honest fixes can. */
-  private static boolean displaces(Event event, Event end, Tolerance tolerance) {
+  /**
+   * Whether the event denies that the robot was where the log has assumed. An action's own fix may
+   * differ by as much as two honest fixes can.
+   */
+  static boolean displaces(Event event, Event assumed, Tolerance tolerance) {
     if (event.type() == EventType.BLIND) {
       return event.hidesPosition();
     }
     boolean action = StandIns.isAction(event);
-    if (!event.hasFix() || !end.hasFix()) {
+    if (!event.hasFix() || !assumed.hasFix()) {
       return event.hasFix() || !action;
     }
-    return Geo.distanceM(event.latE7(), event.lonE7(), end.latE7(), end.lonE7())
+    return Geo.distanceM(event.latE7(), event.lonE7(), assumed.latE7(), assumed.lonE7())
         > (action ? 2 * tolerance.fixM() : 0);
   }
 

@@ -55,6 +55,9 @@ final class Recorder {
   /** When the robot itself last gave a fix in this run. */
   private long fixedMs;
 
+  /** The event before the late records that end the log, if they lack a fix but deny none. */
+  private @Nullable Event placeBeforeLate;
+
   Recorder(
       GroupParts group, SpooledLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
     mission = group.mission();
@@ -145,7 +148,7 @@ final class Recorder {
    * moved.
    */
   void repeatFix(long timeMs) {
-    Event last = log.last();
+    Event last = lastPlace();
     if (!mission.tolerance().isNone()
         && isPlaced(last)
         && last.type() != EventType.OFF
@@ -186,15 +189,20 @@ final class Recorder {
 
   /** Returns the last event that it took. */
   private Event appendLate(Event event) {
-    Event last = log.last();
+    Event last = lastPlace();
     long endMs = log.floorMs();
-    boolean placed =
-        isPlaced(last)
+    Event nowhere = Event.position(endMs, 0, 0);
+    Event assumed = isPlaced(last) ? Event.position(endMs, last.latE7(), last.lonE7()) : nowhere;
+    boolean displaces =
+        event.timeMs() >= fixedMs && LateEvents.displaces(event, assumed, mission.tolerance());
+    boolean vouched =
+        isPlaced(log.last())
             && last.type() != EventType.OFF
             && endMs <= placedMs
             && endMs < servesUntilMs;
-    Event end = Event.position(endMs, placed ? last.latE7() : 0, placed ? last.lonE7() : 0);
-    LateEvents.of(event, end, fixedMs, mission.tolerance()).forEach(each -> append(each, endMs));
+    LateEvents.of(event, vouched ? assumed : nowhere, displaces)
+        .forEach(each -> append(each, endMs));
+    placeBeforeLate = displaces || vouched || log.last().hidesPosition() ? null : last;
     return log.last();
   }
 
@@ -208,6 +216,10 @@ final class Recorder {
   /** Whether the lines that wait for a feed take half of the spool. */
   boolean isQueueLong() {
     return log.staging().bytes() > settings.spoolBytes() / 2;
+  }
+
+  private Event lastPlace() {
+    return placeBeforeLate == null ? log.last() : placeBeforeLate;
   }
 
   private long stampOf(Event event) {
@@ -253,6 +265,7 @@ final class Recorder {
       }
     }
     markThrough(timeMs);
+    placeBeforeLate = null;
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
     if (event.type() == EventType.OFF) {

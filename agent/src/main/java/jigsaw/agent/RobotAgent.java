@@ -193,7 +193,7 @@ public final class RobotAgent implements AutoCloseable {
 
   /** Any line of any feed, with times by the system clock. A refusal is in the receipt. */
   public Receipt tell(Line line) {
-    return join(take(line.client(), () -> checked(line).onSteadyClock(clock), false));
+    return join(take(line, false));
   }
 
   /**
@@ -201,7 +201,7 @@ public final class RobotAgent implements AutoCloseable {
    * answer is a {@link NotRecordedException}.
    */
   public CompletableFuture<Receipt> submit(Line line) {
-    return take(line.client(), () -> checked(line).onSteadyClock(clock), true);
+    return take(line, true);
   }
 
   /** A clock that never steps, for a feed that holds events back for a while. */
@@ -253,6 +253,26 @@ public final class RobotAgent implements AutoCloseable {
           return checked(Line.of(event).onArrival()).onSteadyClock(clock);
         };
     return seqOf(join(take(Line.SOLE_CLIENT, line, false)));
+  }
+
+  private CompletableFuture<Receipt> take(Line line, boolean durably) {
+    return take(
+        line.client(),
+        () -> {
+          long nowMs = clock.steadyMs() - clock.steadyMinusSystemMs();
+          try {
+            return checked(line).onSteadyClock(clock);
+          } catch (IllegalArgumentException e) {
+            if (line.ownTime()
+                && line.timeMs() > 0
+                && line.timeMs() < nowMs - RobotClock.SLACK_MS) {
+              // What it may have told of happened at its own time.
+              var _ = take(Line.of(Line.Kind.LOST, line.timeMs()).from(line.client()), false);
+            }
+            throw e;
+          }
+        },
+        durably);
   }
 
   private CompletableFuture<Receipt> take(int client, Supplier<Line> steady, boolean durably) {

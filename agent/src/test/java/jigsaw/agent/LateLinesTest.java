@@ -103,6 +103,43 @@ class LateLinesTest {
     assertThat(robot.stored(EventType.OTHER)).allMatch(Event::hasFix);
   }
 
+  @Test
+  void aParkedRobotKeepsItsPlaceAfterALatePictureAtAWindowsStart() {
+    robot.work(10, robot::numbered);
+    Line vouch = Line.of(Line.Kind.VOUCH, 0).onArrival();
+    long markers = robot.squad.markers.size();
+    while (robot.world.wallMs() % 10_000 < 9000) {
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(800);
+    }
+    robot.world.runFor(10_300 - robot.world.wallMs() % 10_000);
+    robot.tell(robot.numbered(vouch));
+    robot.world.runFor(900);
+    assertThat(robot.squad.markers).hasSizeGreaterThan((int) markers);
+    robot.tell(robot.numbered(robot.picture(3000)));
+    for (int i = 0; i < 5; i++) {
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(1000);
+    }
+
+    assertThat(late()).extracting(Event::type).containsExactly(EventType.COLLECT);
+    assertThat(robot.stored(EventType.OTHER)).noneMatch(Event::hasFix);
+    assertThat(robot.squad.events.lastEntry().getValue().hasFix()).isTrue();
+  }
+
+  @Test
+  void aLineThatIsLostAtItsOwnEarlierTimeMarksThatTime() {
+    robot.work(50);
+    long lostMs = robot.world.wallMs() - 25_000;
+    robot.tell(Line.of(Line.Kind.LOST, robot.rig.systemMs() - 25_000));
+    robot.work(15);
+
+    assertThat(robot.verdicts())
+        .filteredOn(record -> record.fromMs() <= lostMs + 1000 && lostMs + 1000 < record.toMs())
+        .singleElement()
+        .matches(record -> record.answer() == Answer.CLEAR && record.evidence() == Evidence.LOST);
+  }
+
   private List<Event> late() {
     return robot.squad.events.values().stream()
         .map(LateRecord::heldBy)

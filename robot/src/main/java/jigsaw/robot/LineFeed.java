@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Records trace lines, whose agent and time may be left out, and answers each with one line. */
 public final class LineFeed {
   private static final String DEFAULT_FEED = "main";
+
+  /** The doubt for a refused line covers its own time too, if that is no longer ago than this. */
+  private static final long PROMPT_MS = 100;
 
   /** The mission as the agent knows it, and the same with only this agent on its roster. */
   private record Known(int version, Mission own) {}
@@ -115,6 +119,7 @@ public final class LineFeed {
 
   private CompletableFuture<String> answer(Timed timed, int client) {
     ObjectNode reply = Json.MAPPER.createObjectNode().put("recorded", true);
+    long readMs = InstantSource.system().millis();
     String cause;
     try {
       Line line = line(parse(timed.text()), timed, reply).from(client);
@@ -128,6 +133,10 @@ public final class LineFeed {
     }
     // The line may have told of an action, so no later marker may say that the log is whole.
     reply.put("recorded", false).put("error", cause);
+    OptionalLong statedMs = statedMs(timed.text());
+    if (statedMs.isPresent() && statedMs.getAsLong() < readMs - PROMPT_MS) {
+      var _ = agent.apply(Line.of(Line.Kind.LOST, statedMs.getAsLong()).from(client));
+    }
     return agent
         .apply(
             Line.of(Line.Kind.LOST, 0).from(client).writtenBetween(timed.fromMs(), timed.untilMs()))
@@ -135,6 +144,18 @@ public final class LineFeed {
             (receipt, stop) ->
                 (stop != null || receipt.seq() == 0 ? reply : reply.put("blind", receipt.seq()))
                     .toString());
+  }
+
+  /** The time of a line that is refused, if that much can be read. */
+  private static OptionalLong statedMs(byte[] line) {
+    try {
+      ObjectNode fields = parse(line);
+      return fields.hasNonNull("t")
+          ? OptionalLong.of(Times.inRange(timeMs(fields.get("t"))))
+          : OptionalLong.empty();
+    } catch (JacksonException | IllegalArgumentException e) {
+      return OptionalLong.empty();
+    }
   }
 
   private static ObjectNode tell(ObjectNode reply, Receipt receipt, @Nullable Throwable stop) {

@@ -38,7 +38,7 @@ class LineFeedTest {
         {"type":"emit","t":5,"lat":1,"lon":2,"amount":3}
 
         {"type":"alive"}
-        {"type":"collect","kind":"imagry"}
+        {"type":"collect","kind":"imagry","t":7}
         {"type":"position","agent":"d-2"}
         {"type":
         """
@@ -69,7 +69,10 @@ class LineFeedTest {
     assertThat(log.getFirst().event())
         .isEqualTo(Event.emit(5, 10_000_000, 20_000_000, 3).stamped(1, 5));
     assertThat(log.subList(1, log.size()))
-        .hasSize(4)
-        .allMatch(line -> line.kind() == Line.Kind.LOST);
+        .hasSize(5)
+        .allMatch(line -> line.kind() == Line.Kind.LOST)
+        .filteredOn(Line::ownTime)
+        .extracting(line -> line.event().timeMs())
+        .containsExactly(7L);
   }
 }

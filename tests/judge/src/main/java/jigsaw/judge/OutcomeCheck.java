@@ -93,11 +93,16 @@ final class OutcomeCheck {
         subject.report(Fault.WRONG_BLOCKERS, window, "only " + may + " may mark " + clear);
       }
     } else if (allSealed
-        && (blockers.mustMark(place, window).findAny().isPresent()
+        && (blockers.mustMark(place, window).anyMatch(this::hasCome)
             || (oracle.hasLateRecords()
                 && oracle.closenessInTheEnd(subject.rule()).surely(place, window)))) {
       subject.report(Fault.DOUBTFUL_CLEAR, window, "what came late has not marked " + clear);
     }
+  }
+
+  /** An off seals its agent, even if a blind within it never comes. */
+  private boolean hasCome(Loss loss) {
+    return subject.latest().heldAt(Arrivals.IN_THE_END).event(loss.agent(), (int) loss.seq());
   }
 
   private void checkEvidence(Verdict verdict, long window) {

@@ -193,6 +193,8 @@ final class LimitsDecider {
       return false;
     }
     if (onlyLate.contains(breach.place())) {
+      // Unless it has been shown already, one record is enough, and pages once.
+      out.remove(Verdict.clear(contradiction.clear(), true));
       out.add(Verdict.contradictedClear(contradiction.clear(), contradiction.events()));
       return true;
     }

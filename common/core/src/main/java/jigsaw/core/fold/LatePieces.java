@@ -67,11 +67,13 @@ final class LatePieces {
   }
 
   /**
-   * Whether the event is a late record that says nothing of its own stamp. It then ends no off and
-   * follows no retirement against the limits.
+   * Whether the event is a late record whose stamp the limits pass over: it is the log's, and shows
+   * no return from an off and no work after a retirement. A fix in service is checked as any other.
    */
   static boolean isExcused(EventView event, @Nullable Event held, long leavesMs) {
-    return held != null && !event.hasFix() && held.timeMs() < leavesMs;
+    return held != null
+        && (!event.hasFix() || event.timeMs() >= leavesMs)
+        && (held.timeMs() < leavesMs || !held.showsService());
   }
 
   /** Folds what a late record with that stamp holds. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -15,6 +16,7 @@ import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.ReportOutbox;
 import jigsaw.core.rule.Rulebook;
@@ -49,6 +51,20 @@ class AmendedMissionTest implements EventSource {
   private SquadFold fold = new SquadFold(new Rulebook(mission), 0, this, outbox);
   private final MemoryArchive archive = new MemoryArchive();
   private Decider decider = new Decider(new Rulebook(mission), Ownership.ALL, archive);
+
+  @Test
+  void anAddedZoneCountsTheLateRecordsOfItsLookback() {
+    Event emit = Event.emit(START_MS + 9000, Field.lat(0), Field.lon(0), 40);
+    Event end = Event.position(START_MS + 9500, Field.lat(0), Field.lon(0));
+    deliver(record(0, Objects.requireNonNull(LateRecord.holding(emit, end))));
+    follow(Amendment.apply(mission, withZones(40, 41), START_MS + 10_000));
+    seal(1, 0, 1);
+    fold.catchUp(Integer.MAX_VALUE);
+    decide(2);
+
+    assertThat(at(RADIO, ADDED, 1).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(at(RADIO, ADDED + 1, 1).answer()).isEqualTo(Answer.CLEAR);
+  }
 
   @Test
   void anAddedZoneIsNotClearBeforeItsPastIsFoldedAndCountsThatOnceAcrossARestart() {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -124,6 +125,20 @@ class LateRecordTest {
   }
 
   @Test
+  void anActionFromBeforeARetirementBreaksNoLimitByItsStamp() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.run(10, 20, LATE, OTHER);
+    shard.follow(Amendment.end(shard.mission(), "a", at(20), false));
+    shard.run(30, 40, OTHER);
+
+    shard.record(LATE, late(Event.emit(at(12), lat(0), lon(0), 100), 40, 0));
+    shard.decide(53);
+
+    assertContradicted(shard, ZONES, new EventRange(LATE, 1, 1));
+    assertThat(shard.feed()).noneMatch(record -> record.rule() == Verdict.LIMITS);
+  }
+
+  @Test
   void checkCountsALateRecordThatIsStampedAfterTheMissionsEnd() {
     List<Verdict> records = new ArrayList<>();
     Checker checker = new Checker(Field.mission(agent("a", 0)), records::add);
@@ -172,6 +187,7 @@ class LateRecordTest {
     assertThat(record.answer()).isEqualTo(Answer.CLEAR);
     assertThat(record.contradicted()).isTrue();
     assertThat(record.events()).containsExactly(events);
+    assertThat(shard.feed()).noneMatch(one -> one.contradicted() && one.events().isEmpty());
   }
 
   private static void assertMarked(Verdict record, Missing.Cause cause) {

@@ -126,7 +126,7 @@ public final class VerdictText {
   private String meaning(Verdict verdict) {
     if (verdict.contradicted()) {
       return verdict.events().isEmpty()
-          ? "was Clear, until a piece came for it; a later record names the events"
+          ? "was Clear, until an agent beyond its limits brought a piece; see its limits Violation"
           : "was Clear, until a late record came: the rule is broken";
     }
     if (verdict.answer() == Answer.CLEAR && !verdict.isAllClear()) {

@@ -16,6 +16,9 @@ public final class OracleBlockers {
   private final OracleRule rule;
   private final OracleReach reach;
   private final List<Loss> losses;
+  private final List<Off> offsCutShort;
+
+  private record Off(int agent, int seq) {}
 
   OracleBlockers(Oracle oracle, OracleRule rule) {
     this.oracle = oracle;
@@ -23,6 +26,12 @@ public final class OracleBlockers {
     mission = oracle.mission();
     markers = oracle.markers();
     reach = new OracleReach(oracle, rule);
+    offsCutShort =
+        IntStream.range(0, mission.agents().size())
+            .parallel()
+            .boxed()
+            .flatMap(this::offsCutShort)
+            .toList();
     losses =
         IntStream.range(0, mission.agents().size())
             .parallel()
@@ -67,6 +76,15 @@ public final class OracleBlockers {
 
   /** The agents that a monitor may still wait for once all that is coming has come. */
   public IntStream mayAwait(int place, long window, Seals earliest, Seals latest) {
+    Held held = latest.heldAt(Arrivals.IN_THE_END);
+    return IntStream.concat(
+        mayAwaitUnsealed(place, window, earliest, latest),
+        offsCutShort.stream()
+            .filter(off -> lacksWhatFollowed(off, window, held))
+            .mapToInt(Off::agent));
+  }
+
+  private IntStream mayAwaitUnsealed(int place, long window, Seals earliest, Seals latest) {
     return latest
         .unsealed(window, Arrivals.IN_THE_END)
         .filter(
@@ -80,6 +98,23 @@ public final class OracleBlockers {
               }
               return !oracle.breaches(agent).isEmpty();
             });
+  }
+
+  /** A marker shows that an event followed a sealed off too soon, but not that it is harmless. */
+  private boolean lacksWhatFollowed(Off off, long window, Held held) {
+    return oracle.trace().log(off.agent).timeMs(off.seq) < mission.endOf(window)
+        && held.event(off.agent, off.seq)
+        && !held.event(off.agent, off.seq + 1);
+  }
+
+  private Stream<Off> offsCutShort(int agent) {
+    OracleLog log = oracle.trace().log(agent);
+    return IntStream.range(1, log.size())
+        .filter(
+            seq ->
+                log.event(seq).type() == EventType.OFF
+                    && log.timeMs(seq + 1) < log.event(seq).value())
+        .mapToObj(seq -> new Off(agent, seq));
   }
 
   /** The losses that could hide a piece for this verdict. */

@@ -66,6 +66,17 @@ class MoveTrackerTest {
   }
 
   @Test
+  void aRevokedNodeIsGivenUpOnlyIfItIsWaitedForAndOnlyWhileItIsSilent() {
+    known = NodeChanges.revoke("n0").applyTo(known, 0).next();
+    run(10_000, Map.of(1, CAUGHT_UP, 2, CAUGHT_UP, 3, BEHIND));
+    assertThat(squad().isLeaverGivenUp()).isFalse();
+    run(100, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
+    assertThat(squad().isLeaverGivenUp()).isTrue();
+    run(100, Map.of(0, BEHIND, 1, UNRECONCILED, 2, BEHIND, 3, BEHIND));
+    assertThat(squad().isLeaverGivenUp()).isFalse();
+  }
+
+  @Test
   void aDrainGivesUpNoDiskUnlessTheNodeIsRevoked() {
     known = NodeChanges.drain("n0").applyTo(known, 0).next();
     run(AN_HOUR_MS, Map.of(1, UNRECONCILED, 2, BEHIND, 3, BEHIND));

@@ -119,6 +119,23 @@ class RestoreTest {
   }
 
   @Test
+  void backupsOfDifferentAgesKeepTheOrdersOfTheNewest() {
+    backUp(0);
+    long fromMs = addTheFarCrew();
+    backUp(1);
+    cluster.order(0, (now, _) -> new Outcome(now.withSetting("given", "later"), List.of()));
+    cluster.world.runFor(10_000);
+    restoreAndStart(0, 1, 2);
+
+    cluster.order(2, Restores.resume());
+    cluster.world.runFor(3000);
+    assertThat(known(0).mission().agents()).hasSameSizeAs(BOTH_CREWS.agents());
+    assertThat(known(0).settings()).doesNotContainKey("given");
+    assertThat(answerAt(fromMs - 1)).isEqualTo(Answer.CLEAR);
+    assertThat(answerAt(fromMs)).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
   void oneRestoredNodeBesideTwoThatRanOnRaisesNoDoubt() {
     backUp(1);
     cluster.order(0, NOTE);

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.Outline;
@@ -93,9 +94,10 @@ final class ReportOrder {
   private void check(Sender sender, int agent, Predicate<Event> sealed) {
     Rulebook rulebook = stage.setup().rulebook();
     Map<Cell, Long> emitted = new LinkedHashMap<>();
-    for (Event event : stage.logs().get(agent).events().values()) {
+    for (Event logged : stage.logs().get(agent).events().values()) {
+      Event event = LateRecord.unwrapped(logged);
       if (event.type() == EventType.EMIT
-          && sealed.test(event)
+          && sealed.test(logged)
           && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
           for (int zone : rule instanceof BudgetRule ? rule.places().holding(event) : Places.NONE) {

@@ -3,6 +3,7 @@ package jigsaw.simulation;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Coverage;
@@ -97,7 +98,8 @@ final class ReportTap {
   private void check(int from, SquadTotal total) {
     long emitted = 0;
     for (int agent : stage.setup().rulebook().roster().members(total.squad())) {
-      for (Event event : stage.logs().get(agent).events().values()) {
+      for (Event logged : stage.logs().get(agent).events().values()) {
+        Event event = LateRecord.unwrapped(logged);
         if (event.type() == EventType.EMIT
             && event.timeMs() / 1000 == total.second()
             && isDurable(Copies.Item.event(agent, event.seq()))) {

@@ -53,10 +53,12 @@ public final class Agent {
   private final Alarm stagedAlarm;
   private final SyncedAnswers syncedAnswers;
   private final MarkerSigner markerSigner;
+  private final Redelivery redelivery;
   private final Alarm markerAlarm;
   private final long markerDelayMs;
   private final int squad;
   private boolean refusing;
+  private boolean restored;
 
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
@@ -110,6 +112,7 @@ public final class Agent {
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
     markerSigner =
         new MarkerSigner(group, log, member.key(), name, windows -> batcher.add(windows, inCrowd));
+    redelivery = new Redelivery(group, log, uplink, markerSigner, this::reportGone);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
@@ -235,7 +238,7 @@ public final class Agent {
   }
 
   public long unacknowledgedEvents() {
-    return log.unacknowledgedEvents().size();
+    return log.unacknowledgedEvents().size() + redelivery.owed();
   }
 
   /** Whether all that is recorded or marked has been acknowledged, or rejected for good. */
@@ -257,6 +260,7 @@ public final class Agent {
     markerAlarm.stop();
     stagedAlarm.stop();
     time.close();
+    redelivery.close();
     batcher.close();
     uplink.close();
   }
@@ -265,12 +269,20 @@ public final class Agent {
     group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
   }
 
-  private void compile(byte[] missionUpdate) {
-    if (updated == null) {
+  private void reportGone(RangeSet events) {
+    report(
+        Trouble.Kind.GONE,
+        "the cluster was restored without events %s, which the spool no longer has; stop the agent, and enrol it again"
+            .formatted(events));
+  }
+
+  private void compile(byte[] missionUpdate, boolean afresh) {
+    Rulebook base = afresh ? group.rulebook() : updated;
+    if (base == null) {
       return;
     }
     try {
-      Rulebook next = group.compiler().after(updated, log.agent(), missionUpdate);
+      Rulebook next = group.compiler().after(base, log.agent(), missionUpdate, afresh);
       updated = next;
       group.loop().execute(() -> follow(next));
     } catch (MalformedException e) {
@@ -291,7 +303,7 @@ public final class Agent {
     recorder.follow(known);
     feeds.follow(known);
     long endsMs = Math.min(known.endsMs(), group.stopsMs());
-    group.clusterCache().keepEnd(known.version(), endsMs);
+    group.clusterCache().keepEnd(known.version(), endsMs, restored);
     log.endAt(endsMs);
     scheduleMarker();
   }
@@ -356,8 +368,21 @@ public final class Agent {
     }
 
     @Override
-    public void updated(byte[] missionUpdate) {
-      group.signer().execute(() -> compile(missionUpdate));
+    public void updated(byte[] missionUpdate, boolean afresh) {
+      group.signer().execute(() -> compile(missionUpdate, afresh));
+    }
+
+    @Override
+    public void restored() {
+      restored = true;
+      if (group.robotClock() != null) {
+        redelivery.begin();
+      }
+    }
+
+    @Override
+    public void held(ToAgent.Holdings holdings) {
+      redelivery.heard(holdings);
     }
 
     @Override

@@ -77,6 +77,7 @@ public final class AgentGroup {
             folder,
             enrolled.endingAt(clusterCache.endsMs()),
             indexes,
+            robotClock != null,
             this::diskFailed);
     GroupParts parts =
         new GroupParts(

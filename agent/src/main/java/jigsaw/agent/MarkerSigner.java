@@ -34,6 +34,12 @@ final class MarkerSigner {
     return busy || log.markers().higherKey(takenThroughWindow) != null;
   }
 
+  /** The log's last marker, which has that window, is unacknowledged again. */
+  void signAgain(long window) {
+    takenThroughWindow = Math.min(takenThroughWindow, window - 1);
+    sign();
+  }
+
   /** Signs all the log's markers that are not signed yet. */
   void sign() {
     if (busy || !hasWork()) {

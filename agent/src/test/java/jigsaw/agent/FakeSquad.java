@@ -86,6 +86,16 @@ final class FakeSquad {
     links.forEach(this::announce);
   }
 
+  /** Forgets all since that time, as after a restore, and goes on under that mission. */
+  void restore(long backupMs, Mission then) {
+    List.copyOf(links).forEach(Link::close);
+    links.clear();
+    events.values().removeIf(event -> event.timeMs() >= backupMs);
+    markers.keySet().removeIf(window -> mission.endOf(window) > backupMs);
+    mission = then;
+    placementVersion = world.wallMs();
+  }
+
   private void announce(Link link) {
     if (placementVersion > 1) {
       link.send(ToAgent.Moved.of(Rig.PLACEMENT.withVersion(placementVersion), 0).encode());
@@ -155,6 +165,12 @@ final class FakeSquad {
                 announce(link);
               });
         }
+        case FromAgent.Inquiry _ -> {
+          RangeSet held = new RangeSet();
+          events.keySet().forEach(seq -> held.add(seq, seq));
+          RangeSet marked = markers.isEmpty() ? new RangeSet() : RangeSet.of(0, markers.lastKey());
+          link.send(new ToAgent.Holdings(held, marked).encode());
+        }
         case FromAgent.Ask ask -> answer(ask);
         case FromAgent.Polling(boolean allowed) -> {
           polled.remove(node);
@@ -188,7 +204,7 @@ final class FakeSquad {
     private void answer(FromAgent.Ask ask) {
       int known = ask.changeNumber();
       ByteWriter update = new ByteWriter();
-      if (known < mission.changeNumber()) {
+      if (known < mission.changeNumber() || known == 0) {
         update.raw(MissionUpdate.forAll(mission, known));
         update.raw(MissionUpdate.forAgent(mission, known, 0));
       }

@@ -73,4 +73,10 @@ class LongBacklogTest {
     assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
     assertThat(robot.squad.blinds()).isNotEmpty();
   }
+
+  @Test
+  void aSpoolFillsBeforeTheHeapDoes() {
+    assertThat(AgentSettings.DEFAULT.fitting(60 << 20).spoolBytes()).isEqualTo(5 << 20);
+    assertThat(AgentSettings.DEFAULT.fitting(1 << 30)).isEqualTo(AgentSettings.DEFAULT);
+  }
 }

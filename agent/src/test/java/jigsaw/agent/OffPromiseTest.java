@@ -168,4 +168,26 @@ class OffPromiseTest {
     assertThat(robot.squad.blinds()).isEmpty();
     robot.assertNoViolation();
   }
+
+  @Test
+  void aReturnThatAFullSpoolRefusesOutOfRangeIsDoubt() {
+    LineRig full = new LineRig(1, 2000, 2000, new AgentSettings(16 << 10, 3000));
+    full.work(5);
+    full.rig.robot.radio().jam();
+    assertThat(full.tell(full.off(Event.NO_UNTIL)).refusal()).isNull();
+    for (int second = 0; second < 200; second++) {
+      full.tell(full.alive());
+      full.world.runFor(999);
+    }
+    full.restart(5000, true);
+    full.world.runFor(1000);
+    long actedMs = full.world.wallMs();
+    assertThat(full.tell(full.picture(0))).isEqualTo(Receipt.FULL);
+    full.restart(5000, true);
+    full.rig.robot.radio().up();
+    full.world.runFor(6000);
+    full.work(10);
+
+    assertThat(full.doubtsPictureAt(actedMs)).isTrue();
+  }
 }

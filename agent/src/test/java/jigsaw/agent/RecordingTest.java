@@ -149,6 +149,20 @@ class RecordingTest {
   }
 
   @Test
+  void norOnARobotIfTheStampAfterItIsLostToo() {
+    LineRig robot = new LineRig();
+    robot.work(5);
+    byte[] log = Objects.requireNonNull(robot.rig.robot.host().disk("spool").readAll("log-1"));
+    robot.rig.robot.kill();
+    String text = new String(log, StandardCharsets.ISO_8859_1);
+    robot.rig.robot.disk().flipBit("spool", "log-1", text.lastIndexOf("JSP1") + 14);
+    robot.rig.robot.disk().flipBit("spool", "log-1", text.lastIndexOf("JSP-synced") + 5);
+
+    assertThatThrownBy(robot.rig.robot::restart)
+        .hasStackTraceContaining("log-1 is damaged at byte " + text.lastIndexOf("JSP1"));
+  }
+
+  @Test
   void damageBeforeTheTailIsRefusedRatherThanNumbersReused() {
     rig.work(5000);
     rig.robot.crash();

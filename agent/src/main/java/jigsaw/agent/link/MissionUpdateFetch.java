@@ -1,10 +1,10 @@
 package jigsaw.agent.link;
 
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.host.Loop;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class MissionUpdateFetch {
 
   private final RandomGenerator random;
   private final Supplier<@Nullable ReplicaLink> active;
-  private final Consumer<byte[]> updated;
+  private final Uplink.Listener listener;
   private final Alarm alarm;
   private ByteWriter received = new ByteWriter(0);
   private int changeNumber;
@@ -34,20 +34,29 @@ final class MissionUpdateFetch {
   private long announcedVersion;
   private long answeredVersion;
 
+  /** The changes that the agent knows may be those of a history that a restore has lost. */
+  private boolean afresh;
+
   MissionUpdateFetch(
       Loop loop,
       RandomGenerator random,
       int changeNumber,
       Supplier<@Nullable ReplicaLink> active,
-      Consumer<byte[]> updated) {
+      Uplink.Listener listener) {
     this.random = random;
     this.changeNumber = changeNumber;
     this.active = active;
-    this.updated = updated;
+    this.listener = listener;
     alarm = new Alarm(loop, this::ask);
   }
 
   void announced(long placementVersion) {
+    if (Placement.mayFollowRestore(placementVersion, announcedVersion)) {
+      afresh = true;
+      changeNumber = 0;
+      received = new ByteWriter(0);
+      listener.restored();
+    }
     if (placementVersion > announcedVersion) {
       announcedVersion = placementVersion;
       alarm.ringWithin(random.nextLong(SPREAD_MS));
@@ -56,7 +65,8 @@ final class MissionUpdateFetch {
 
   /** Two nodes may compress a mission update differently, so their pages are never mixed. */
   void heard(int node, ToAgent.Page page) {
-    if (!page.ask().equals(question())) {
+    if (!page.ask().equals(question())
+        || Placement.mayFollowRestore(announcedVersion, page.placementVersion())) {
       return;
     }
     boolean continues =
@@ -74,9 +84,10 @@ final class MissionUpdateFetch {
       return;
     }
     answeredVersion = Math.max(answeredVersion, page.placementVersion());
-    if (comingChangeNumber > changeNumber) {
+    if (afresh || comingChangeNumber > changeNumber) {
       changeNumber = comingChangeNumber;
-      updated.accept(received.toBytes());
+      listener.updated(received.toBytes(), afresh);
+      afresh = false;
     }
     received = new ByteWriter(0);
   }

@@ -136,7 +136,7 @@ final class ReplicaLink implements Link.Handler {
     }
   }
 
-  void ask(FromAgent.Ask ask) {
+  void ask(FromAgent ask) {
     Objects.requireNonNull(link).send(ask.encode());
   }
 
@@ -201,6 +201,7 @@ final class ReplicaLink implements Link.Handler {
       case ToAgent.Moved _,
           ToAgent.Nodes _,
           ToAgent.Page _,
+          ToAgent.Holdings _,
           ToAgent.Nudge _,
           ToAgent.Refused _ -> {}
     }

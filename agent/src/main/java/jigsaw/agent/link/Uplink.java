@@ -5,10 +5,12 @@ import java.util.random.RandomGenerator;
 import jigsaw.agent.link.FailureDetector.Health;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.host.Loop;
 import jigsaw.wire.Timings;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 
 /**
@@ -40,8 +42,13 @@ public final class Uplink {
 
     void nodesChanged(ToAgent.Nodes nodes);
 
-    /** A whole mission update, which follows on the one before. */
-    void updated(byte[] missionUpdate);
+    /** A whole mission update. It follows on the one before, or if afresh on no change. */
+    void updated(byte[] missionUpdate, boolean afresh);
+
+    /** The cluster may have been restored since the agent last heard of it. */
+    void restored();
+
+    void held(ToAgent.Holdings holdings);
   }
 
   private final Loop loop;
@@ -75,7 +82,7 @@ public final class Uplink {
     links = new ReplicaLinks(route, loop, rulebook.mission(), random, new Answers());
     missionUpdate =
         new MissionUpdateFetch(
-            loop, random, rulebook.mission().changeNumber(), links::active, listener::updated);
+            loop, random, rulebook.mission().changeNumber(), links::active, listener);
     backlog = new Backlog(log);
     recentMs = rulebook.recentMs();
     alarm = new Alarm(loop, this::review);
@@ -178,6 +185,21 @@ public final class Uplink {
     }
   }
 
+  /** Takes events that had been acknowledged, as a backlog. */
+  public void sendAgain(RangeSet events) {
+    unanswered.events().addAll(events);
+    backlog.waiting.events().addAll(events);
+    review();
+  }
+
+  /** Asks what the cluster holds, if a link answers. */
+  public void inquire() {
+    ReplicaLink link = links.active();
+    if (link != null && link.health().answers()) {
+      link.ask(new FromAgent.Inquiry());
+    }
+  }
+
   public void close() {
     running = false;
     starter.stop();
@@ -265,6 +287,7 @@ public final class Uplink {
             listener.nodesChanged(nodes);
           }
         }
+        case ToAgent.Holdings holdings -> listener.held(holdings);
         case ToAgent.Page page -> missionUpdate.heard(link.node, page);
         case ToAgent.Pong pong -> {
           if (pong.clusterMs() != ToAgent.Pong.NO_TIME) {

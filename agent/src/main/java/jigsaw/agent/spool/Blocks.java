@@ -25,6 +25,11 @@ final class Blocks {
     return ByteBuffer.wrap(SYNCED.clone());
   }
 
+  /** What a block that has not been read yet takes in its file. */
+  static long framedBytes(ByteReader block) {
+    return (long) HEADER_BYTES + block.remaining();
+  }
+
   static ByteBuffer frame(byte[] content) {
     ByteWriter out = new ByteWriter(HEADER_BYTES + content.length).int32(MAGIC);
     return ByteBuffer.wrap(RecordFrames.append(out, to -> to.raw(content)).toBytes());

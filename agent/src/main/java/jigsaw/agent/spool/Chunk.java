@@ -47,6 +47,13 @@ record Chunk(
     return last;
   }
 
+  Chunk part(long fromSeq, long throughSeq) {
+    ByteWriter out = new ByteWriter();
+    Event last = copy(fromSeq, throughSeq, EventCodec.ORIGIN, out);
+    int events = (int) (throughSeq - fromSeq + 1);
+    return new Chunk(fromSeq, events, last.timeMs(), last.latE7(), last.lonE7(), out.toBytes());
+  }
+
   void write(ByteWriter out) {
     out.varint(firstSeq).varint(count).varint(lastTimeMs).blob(bytes);
   }

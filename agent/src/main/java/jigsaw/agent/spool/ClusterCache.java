@@ -97,9 +97,10 @@ public final class ClusterCache {
     }
   }
 
-  public void keepEnd(int version, long newEndsMs) {
-    if (version > missionVersion && newEndsMs != endsMs) {
-      missionVersion = version;
+  /** After a restore, what the cluster says now outranks any version that was known before. */
+  public void keepEnd(int version, long newEndsMs, boolean restored) {
+    if ((restored || version > missionVersion) && newEndsMs != endsMs) {
+      missionVersion = Math.max(version, missionVersion + 1);
       endsMs = newEndsMs;
       store();
     }

@@ -2,6 +2,7 @@ package jigsaw.agent.spool;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
@@ -18,6 +19,7 @@ final class HeldEvents {
   private Event tailLast = EventCodec.ORIGIN;
   private int tailCount;
   private long chunkBytes;
+  private Consumer<Chunk> released = _ -> {};
 
   /** Adds the event that follows the last one added, given also as bytes relative to that one. */
   void add(Event event, byte[] encoded, int offset, int length) {
@@ -36,6 +38,22 @@ final class HeldEvents {
   void add(Chunk chunk) {
     chunks.add(chunk);
     chunkBytes += chunk.bytes().length;
+  }
+
+  void onRelease(Consumer<Chunk> listener) {
+    released = listener;
+  }
+
+  /** Takes back a chunk none of whose events is held. */
+  void insert(Chunk chunk) {
+    chunks.add(firstWhere(other -> other.firstSeq() > chunk.lastSeq()), chunk);
+    chunkBytes += chunk.bytes().length;
+  }
+
+  RangeSet numbers() {
+    RangeSet numbers = new RangeSet();
+    chunks().forEach(chunk -> numbers.add(chunk.firstSeq(), chunk.lastSeq()));
+    return numbers;
   }
 
   long bytes() {
@@ -85,6 +103,7 @@ final class HeldEvents {
     for (Chunk chunk : touched) {
       if (done.containsAll(chunk.firstSeq(), chunk.lastSeq())) {
         chunkBytes -= chunk.bytes().length;
+        released.accept(chunk);
       } else {
         touched.set(kept++, chunk);
       }

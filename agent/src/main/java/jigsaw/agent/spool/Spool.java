@@ -4,11 +4,13 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.GroupCommit;
 import jigsaw.host.Host;
@@ -37,6 +39,9 @@ public final class Spool {
 
   private static final long SLACK_BYTES_PER_AGENT = 64 << 10;
 
+  /** Three days at twenty events a second. */
+  private static final long DELIVERED_BYTES = 64 << 20;
+
   private final Mission mission;
   private final Loop loop;
   private final Loop writer;
@@ -48,6 +53,7 @@ public final class Spool {
   private final GroupCommit commits;
   private final List<Runnable> lazyWaiters = new ArrayList<>();
   private final Queue<Runnable> lazySynced = new ArrayDeque<>();
+  private final @Nullable DeliveredEvents delivered;
   private long generation;
   private long diskBytes;
   private long nextCompactionCheckNanos;
@@ -68,11 +74,23 @@ public final class Spool {
       Mission mission,
       List<Integer> agents,
       Consumer<UncheckedIOException> onFailure) {
+    this(host, loop, folder, mission, agents, false, onFailure);
+  }
+
+  /** A robot's spool also keeps what is acknowledged, and notes each sync in a second file. */
+  public Spool(
+      Host host,
+      Loop loop,
+      String folder,
+      Mission mission,
+      List<Integer> agents,
+      boolean ofRobot,
+      Consumer<UncheckedIOException> onFailure) {
     this.mission = mission;
     this.loop = loop;
     this.onFailure = onFailure;
     agents.forEach(agent -> logs.add(new SpooledLog(logs.size(), agent, mission)));
-    files = new SpoolFiles(host.disk(folder));
+    files = new SpoolFiles(host.disk(folder), ofRobot);
     generation =
         1
             + files.recover(
@@ -92,9 +110,47 @@ public final class Spool {
     files.startLog(generation);
     diskBytes = snapshot.length;
     nextCompactionCheckNanos = loop.monotonicNanos();
+    delivered =
+        ofRobot ? new DeliveredEvents(host.disk(folder + "-delivered"), DELIVERED_BYTES) : null;
+    if (ofRobot) {
+      logs.getFirst().keepReleased();
+    }
     writer = host.newWorker(folder + "-sync");
     compactor = host.newWorker(folder + "-compact");
     commits = GroupCommit.onWorker(loop, writer, new LogCommits());
+  }
+
+  /**
+   * Makes about so many bytes of those acknowledged events unacknowledged again, and later tells
+   * which. None means that it has none of them.
+   */
+  public void takeBack(SpooledLog log, RangeSet events, long bytes, Consumer<RangeSet> taken) {
+    DeliveredEvents kept = Objects.requireNonNull(delivered);
+    RangeSet held = log.withdraw(events, List.of());
+    if (!held.isEmpty()) {
+      taken.accept(held);
+      return;
+    }
+    storeReleased();
+    compactor.execute(
+        () -> {
+          List<Chunk> chunks = kept.find(events, bytes);
+          loop.execute(
+              () -> {
+                if (!stopped) {
+                  taken.accept(log.withdraw(events, chunks));
+                }
+              });
+        });
+  }
+
+  /** It comes before any snapshot that lacks them. */
+  private void storeReleased() {
+    DeliveredEvents kept = delivered;
+    if (kept != null) {
+      List<Chunk> chunks = logs.getFirst().takeReleased();
+      compactor.execute(() -> kept.add(chunks));
+    }
   }
 
   /** In the order that the agents were given. */
@@ -144,6 +200,7 @@ public final class Spool {
   public void close(Runnable closed) {
     boolean healthy = !stopped;
     stop();
+    storeReleased();
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);
     long next = generation + 1;
     // Through both workers, so that it follows whatever either is still writing.
@@ -242,6 +299,7 @@ public final class Spool {
   /** Captures the state now, and returns what the writer must do after the block now due. */
   private Runnable cutGeneration() {
     compacting = true;
+    storeReleased();
     diskBytes = 0;
     long next = ++generation;
     Supplier<byte[]> snapshot = SpoolFormat.snapshot(mission, logs);

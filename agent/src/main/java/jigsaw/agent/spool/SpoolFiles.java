@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
@@ -21,6 +22,9 @@ final class SpoolFiles {
   private static final String SNAPSHOT = "snapshot-";
   private static final String LOG = "log-";
 
+  /** How much of its log has been synced. It lies apart, so that no one fault takes both. */
+  private static final String SYNCED = "synced-";
+
   /** Releases up to 0.4.0 kept this file during an off. */
   private static final String OLD_SOUND = "sound";
 
@@ -31,11 +35,15 @@ final class SpoolFiles {
 
   private final Disk disk;
   private @Nullable DiskFile log;
+  private @Nullable DiskFile synced;
+  private final boolean notesSyncs;
   private long writtenBytes;
   private long allocatedBytes;
 
-  SpoolFiles(Disk disk) {
+  /** If it notes syncs, each append takes two, and no damage to a log passes for a torn write. */
+  SpoolFiles(Disk disk, boolean notesSyncs) {
     this.disk = disk;
+    this.notesSyncs = notesSyncs;
   }
 
   /** Gives the newest snapshot, then each block logged since, and returns the last generation. */
@@ -59,7 +67,9 @@ final class SpoolFiles {
       if (found != expected++) {
         throw new MalformedException(LOG + (expected - 1) + " is missing");
       }
-      blocks(LOG + found).forEach(block);
+      List<ByteReader> logged = blocks(LOG + found);
+      requireAllSynced(found, logged);
+      logged.forEach(block);
       generation = found;
     }
     return generation;
@@ -68,7 +78,7 @@ final class SpoolFiles {
   /** Stores a snapshot and deletes what it replaces. It may run beside {@link #append}. */
   void writeSnapshot(long generation, byte[] content) {
     disk.replace(SNAPSHOT + generation, Blocks.frame(content).array());
-    for (String prefix : List.of(SNAPSHOT, LOG)) {
+    for (String prefix : List.of(SNAPSHOT, SYNCED, LOG)) {
       generations(prefix).headSet(generation).forEach(older -> disk.delete(prefix + older));
     }
   }
@@ -76,6 +86,10 @@ final class SpoolFiles {
   void startLog(long generation) {
     closeLog();
     log = disk.open(LOG + generation);
+    if (notesSyncs) {
+      synced = disk.open(SYNCED + generation);
+      synced.truncate(0);
+    }
     disk.syncFolder();
     writtenBytes = 0;
     allocatedBytes = 0;
@@ -95,6 +109,10 @@ final class SpoolFiles {
     file.sync();
     // The block may now be sent, so damage to it must never pass for a torn write.
     file.write(end, Blocks.syncedStamp());
+    if (synced != null) {
+      synced.write(0, Blocks.frame(new ByteWriter().int64(end).toBytes()));
+      synced.sync();
+    }
   }
 
   /** Before recovery's own snapshot: only a clean stop leaves a snapshot with no log after it. */
@@ -112,6 +130,21 @@ final class SpoolFiles {
     if (log != null) {
       log.close();
       log = null;
+    }
+    if (synced != null) {
+      synced.close();
+      synced = null;
+    }
+  }
+
+  /** A note that cannot be read was torn, and leaves it to the stamp. */
+  private void requireAllSynced(long generation, List<ByteReader> logged) {
+    byte[] note = disk.readAll(SYNCED + generation);
+    long wholeBytes = logged.stream().mapToLong(Blocks::framedBytes).sum();
+    for (ByteReader in : Blocks.read(SYNCED + generation, note == null ? new byte[0] : note)) {
+      if (in.int64() > wholeBytes) {
+        throw new MalformedException(LOG + generation + " is damaged at byte " + wholeBytes);
+      }
     }
   }
 

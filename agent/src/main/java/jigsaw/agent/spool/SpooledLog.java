@@ -1,5 +1,6 @@
 package jigsaw.agent.spool;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,6 +10,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.DigestChain;
+import jigsaw.core.log.EntryRanges;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventCodec;
@@ -33,6 +35,11 @@ public final class SpooledLog {
   private final HeldEvents held = new HeldEvents();
   private final NavigableMap<Long, Marker> markers = new TreeMap<>();
   private final Staging staging = new Staging();
+  private final List<Chunk> released = new ArrayList<>(0);
+
+  /** What this run has read back from the delivered events, which need no second copy. */
+  private final RangeSet readBack = new RangeSet();
+
   private RangeSet acknowledged = new RangeSet();
   private DigestChain chain;
   private @Nullable Event last;
@@ -173,6 +180,51 @@ public final class SpooledLog {
     for (int i = 0; i < windows.rangeCount(); i++) {
       markers.subMap(windows.first(i), true, windows.last(i), true).clear();
     }
+  }
+
+  /** A new set of the acknowledged events, and of the last marker if that is acknowledged. */
+  public EntryRanges acknowledged() {
+    RangeSet windows = new RangeSet();
+    if (lastMarker != null && !markers.containsKey(lastMarker.window())) {
+      windows.add(lastMarker.window(), lastMarker.window());
+    }
+    return new EntryRanges(acknowledged.copy(), windows);
+  }
+
+  /** Makes the last marker unacknowledged again, and says whether it had been acknowledged. */
+  public boolean withdrawLastMarker() {
+    return lastMarker != null && markers.putIfAbsent(lastMarker.window(), lastMarker) == null;
+  }
+
+  /** Makes those events unacknowledged again that are held or in the chunks, and returns them. */
+  RangeSet withdraw(RangeSet events, List<Chunk> chunks) {
+    RangeSet numbers = held.numbers();
+    for (Chunk chunk : chunks) {
+      RangeSet absent = events.within(chunk.firstSeq(), chunk.lastSeq()).minus(numbers);
+      for (int i = 0; i < absent.rangeCount(); i++) {
+        held.insert(chunk.part(absent.first(i), absent.last(i)));
+      }
+      numbers.addAll(absent);
+      readBack.addAll(absent);
+    }
+    RangeSet withdrawn = events.sharedWith(numbers);
+    acknowledged.removeAll(withdrawn);
+    return withdrawn;
+  }
+
+  void keepReleased() {
+    held.onRelease(
+        chunk -> {
+          if (!readBack.containsAll(chunk.firstSeq(), chunk.lastSeq())) {
+            released.add(chunk);
+          }
+        });
+  }
+
+  List<Chunk> takeReleased() {
+    List<Chunk> taken = List.copyOf(released);
+    released.clear();
+    return taken;
   }
 
   int slot() {

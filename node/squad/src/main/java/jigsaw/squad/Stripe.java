@@ -122,7 +122,16 @@ final class Stripe implements PeerChannels.Listener {
     reconciler = new Reconciler(context, replicas, channels, summaries);
     copyChecker = new CopyChecker(context, logs, replicas, reconciler);
     evidence = new EvidencePager(context, logs, replicas, reconciler);
-    sessions = new Sessions(context, logs, replicas, reports, replication, signatures, placement);
+    sessions =
+        new Sessions(
+            context,
+            logs,
+            replicas,
+            reports,
+            replication,
+            signatures,
+            reconciler::awaitAcknowledged,
+            placement);
     statusCollector = new StatusCollector(context, logs, replicas, sessions);
     bases = new BaseExchange(context, logs, replicas, channels);
     eraser =

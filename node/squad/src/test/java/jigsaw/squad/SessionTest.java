@@ -3,6 +3,7 @@ package jigsaw.squad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.host.sim.World;
@@ -124,5 +125,16 @@ class SessionTest {
 
     world.network().dropIf((from, to, topic, message) -> false);
     cluster.await(() -> cluster.shard.hasViolation(0), 1000);
+  }
+
+  @Test
+  void anInquiryIsAnsweredWithWhatAnyReplicaHasAcknowledged() {
+    cluster.store(1, TestCluster.positions(0, 1, 5));
+    cluster.store(1, TestCluster.positions(0, 9, 12));
+    TestLink link = cluster.connect(0, 0);
+    link.sendFrame(new FromAgent.Inquiry().encode());
+    cluster.await(() -> link.holdings != null, 3000);
+
+    assertThat(Objects.requireNonNull(link.holdings).events()).hasToString("[1-5,9-12]");
   }
 }

@@ -30,6 +30,7 @@ final class TestLink implements Link.Handler {
   Refused.@Nullable Cause refusal;
   String refusalDetail = "";
   final List<Integer> nudges = new ArrayList<>();
+  ToAgent.@Nullable Holdings holdings;
   final List<ToAgent.Pace> paces = new ArrayList<>();
   int acks;
   int version;
@@ -116,6 +117,7 @@ final class TestLink implements Link.Handler {
       }
       case ToAgent.Reject reject -> rejects.add(reject);
       case ToAgent.Hint hint -> hotRules = hint.hotRules();
+      case ToAgent.Holdings told -> holdings = told;
       case ToAgent.Pace told -> paces.add(told);
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());
       case ToAgent.Pong _, ToAgent.Moved _, ToAgent.Nodes _, ToAgent.Page _ -> {}

@@ -209,6 +209,7 @@ final class ScriptedAgent {
               ToAgent.Moved _,
               ToAgent.Nodes _,
               ToAgent.Page _,
+              ToAgent.Holdings _,
               ToAgent.Nudge _,
               ToAgent.Pace _,
               ToAgent.Pong _ -> {}

@@ -109,6 +109,32 @@ public final class MissionUpdate {
     return with(news, agents, own.areas(), rules, services);
   }
 
+  /** The mission with its places and roster rows as before any change, for an update from 0. */
+  public static Mission unchanged(Mission known) {
+    List<RuleSpec> rules = new ArrayList<>();
+    for (RuleSpec rule : known.rules()) {
+      rules.add(
+          rule.withPlaces(
+              rule.places().stream()
+                  .filter(place -> place.span().changeNumber() == 0)
+                  .map(place -> place.during(Span.ALWAYS))
+                  .toList()));
+    }
+    List<AgentSpec> agents = new ArrayList<>(known.agents());
+    Map<Integer, ServicePeriod> services = new HashMap<>();
+    known
+        .history()
+        .services()
+        .forEach(
+            (agent, service) -> {
+              services.put(agent, ServicePeriod.joining(service.joinsMs(), service.earlierLog()));
+              if (!service.earlierRows().isEmpty()) {
+                agents.set(agent, service.earlierRows().getFirst().spec());
+              }
+            });
+    return with(known, agents, known.areas(), rules, services);
+  }
+
   private static byte[] deflated(Mission part) {
     try (InputStream in =
         new DeflaterInputStream(new ByteArrayInputStream(MissionCodec.encode(part)))) {

@@ -24,6 +24,7 @@ public sealed interface FromAgent {
   int TIMED_PING = 0x0A;
   int POLLING = 0x0B;
   int URGENT_MARKERS = 0x0C;
+  int INQUIRY = 0x0D;
 
   /** The lowest bit of this tag says replay lane, and the next says urgent. */
   int EVENTS = 0x04;
@@ -92,6 +93,7 @@ public sealed interface FromAgent {
           case ASK -> new Ask(in.index(), in.index());
           case EVENTS, EVENTS + 1, EVENTS + 2, EVENTS + 3 ->
               new Events(lane, (tag & 2) != 0, EventBatch.read(agent, in));
+          case INQUIRY -> new Inquiry();
           case POLLING -> new Polling(in.bool());
           case MARKERS, MARKERS + 1, URGENT_MARKERS ->
               new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
@@ -147,6 +149,14 @@ public sealed interface FromAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter().u8(ASK).varint(changeNumber).varint(offset).toBytes();
+    }
+  }
+
+  /** Asks a restored cluster for its {@link ToAgent.Holdings}. It needs no credit. */
+  record Inquiry() implements FromAgent {
+    @Override
+    public byte[] encode() {
+      return new byte[] {INQUIRY};
     }
   }
 

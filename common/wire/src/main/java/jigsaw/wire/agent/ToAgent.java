@@ -22,6 +22,7 @@ public sealed interface ToAgent {
   int PAGE = 0x19;
   int PACE = 0x1B;
   int NODES = 0x1C;
+  int HOLDINGS = 0x1D;
 
   byte[] encode();
 
@@ -44,6 +45,7 @@ public sealed interface ToAgent {
           case PONG -> new Pong(Pong.NO_TIME);
           case TIMED_PONG -> new Pong(in.varint());
           case PACE -> new Pace(in.varint(), in.bool());
+          case HOLDINGS -> new Holdings(RangeSet.read(in), RangeSet.read(in));
           case NUDGE -> new Nudge(in.index());
           case PAGE ->
               new Page(
@@ -189,6 +191,22 @@ public sealed interface ToAgent {
       return clusterMs == NO_TIME
           ? new byte[] {PONG}
           : new ByteWriter(8).u8(TIMED_PONG).varint(clusterMs).toBytes();
+    }
+  }
+
+  /**
+   * Answers an Inquiry with what is durable. The cluster has lost whatever else it had acknowledged
+   * before the Inquiry, unless there are too many ranges to name.
+   *
+   * @param windows only that of the newest marker, with all before it
+   */
+  record Holdings(RangeSet events, RangeSet windows) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter().u8(HOLDINGS);
+      events.write(out);
+      windows.write(out);
+      return out.toBytes();
     }
   }
 

@@ -58,6 +58,8 @@ class ProtocolExamplesTest {
           HELLO,
           "ask",
           ASK,
+          "inquiry",
+          new FromAgent.Inquiry(),
           "polling",
           new FromAgent.Polling(true),
           "ping",
@@ -87,6 +89,7 @@ class ProtocolExamplesTest {
           Map.entry(
               "nodes", new ToAgent.Nodes(2, List.of(new ToAgent.Address(3, "n4", "d", 7400)))),
           Map.entry("page", new ToAgent.Page(2, ASK, 1, true, new byte[3])),
+          Map.entry("holdings", new ToAgent.Holdings(RangeSet.of(1, 3), RangeSet.of(0, WINDOW))),
           Map.entry("pace", new ToAgent.Pace(250, false)),
           Map.entry("nudge", new ToAgent.Nudge(2)),
           Map.entry("pong", new ToAgent.Pong(T)));

@@ -242,7 +242,8 @@ public record AlertRoute(
       throw new RefusedChangeException(what + "s must be a list of names");
     }
     List<String> all = existing.distinct().toList();
-    List<String> names = given.valueStream().map(name -> name.asString("")).toList();
+    List<String> names =
+        given.valueStream().map(name -> Names.spelling(all, name.asString(""))).toList();
     for (String name : names) {
       if (!all.contains(name)) {
         throw new RefusedChangeException(Spelling.unknown(what, name, all));

@@ -161,7 +161,7 @@ public final class ReportRows {
     if (rule.equals(Names.LIMITS)) {
       places.put(rule, mission.agents().stream().map(AgentSpec::name).toList());
     }
-    if (!rule.isEmpty() && !places.containsKey(rule)) {
+    if (!rule.isEmpty() && !places.containsKey(Names.spelling(places.keySet(), rule))) {
       throw new RefusedException(Spelling.unknown("rule", rule, places.keySet()));
     }
     places.keySet().removeIf(name -> !rule.isEmpty() && !Unicode.same(name, rule));
@@ -169,7 +169,7 @@ public final class ReportRows {
     places.forEach(
         (name, all) ->
             all.stream()
-                .filter(one -> place.isEmpty() || one.equals(place))
+                .filter(one -> place.isEmpty() || Unicode.same(one, place))
                 .forEach(one -> subjects.add(List.of(name, one))));
     if (subjects.isEmpty()) {
       throw new RefusedException(

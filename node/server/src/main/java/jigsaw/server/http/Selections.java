@@ -34,7 +34,7 @@ final class Selections {
   Selection from(Parameters parameters) {
     String ruleName = parameters.text("rule");
     int rule = ruleName.isEmpty() ? Selection.EVERY_RULE : ruleNamed(ruleName);
-    String place = parameters.text("place");
+    String place = Names.spelling(everyPlace, parameters.text("place"));
     // A place may have belonged to an earlier version of the rule only.
     if (!place.isEmpty()
         && rule != Selection.EVERY_RULE
@@ -75,7 +75,7 @@ final class Selections {
   }
 
   String placeOrSquad(Parameters parameters) {
-    String name = parameters.text("place");
+    String name = Names.spelling(squads, parameters.text("place"));
     return squads.contains(name) ? name : known("place", name, everyPlace);
   }
 
@@ -90,7 +90,8 @@ final class Selections {
     };
   }
 
-  private static String known(String what, String name, Set<String> all) {
+  private static String known(String what, String typed, Set<String> all) {
+    String name = Names.spelling(all, typed);
     if (!name.isEmpty() && !all.contains(name)) {
       throw ApiException.notFound(Spelling.unknown(what, name, all));
     }

@@ -5,6 +5,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.MissionUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.squad.state.StripeContext;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,9 @@ final class MissionUpdateServer {
     }
     session.nextPageMs = stripe.nowMs() + LEAST_MS_BETWEEN_PAGES;
     Mission mission = stripe.mission();
-    if (ask.changeNumber() >= mission.changeNumber()) {
+    // After a restore an agent asks from 0, and may know an end that the mission no longer has.
+    boolean afresh = ask.changeNumber() == 0 && Placement.isRestored(placementVersion);
+    if (ask.changeNumber() >= mission.changeNumber() && !afresh) {
       session.send(new ToAgent.Page(placementVersion, ask, ask.changeNumber(), true, new byte[0]));
       return;
     }

@@ -23,6 +23,8 @@ public final class Session {
   /** An agent that leaves this much unread has stopped reading. */
   private static final long UNREAD_BYTES = 256 << 10;
 
+  private static final int MOST_NAMED_RANGES = 256;
+
   static final long NOT_HELD = Long.MIN_VALUE;
   private static final long SLOW_LINK_MS = 12;
 
@@ -31,6 +33,7 @@ public final class Session {
   long nextPageMs = Long.MIN_VALUE;
   long ackHeldUntilMs = NOT_HELD;
   boolean ackOwed;
+  boolean inquiring;
   private final StripeContext stripe;
   private final HealthNotices notices;
   private final Link link;
@@ -147,6 +150,16 @@ public final class Session {
       send(new ToAgent.Nudge(stripe.peers().self()));
     }
     toldPace = pace;
+  }
+
+  void tellHoldings() {
+    RangeSet events = agent.durable.events();
+    RangeSet windows = agent.durable.windows();
+    int named = Math.min(events.rangeCount(), MOST_NAMED_RANGES);
+    send(
+        new ToAgent.Holdings(
+            named == 0 ? events : events.within(1, events.last(named - 1)),
+            windows.isEmpty() ? windows : RangeSet.of(0, windows.max())));
   }
 
   void tellNodes(ToAgent.Nodes nodes) {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.HotPlaces;
@@ -41,6 +42,10 @@ public final class Sessions {
   private final AckSender acknowledgements;
   private final HealthNotices notices;
   private final MissionUpdateServer missionUpdates;
+
+  /** Says true once all that the agent has had acknowledged is here, or false in time. */
+  private final BiConsumer<AgentReplica, Consumer<Boolean>> awaitAcknowledged;
+
   private final Intake live;
   private final Intake replay;
   private final Map<AgentReplica, Deque<Session>> byAgent = new LinkedHashMap<>();
@@ -56,7 +61,9 @@ public final class Sessions {
       Reports reports,
       Replication replication,
       Signatures signatures,
+      BiConsumer<AgentReplica, Consumer<Boolean>> awaitAcknowledged,
       Placement placement) {
+    this.awaitAcknowledged = awaitAcknowledged;
     this.placement = placement;
     this.stripe = stripe;
     this.changeNumber = stripe.mission().changeNumber();
@@ -99,7 +106,9 @@ public final class Sessions {
   public void follow(Placement next) {
     Placement before = placement;
     placement = next;
-    boolean changed = changeNumber != stripe.mission().changeNumber();
+    boolean changed =
+        changeNumber != stripe.mission().changeNumber()
+            || Placement.mayFollowRestore(next.version(), before.version());
     changeNumber = stripe.mission().changeNumber();
     byAgent.forEach(
         (agent, sessions) -> {
@@ -192,6 +201,8 @@ public final class Sessions {
       followPolling(session, frame);
     } else if (tag == FromAgent.ASK) {
       brief(session, frame);
+    } else if (tag == FromAgent.INQUIRY && frame.length == 1) {
+      inquire(session);
     } else if (tag < FromAgent.EVENTS) {
       breach(session, "a frame with tag " + (tag & 0xFF) + " is out of turn");
     } else if (!session.spend(lane, tag, frame.length)) {
@@ -221,6 +232,20 @@ public final class Sessions {
           placement.version());
     } catch (MalformedException e) {
       breach(session, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void inquire(Session session) {
+    if (!session.inquiring) {
+      session.inquiring = true;
+      awaitAcknowledged.accept(
+          session.agent,
+          caughtUp -> {
+            session.inquiring = false;
+            if (caughtUp) {
+              session.tellHoldings();
+            }
+          });
     }
   }
 

@@ -41,7 +41,7 @@ final class FeedFilter {
   /** A misspelt name would pass for calm. */
   void check(Mission mission) {
     Stream<String> rules = mission.rules().stream().map(RuleSpec::name);
-    require("rule", rule, Stream.concat(rules, Stream.of(Names.LIMITS)));
+    rule = require("rule", rule, Stream.concat(rules, Stream.of(Names.LIMITS)));
     Stream<String> places =
         mission.rules().stream()
             .filter(one -> rule.isEmpty() || one.name().equals(rule))
@@ -50,9 +50,9 @@ final class FeedFilter {
         mission.agents().stream()
             .map(AgentSpec::name)
             .filter(_ -> rule.isEmpty() || rule.equals(Names.LIMITS));
-    require("place", place, Stream.concat(places, agents));
-    require("agent", agent, mission.agents().stream().map(AgentSpec::name));
-    require("region", region, mission.agents().stream().map(AgentSpec::region));
+    place = require("place", place, Stream.concat(places, agents));
+    agent = require("agent", agent, mission.agents().stream().map(AgentSpec::name));
+    region = require("region", region, mission.agents().stream().map(AgentSpec::region));
   }
 
   boolean passes(Verdict verdict, VerdictJson names) {
@@ -72,10 +72,13 @@ final class FeedFilter {
         .map(names.mission().agents()::get);
   }
 
-  private static void require(String what, String name, Stream<String> existing) {
+  /** Returns the name as the mission spells it. */
+  private static String require(String what, String typed, Stream<String> existing) {
     List<String> all = existing.distinct().toList();
+    String name = Names.spelling(all, typed);
     if (!name.isEmpty() && !all.contains(name)) {
       throw new InputException("--" + what, 0, Spelling.unknown(what, name, all));
     }
+    return name;
   }
 }

@@ -1,0 +1,104 @@
+package jigsaw.agent;
+
+import java.util.function.Consumer;
+import jigsaw.agent.link.Alarm;
+import jigsaw.agent.link.Uplink;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.RangeSet;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out which acknowledged events a restored cluster lacks, and sends them again. They go a
+ * portion at a time, so that new events still find room in the spool.
+ */
+final class Redelivery {
+  private static final long ASK_AGAIN_MS = 1000;
+  private static final long POLL_MS = 100;
+  private static final int SPOOL_PARTS = 8;
+  private static final long MOST_PORTION_BYTES = 1 << 20;
+
+  private final GroupParts group;
+  private final SpooledLog log;
+  private final Uplink uplink;
+  private final MarkerSigner signer;
+  private final Consumer<RangeSet> gone;
+  private final Alarm alarm;
+
+  /** What had been acknowledged when the restore was heard of, until a node has answered. */
+  private @Nullable EntryRanges doubted;
+
+  private final RangeSet lacking = new RangeSet();
+  private RangeSet portion = new RangeSet();
+  private boolean reading;
+
+  /** Tells {@code gone} the events that neither the cluster nor the agent has. */
+  Redelivery(
+      GroupParts group,
+      SpooledLog log,
+      Uplink uplink,
+      MarkerSigner signer,
+      Consumer<RangeSet> gone) {
+    this.group = group;
+    this.log = log;
+    this.uplink = uplink;
+    this.signer = signer;
+    this.gone = gone;
+    alarm = new Alarm(group.loop(), this::advance);
+  }
+
+  /** How many events are still to be read back, and one more while that is not known. */
+  long owed() {
+    return lacking.size() + (doubted == null ? 0 : 1);
+  }
+
+  void begin() {
+    EntryRanges acknowledged = log.acknowledged();
+    doubted = acknowledged.isEmpty() ? null : acknowledged;
+    alarm.ringWithin(0);
+  }
+
+  void heard(ToAgent.Holdings held) {
+    if (doubted == null) {
+      return;
+    }
+    lacking.addAll(doubted.events().minus(held.events()).sharedWith(log.acknowledged().events()));
+    // The newest marker seals all the windows before it, so no other is needed.
+    if (!doubted.windows().minus(held.windows()).isEmpty() && log.withdrawLastMarker()) {
+      signer.signAgain(log.markers().lastKey());
+    }
+    doubted = null;
+    alarm.ringWithin(0);
+  }
+
+  void close() {
+    alarm.stop();
+  }
+
+  private void advance() {
+    if (doubted != null) {
+      uplink.inquire();
+      alarm.ringWithin(ASK_AGAIN_MS);
+    } else if (!portion.sharedWith(log.unacknowledgedEvents()).isEmpty()) {
+      alarm.ringWithin(POLL_MS);
+    } else if (!lacking.isEmpty() && !reading) {
+      reading = true;
+      long bytes = Math.min(group.settings().spoolBytes() / SPOOL_PARTS, MOST_PORTION_BYTES);
+      group.spool().takeBack(log, lacking.copy(), bytes, this::send);
+    }
+  }
+
+  private void send(RangeSet taken) {
+    reading = false;
+    portion = taken;
+    if (taken.isEmpty()) {
+      gone.accept(lacking.copy());
+      lacking.remove(0, lacking.max());
+    } else {
+      lacking.removeAll(taken);
+      uplink.sendAgain(taken);
+      alarm.ringWithin(POLL_MS);
+    }
+  }
+}

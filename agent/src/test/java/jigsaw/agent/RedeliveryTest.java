@@ -1,0 +1,103 @@
+package jigsaw.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.change.Amendment;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Mission;
+import jigsaw.host.sim.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An agent gives a restored cluster what that has lost. */
+class RedeliveryTest {
+  private static final long BACKUP_MS = World.START_MS + 25_000;
+
+  private final LineRig robot = new LineRig(1, 10_000, 2000, new AgentSettings(16 << 10, 3000));
+
+  /** The lost events fill the spool several times. */
+  @ParameterizedTest
+  @ValueSource(strings = {"runs on", "stopped", "loses power", "loses power meanwhile"})
+  void allThatWasAcknowledgedComesBackWhileNewEventsFindRoom(String agent) {
+    work(600);
+    robot.tell(robot.numbered(robot.picture(0)));
+    work(5);
+    Map<Long, Event> before = Map.copyOf(robot.squad.events);
+    switch (agent) {
+      case "stopped" -> robot.restart(100, true);
+      case "loses power" -> robot.reboot(100, 0);
+      default -> {}
+    }
+    robot.squad.restore(BACKUP_MS, robot.mission);
+    if (agent.endsWith("meanwhile")) {
+      while (robot.squad.events.size() < before.size() / 3) {
+        work(1);
+      }
+      assertThat(robot.squad.events).hasSizeLessThan(before.size());
+      robot.reboot(100, 0);
+    }
+    work(30);
+
+    assertThat(robot.squad.events).containsAllEntriesOf(before);
+    assertThat(robot.stored(EventType.COLLECT)).hasSize(1);
+    assertThat(robot.rig.troubles).isEmpty();
+    robot.squad.assertSealed();
+    robot.assertNoViolation();
+  }
+
+  @Test
+  void aRobotThatIsOffSendsItsLastMarkerAgainAndNothingThatTheBackupHad() {
+    work(40);
+    robot.tell(robot.numbered(robot.off(robot.rig.systemMs() + 3_600_000)));
+    robot.world.runFor(15_000);
+    long marked = robot.squad.markers.lastKey();
+    robot.squad.restore(BACKUP_MS, robot.mission);
+    long kept = robot.squad.events.lastKey();
+    robot.world.runFor(10_000);
+
+    assertThat(robot.squad.markers.lastKey()).isEqualTo(marked);
+    assertThat(robot.squad.arrivalsOf(kept)).hasSize(1);
+    robot.squad.assertSealed();
+  }
+
+  @Test
+  void eventsThatItNoLongerHasAreNamed() {
+    work(40);
+    robot.restart(100, true);
+    robot.rig.robot.disk().flipBit("spool-delivered", "delivered-1", 40);
+    robot.squad.restore(BACKUP_MS, robot.mission);
+    work(15);
+
+    assertThat(robot.rig.troubles).extracting(Trouble::kind).containsExactly(Trouble.Kind.GONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesOfTheLostHistoryAreReplaced(boolean otherChange) {
+    long laterMs = World.START_MS + 600_000;
+    robot.squad.follow(Amendment.end(robot.mission, "robot", laterMs, false).mission());
+    work(10);
+    assertThat(robot.rig.agent().mission().service(0).leavesMs()).isEqualTo(laterMs);
+    Mission then =
+        otherChange
+            ? Amendment.end(robot.mission, "robot", laterMs + 60_000, false).mission()
+            : robot.mission;
+    robot.squad.restore(BACKUP_MS, then);
+    work(10);
+
+    Mission known = robot.rig.agent().mission();
+    assertThat(List.of(known.version(), known.service(0), known.rules()))
+        .isEqualTo(List.of(then.version(), then.service(0), then.rules()));
+  }
+
+  private void work(int seconds) {
+    for (int i = 0; i < 20 * seconds; i++) {
+      assertThat(robot.tell(robot.numbered(robot.position(0))).refusal()).isNull();
+      robot.world.runFor(49);
+    }
+  }
+}

@@ -60,6 +60,11 @@ public final class Agent {
   private boolean refusing;
   private boolean restored;
 
+  /** Its roster has another key. That may be a rotation, or the key of a new log. */
+  private final boolean keyIsUnknown;
+
+  private boolean updating;
+
   /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
   private boolean inCrowd;
 
@@ -97,6 +102,9 @@ public final class Agent {
       uplink.recall(recalled);
     }
     uplink.recall(group.clusterCache().nodes());
+    keyIsUnknown =
+        group.robotClock() != null
+            && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
     batcher = new Batcher(group, uplink);
     recorder = new Recorder(group, log, monitor, batcher::add);
     feeds = new Feeds(group, log, recorder);
@@ -252,6 +260,9 @@ public final class Agent {
   }
 
   void start(long connectDelayMs) {
+    if (keyIsUnknown) {
+      uplink.withhold();
+    }
     uplink.connect(connectDelayMs);
     markEndedWindows();
   }
@@ -298,6 +309,14 @@ public final class Agent {
   }
 
   private void follow(Rulebook next) {
+    int agent = log.agent();
+    if (keyIsUnknown && next.mission().service(agent).joinsMs() != known.service(agent).joinsMs()) {
+      report(
+          Trouble.Kind.FAILED,
+          "this key is that of a new log; start it with latest-mission.bin and an empty spool");
+      return;
+    }
+    uplink.stopWithholding();
     known = next.mission();
     monitor.follow(next);
     recorder.follow(known);
@@ -369,7 +388,15 @@ public final class Agent {
 
     @Override
     public void updated(byte[] missionUpdate, boolean afresh) {
+      updating = true;
       group.signer().execute(() -> compile(missionUpdate, afresh));
+    }
+
+    @Override
+    public void unchanged() {
+      if (!updating) {
+        uplink.stopWithholding();
+      }
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.log.Event;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
@@ -114,7 +115,7 @@ public final class RobotAgent implements AutoCloseable {
     if (index < 0) {
       throw new IllegalArgumentException("the roster has no agent named " + name);
     }
-    if (!enrolment.mission().agents().get(index).key().equals(enrolment.key().publicBase64())) {
+    if (!mayBeItsKey(enrolment, index, folder)) {
       throw new IllegalArgumentException("the roster has another key for " + name);
     }
     lock = new SpoolLock(folder);
@@ -151,6 +152,15 @@ public final class RobotAgent implements AutoCloseable {
     agent = group.agents().getFirst();
     var _ = stopped.whenComplete((_, _) -> unanswered.values().forEach(this::abandon));
     loop.execute(() -> group.start(0));
+  }
+
+  /** A log that has begun may have had its key rotated. Only the cluster knows, and is asked. */
+  private static boolean mayBeItsKey(Enrolment enrolment, int index, Path folder) {
+    String key = enrolment.key().publicBase64();
+    List<AgentSpec> roster = enrolment.mission().agents();
+    return roster.get(index).key().equals(key)
+        || (Files.isDirectory(folder.resolve(SPOOL))
+            && roster.stream().noneMatch(other -> other.key().equals(key)));
   }
 
   /** The latest version that it has heard of. Other agents' roster rows are not kept up. */
@@ -295,6 +305,7 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   /** Throws IllegalArgumentException with the cause. */
+  @SuppressWarnings("ReferenceEquality") // After a restore, two missions can have one version.
   private Line checked(Line line) {
     String defect = line.event().defect();
     if (defect != null) {
@@ -302,7 +313,7 @@ public final class RobotAgent implements AutoCloseable {
     }
     Kinds known = kinds;
     Mission latest = mission();
-    if (known.of.version() != latest.version()) {
+    if (known.of != latest) {
       known = new Kinds(latest, Names.kindsOf(latest));
       kinds = known;
     }

@@ -61,7 +61,7 @@ final class FakeSquad {
   private final World world;
   private Mission mission;
   private long placementVersion = 1;
-  private final VerifyingKey key;
+  private VerifyingKey key;
 
   FakeSquad(World world, Mission mission) {
     this.world = world;
@@ -77,6 +77,12 @@ final class FakeSquad {
                 host.accept(loop, link -> new Replica(node, loop, link));
               });
     }
+  }
+
+  /** It has had that mission and its key from before the agent's start. */
+  void rotateTo(Mission changed) {
+    mission = changed;
+    key = VerifyingKey.fromBase64(changed.agents().getFirst().key());
   }
 
   /** Tells the agent that the mission has changed. */

@@ -41,7 +41,7 @@ public final class LineFeed {
   private static final long PROMPT_MS = 100;
 
   /** The mission as the agent knows it, and the same with only this agent on its roster. */
-  private record Known(int version, Mission own) {}
+  private record Known(Mission whole, Mission own) {}
 
   private final String name;
   private final Supplier<Mission> latest;
@@ -96,7 +96,7 @@ public final class LineFeed {
   /** With a roster of one, the trace reader refuses any other agent's line. */
   private static Known know(Mission whole, String name) {
     return new Known(
-        whole.version(),
+        whole,
         new Mission(
             whole.name(),
             whole.version(),
@@ -109,9 +109,10 @@ public final class LineFeed {
             whole.rules()));
   }
 
+  @SuppressWarnings("ReferenceEquality") // After a restore, two missions can have one version.
   private Mission mission() {
     Mission whole = latest.get();
-    if (whole.version() != known.version) {
+    if (whole != known.whole) {
       known = know(whole, name);
     }
     return known.own;

@@ -88,8 +88,16 @@ final class MissionUpdateFetch {
       changeNumber = comingChangeNumber;
       listener.updated(received.toBytes(), afresh);
       afresh = false;
+    } else {
+      listener.unchanged();
     }
     received = new ByteWriter(0);
+  }
+
+  /** Asks once even if no change has been announced. */
+  void askAnyway() {
+    answeredVersion = -1;
+    alarm.ringWithin(PAGE_PAUSE_MS);
   }
 
   void close() {

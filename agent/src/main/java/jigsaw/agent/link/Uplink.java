@@ -45,6 +45,9 @@ public final class Uplink {
     /** A whole mission update. It follows on the one before, or if afresh on no change. */
     void updated(byte[] missionUpdate, boolean afresh);
 
+    /** The mission has had no change that the agent has not been told of. */
+    void unchanged();
+
     /** The cluster may have been restored since the agent last heard of it. */
     void restored();
 
@@ -65,6 +68,7 @@ public final class Uplink {
   private final long recentMs;
   private long hotRules;
   private boolean running;
+  private boolean withholding;
 
   /** Takes the log's unacknowledged events, which must be synced, as its backlog. */
   public Uplink(
@@ -108,6 +112,21 @@ public final class Uplink {
   /** The same for the cluster's nodes. */
   public void recall(ToAgent.Nodes nodes) {
     links.search.use(nodes);
+  }
+
+  /**
+   * Sends no event or marker until {@link #stopWithholding}, and asks for the mission's changes.
+   */
+  public void withhold() {
+    withholding = true;
+    missionUpdate.askAnyway();
+  }
+
+  public void stopWithholding() {
+    if (withholding) {
+      withholding = false;
+      review();
+    }
   }
 
   /** Starts to call the replicas after the delay. */
@@ -173,6 +192,9 @@ public final class Uplink {
     long nowMs = Alarm.nowMs(loop);
     unanswered.addAll(items);
     backlog.waiting.addAll(items);
+    if (withholding) {
+      return;
+    }
     router.send(items, urgent, live, nowMs);
     ReplicaLink active = links.active();
     if (active == null) {
@@ -217,10 +239,13 @@ public final class Uplink {
     links.choose(nowMs);
     router.choosePolling(nowMs);
     ReplicaLink active = links.active();
-    if (active != null && active.health().answers() && isLiveWorseOffThanOn(active)) {
+    if (active != null
+        && !withholding
+        && active.health().answers()
+        && isLiveWorseOffThanOn(active)) {
       router.copyLive(active, nowMs);
     }
-    if (active != null && hasBacklog() && !active.detector.awaitsPong()) {
+    if (active != null && !withholding && hasBacklog() && !active.detector.awaitsPong()) {
       backlog.sendBurst(active, presentMs.getAsLong() - recentMs, nowMs);
     }
     followHints();

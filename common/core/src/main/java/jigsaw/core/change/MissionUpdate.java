@@ -57,18 +57,20 @@ public final class MissionUpdate {
 
   /**
    * A mission with only that agent and the areas. It is empty unless its limits have changed, or
-   * its service has an end.
+   * its service has an end or follows an earlier log.
    */
   public static byte[] forAgent(Mission latest, int knownChangeNumber, int agent) {
     long sinceMs = latest.history().agreesWithUntilMs(knownChangeNumber);
     AgentSpec row = latest.agents().get(agent);
     ServicePeriod service = latest.service(agent);
     if (!service.leaves()
+        && service.earlierLog() == ServicePeriod.FIRST_LOG
         && service.earlierRows().stream()
             .allMatch(earlier -> earlier.untilMs() < sinceMs || sameLimits(earlier.spec(), row))) {
       return new byte[0];
     }
-    return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, service)));
+    ServicePeriod alone = following(ServicePeriod.FIRST_LOG, service);
+    return deflated(with(latest, List.of(row), latest.areas(), List.of(), Map.of(0, alone)));
   }
 
   /**
@@ -105,7 +107,7 @@ public final class MissionUpdate {
     List<AgentSpec> agents = new ArrayList<>(known.agents());
     agents.set(agent, own.agents().getFirst());
     Map<Integer, ServicePeriod> services = new HashMap<>(known.history().services());
-    services.put(agent, own.service(0));
+    services.put(agent, following(known.service(agent).earlierLog(), own.service(0)));
     return with(news, agents, own.areas(), rules, services);
   }
 
@@ -133,6 +135,12 @@ public final class MissionUpdate {
               }
             });
     return with(known, agents, known.areas(), rules, services);
+  }
+
+  /** An earlier log is an index, which means nothing in another roster. */
+  private static ServicePeriod following(int earlierLog, ServicePeriod service) {
+    return new ServicePeriod(
+        service.joinsMs(), service.leavesMs(), service.lost(), earlierLog, service.earlierRows());
   }
 
   private static byte[] deflated(Mission part) {

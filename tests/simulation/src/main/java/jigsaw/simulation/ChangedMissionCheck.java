@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -98,7 +99,8 @@ final class ChangedMissionCheck {
       return;
     }
     if (verdict.answer() == Answer.CLEAR
-        && ((firstBreachMs.isEmpty() && !verdict.isAllClear()) || isLost(cell))) {
+        && ((firstBreachMs.isEmpty() && !verdict.isAllClear() && !isRightlyMarked(cell, verdict))
+            || isLost(cell))) {
       stage
           .invariantChecker()
           .broken(Invariant.CLEAR_IS_COMPLETE, "in doubt: %s in %s", cell, verdict);
@@ -122,6 +124,26 @@ final class ChangedMissionCheck {
           .invariantChecker()
           .note("added place ends " + verdict.answer().name().toLowerCase(Locale.ROOT), cell);
     }
+  }
+
+  /** With no limit broken, only a late record or a theft before the window's end marks a Clear. */
+  private boolean isRightlyMarked(Cell cell, Verdict clear) {
+    if (clear.contradicted()) {
+      return clear.events().stream().anyMatch(range -> hasLateRecord(range.agent()));
+    }
+    return clear.missing().stream()
+        .allMatch(
+            gap ->
+                gap.cause() == Missing.Cause.REVOKED_KEY
+                    ? mission.trustedUntilMs(gap.agent()) < mission.endOf(cell.window)
+                    : gap.cause() == Missing.Cause.TOO_CLOSE
+                        ? IntStream.range(0, stage.logs().size()).anyMatch(this::hasLateRecord)
+                        : hasLateRecord(gap.agent()));
+  }
+
+  private boolean hasLateRecord(int agent) {
+    return stage.logs().get(agent).events().values().stream()
+        .anyMatch(event -> LateRecord.heldBy(event) != null);
   }
 
   private void judge(Cell cell, Verdict verdict, @Nullable Verdict last) {

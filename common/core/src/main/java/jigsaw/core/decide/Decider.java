@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
@@ -21,6 +22,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -433,7 +435,33 @@ public final class Decider {
           }
           runner.index(i, now);
         });
+    for (int agent : new TreeSet<>(mission.history().revocations().keySet())) {
+      if (changed && mission.history().revokesAfter(savedChangeNumber, agent)) {
+        questionClearsOf(agent);
+      }
+    }
     hints.anyMayBeHot();
+  }
+
+  /** A thief may have signed any position, so only the roster's bounds where the agent has been. */
+  private void questionClearsOf(int agent) {
+    long fromMs = Math.max(mission.trustedUntilMs(agent), mission.joinsMs(agent));
+    Fix start = mission.agents().get(agent).start();
+    for (int rule = 0; rule < mission.rules().size() && fromMs < now.nowMs(); rule++) {
+      Doubt doubt =
+          new Doubt(
+              rule,
+              agent,
+              0,
+              Missing.Cause.REVOKED_KEY,
+              fromMs,
+              now.nowMs(),
+              start,
+              List.of(),
+              Doubt.ANY_PLACE,
+              true);
+      placeDeciders.accept(doubt, limitsDuring(doubt));
+    }
   }
 
   private void advanceTo(long nowMs) {

@@ -60,6 +60,10 @@ final class Doubts {
     if (reported.place() != Doubt.ANY_PLACE && reported.place() != place) {
       return;
     }
+    if (reported.cause() == Missing.Cause.REVOKED_KEY) {
+      questionStolenSeals(reported);
+      return;
+    }
     if (reported.isOfLatePiece()) {
       long lastMs =
           rule.lastAffectedMs(reported.throughMs() + 2000 * mission.tolerance().clockSeconds());
@@ -109,6 +113,28 @@ final class Doubts {
       if (doubt.late()) {
         questions.raise(closed(from, to), missing);
       }
+    }
+  }
+
+  /** Open windows need nothing: they wait for a good key to seal the log. */
+  private void questionStolenSeals(Doubt since) {
+    AgentSpec agent =
+        mission.rosterHistory(since.agent()).loosestSince(since.fromMs(), since.anchor());
+    boolean everywhere = rule.spec().scope() == RuleSpec.Scope.FLEET;
+    long earliestMs =
+        everywhere
+            ? 0
+            : rulebook.reach().earliestMs(agent, since.anchor(), rule, place, since.throughMs());
+    long leavesMs = mission.service(since.agent()).leavesMs();
+    if (earliestMs != Reach.NEVER
+        && (everywhere || rule.concerns(agent))
+        && since.fromMs() < leavesMs) {
+      long lastMs = rule.lastDoubtedMs(Math.min(since.throughMs(), leavesMs - 1));
+      questions.raise(
+          closed(
+              mission.windowOf(Math.max(since.fromMs(), earliestMs - 1)),
+              mission.windowOf(lastMs) + 1),
+          new Missing(since.agent(), 1, Missing.OPEN, since.fromMs(), Missing.Cause.REVOKED_KEY));
     }
   }
 

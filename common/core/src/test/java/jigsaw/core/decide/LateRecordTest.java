@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import jigsaw.core.change.Amendment;
+import jigsaw.core.change.KeyTheft;
 import jigsaw.core.check.Checker;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
@@ -136,6 +137,24 @@ class LateRecordTest {
 
     assertContradicted(shard, ZONES, new EventRange(LATE, 1, 1));
     assertThat(shard.feed()).noneMatch(record -> record.rule() == Verdict.LIMITS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60, 400})
+  void aRevocationMarksTheClearsSinceTheTheftThatTheAgentCouldReach(long seconds) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 30));
+    shard.run(10, seconds, LATE, OTHER);
+
+    shard.follow(new KeyTheft(LATE, at(25)).amend(shard.mission()));
+    shard.restart();
+    shard.decide(seconds + 4);
+
+    for (int rule : List.of(SITES, ZONES, CELLS)) {
+      assertThat(shard.verdict(rule, 10).isAllClear()).isTrue();
+      assertMarked(shard.verdict(rule, 20), Missing.Cause.REVOKED_KEY);
+      assertMarked(shard.verdict(rule, seconds - 10), Missing.Cause.REVOKED_KEY);
+      assertThat(shard.verdict(rule, 1, seconds - 10).isAllClear()).isTrue();
+    }
   }
 
   @Test

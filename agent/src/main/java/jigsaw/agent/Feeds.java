@@ -9,6 +9,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class Feeds {
   private final LongSupplier clockMs;
   private final LongSupplier presentMs;
   private final long countsFromMs;
+  private final Tolerance tolerance;
   private final Deque<Wait> waits = new ArrayDeque<>(0);
   private boolean heard;
   private long heardMs;
@@ -56,6 +58,7 @@ final class Feeds {
     clockMs = group.clockMs();
     presentMs = group::presentMs;
     countsFromMs = group.mission().countsFromMs(log.agent());
+    tolerance = group.mission().tolerance();
     off = new OffPromise(log);
     sources = new Sources(group, log, recorder, off, this::doubt);
   }
@@ -96,7 +99,8 @@ final class Feeds {
   }
 
   /** Takes a line that has just come. */
-  Receipt take(Line line) {
+  Receipt take(Line said) {
+    Line line = plain(said);
     if (recorder.hasRoom() || line.isHangUp() || line.kind() == Line.Kind.FINAL) {
       return admit(line);
     }
@@ -111,7 +115,8 @@ final class Feeds {
   }
 
   /** Takes a line that has been answered already, and so must not be refused for lack of room. */
-  Receipt admit(Line line) {
+  Receipt admit(Line said) {
+    Line line = plain(said);
     Receipt receipt = Receipt.NOTED;
     if (line.isHangUp()) {
       sources.hangUp(line);
@@ -190,6 +195,24 @@ final class Feeds {
       // The until of an off or a blind must not let a marker pass what still waits.
       log.retract(Math.max(next.timeMs(), log.floorMs()));
     }
+  }
+
+  static boolean isStill(Event event) {
+    return event.type() == EventType.OTHER && event.label().equals(STILL) && !event.hasFix();
+  }
+
+  /** A sign of life from where the robot has promised to stay is no return from its off. */
+  private Line plain(Line line) {
+    return line.kind() == Line.Kind.FIX && off.foretells(line.event(), tolerance)
+        ? new Line(
+            Line.Kind.VOUCH,
+            line.event(),
+            line.timing(),
+            line.feed(),
+            line.number(),
+            line.concerns(),
+            line.client())
+        : line;
   }
 
   private boolean isFirstOfLateStart(Line line) {
@@ -285,7 +308,7 @@ final class Feeds {
 
   private void record(Event event) {
     requireReporters(event.timeMs());
-    if (event.type() == EventType.OTHER && event.label().equals(STILL) && !event.hasFix()) {
+    if (isStill(event)) {
       recorder.repeatFix(event.timeMs());
       recorder.markComplete(event.timeMs(), true);
     } else {

@@ -2,8 +2,10 @@ package jigsaw.agent;
 
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.spec.Tolerance;
 
 /**
  * What the robot's latest {@code off} excuses: the silence of its sources, for as long as the agent
@@ -33,7 +35,7 @@ final class OffPromise {
   void restart(boolean unclean, long startMs) {
     LastOff off = last();
     if (unclean && off.lasts() && off.untilMs() <= startMs) {
-      set(new LastOff(off.atMs(), off.untilMs(), off.untilMs(), true));
+      set(off.covering(off.untilMs(), true));
     }
   }
 
@@ -46,17 +48,43 @@ final class OffPromise {
     if (event.type() == EventType.OFF && earliestMs == event.timeMs()) {
       // One off after another leaves no time between them.
       boolean goesOn = off.lasts() && off.coversMs() >= earliestMs;
-      set(LastOff.begun(goesOn ? off.atMs() : earliestMs, event.value()));
+      set(LastOff.begun(goesOn ? off.atMs() : earliestMs, event));
+      endIfOvertaken(earliestMs);
     } else {
       end(earliestMs);
     }
+  }
+
+  /** Whether a fix says only what the off has promised for its time. */
+  boolean foretells(Event fix, Tolerance tolerance) {
+    LastOff off = last();
+    Event parked = Event.position(fix.timeMs(), off.latE7(), off.lonE7());
+    return off.lasts()
+        && off.atMs() <= fix.timeMs()
+        && fix.timeMs() < off.untilMs()
+        && (!parked.hasFix()
+            || !fix.hasFix()
+            || Geo.distanceM(fix.latE7(), fix.lonE7(), off.latE7(), off.lonE7())
+                <= 2 * tolerance.fixM());
+  }
+
+  /** A quicker feed may have told of the return before the off came. */
+  private void endIfOvertaken(long offMs) {
+    if (log.last().timeMs() - offMs > RobotClock.SLACK_MS) {
+      end(offMs);
+    }
+    log.staging().queued().stream()
+        .filter(event -> event.timeMs() > offMs && !Feeds.isStill(event))
+        .filter(event -> event.type() != EventType.BLIND || !event.extra().isEmpty())
+        .findFirst()
+        .ifPresent(event -> end(event.timeMs()));
   }
 
   /** A line of that time or later may have ended it. */
   void end(long timeMs) {
     LastOff off = last();
     if (off.lasts()) {
-      set(new LastOff(off.atMs(), off.untilMs(), Math.min(off.coversMs(), timeMs), false));
+      set(off.covering(Math.min(off.coversMs(), timeMs), false));
       log.retract(Math.max(timeMs, log.floorMs()));
     }
   }

@@ -55,8 +55,10 @@ final class Recorder {
   /** When the robot itself last gave a fix in this run. */
   private long fixedMs;
 
-  /** The event before the late records that end the log, if they lack a fix but deny none. */
-  private @Nullable Event placeBeforeLate;
+  /**
+   * The event before the late records or blinds that end the log, if they lack a fix but deny none.
+   */
+  private @Nullable Event placeBefore;
 
   Recorder(
       GroupParts group, SpooledLog log, AgentMonitor monitor, BiConsumer<Event, Urgency> appended) {
@@ -145,17 +147,20 @@ final class Recorder {
 
   /**
    * Logs the last fix again. Under a tolerance, a gap between fixes means that the robot may have
-   * moved.
+   * moved. So does a record without a fix.
    */
   void repeatFix(long timeMs) {
     Event last = lastPlace();
-    if (!mission.tolerance().isNone()
+    boolean due =
+        !isPlaced(log.last())
+            || (!mission.tolerance().isNone() && timeMs >= last.timeMs() + REPEAT_FIX_AFTER_MS);
+    if (due
         && isPlaced(last)
         && last.type() != EventType.OFF
         && refused == null
         && hasRoomInLog()
         && timeMs < servesUntilMs
-        && timeMs >= Math.max(log.floorMs(), last.timeMs() + REPEAT_FIX_AFTER_MS)) {
+        && timeMs >= log.floorMs()) {
       append(Event.repeatedFix(timeMs, last.latE7(), last.lonE7()), timeMs);
     }
   }
@@ -202,7 +207,7 @@ final class Recorder {
             && endMs < servesUntilMs;
     LateEvents.of(event, vouched ? assumed : nowhere, displaces)
         .forEach(each -> append(each, endMs));
-    placeBeforeLate = displaces || vouched || log.last().hidesPosition() ? null : last;
+    placeBefore = displaces || vouched || log.last().hidesPosition() ? null : last;
     return log.last();
   }
 
@@ -219,7 +224,7 @@ final class Recorder {
   }
 
   private Event lastPlace() {
-    return placeBeforeLate == null ? log.last() : placeBeforeLate;
+    return placeBefore == null ? log.last() : placeBefore;
   }
 
   private long stampOf(Event event) {
@@ -265,7 +270,9 @@ final class Recorder {
       }
     }
     markThrough(timeMs);
-    placeBeforeLate = null;
+    boolean deniesNoPlace =
+        event.type() == EventType.BLIND && !event.hasFix() && !event.hidesPosition();
+    placeBefore = deniesNoPlace ? lastPlace() : null;
     Event numbered = spool.append(log, event, timeMs);
     placedMs = Math.max(placedMs, timeMs);
     if (event.type() == EventType.OFF) {

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import jigsaw.agent.spool.LineSource;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * source reports each action that the roster allows; for the rest this raises doubt.
  *
  * <p>A numbered feed vouches by its numbers, also for the past. A client with no numbers vouches
- * from its first word until it hangs up, and its seat is then in doubt until a new client takes it.
+ * from its first word until it hangs up. Its seat is then in doubt, except while a newer client
+ * holds it. Who holds which is decided afresh whenever a client shows more of what it reports.
  */
 final class Sources {
   /** Lasting doubt covers this much of the future, so that not every event needs a new blind. */
@@ -40,8 +41,14 @@ final class Sources {
   private static final int MAX_FEEDS = 64;
   private static final Concerns ACTIONS = Concerns.COLLECT.and(Concerns.EMIT);
 
-  /** A connection that has a seat, which it has either made or taken over. */
-  private record Client(String seat, long firstMs, long lastMs, boolean tookOver) {}
+  /**
+   * A connection that has a seat of its own.
+   *
+   * @param before the seats whose clients had gone when it came
+   */
+  private record Client(String seat, long firstMs, long lastMs, Set<String> before) {}
+
+  private record Pair(LineSource client, LineSource seat) {}
 
   private final SpooledLog log;
   private final Staging staging;
@@ -51,8 +58,9 @@ final class Sources {
   private final LongSupplier clockMs;
   private final long silenceMs;
   private final long countsFromMs;
-  private final Map<Integer, Client> clients = new TreeMap<>();
+  private final Map<Integer, Client> clients = new LinkedHashMap<>();
   private final Map<Integer, String> feedOfClient = new HashMap<>();
+  private final Set<Integer> spoken = new HashSet<>();
   private final Set<String> fromEarlierRun = new HashSet<>();
   private final Set<String> stuck = new HashSet<>();
   private RosterHistory roster;
@@ -82,7 +90,9 @@ final class Sources {
     startMs = timeMs;
     clients.clear();
     feedOfClient.clear();
+    spoken.clear();
     stuck.clear();
+    all().stream().filter(LineSource::isHeld).forEach(this::mergeIntoHolder);
     for (LineSource source : all()) {
       if (!source.isFeed() && source.state() != State.ENDED) {
         staging.put(source.in(State.VACANT));
@@ -108,29 +118,33 @@ final class Sources {
       }
     }
     for (LineSource source : all()) {
-      if (source.state() == State.VACANT) {
+      if (source.state() == State.VACANT && !source.isHeld()) {
         doubtThrough(source, line.timeMs(), AHEAD_MS);
       }
     }
     if (line.kind() == Line.Kind.LEAVE) {
       leave(line, State.ENDED);
+      match(line);
     }
   }
 
   void hangUp(Line line) {
+    if (!spoken.remove(line.client()) && line.client() != Line.SOLE_CLIENT) {
+      if (staging.source(LineSource.UNHEARD) == null) {
+        staging.put(LineSource.of(LineSource.UNHEARD, 0).in(State.VACANT));
+      }
+      // Whoever has held it so far is not the client that has just gone.
+      clients.values().forEach(client -> client.before.remove(LineSource.UNHEARD));
+    }
     Client gone = leave(line, State.VACANT);
-    for (Map.Entry<Integer, Client> entry : clients.entrySet()) {
-      Client other = entry.getValue();
+    for (Client other : clients.values()) {
       if (gone != null
-          && !other.tookOver
           && other.firstMs > Math.max(gone.firstMs, gone.lastMs - RobotClock.SLACK_MS)
           && line.timeMs() - other.firstMs <= OVERLAP_MS) {
-        doubtGap(0, line.timeMs(), reportedBy(source(gone.seat)));
-        forget(gone.seat);
-        entry.setValue(new Client(other.seat, other.firstMs, other.lastMs, true));
-        return;
+        other.before.add(gone.seat);
       }
     }
+    match(line);
   }
 
   /** Whether the line's source can say that the robot has not moved. */
@@ -140,7 +154,8 @@ final class Sources {
       return source != null && source.concerns().position();
     }
     return staging.locator().equals(source.key())
-        || (staging.locator().isEmpty() && staging.sources().size() == 1);
+        || (staging.locator().isEmpty()
+            && staging.sources().stream().filter(any -> !any.isHeld()).count() == 1);
   }
 
   /** The time that every numbered feed has reached. */
@@ -191,7 +206,8 @@ final class Sources {
     Concerns reported = null;
     for (LineSource source : staging.sources()) {
       // The feeds of a robot that shuts down end one after another.
-      if (source.state() != State.ENDED || timeMs <= source.throughMs() + silenceMs) {
+      if (!source.isHeld()
+          && (source.state() != State.ENDED || timeMs <= source.throughMs() + silenceMs)) {
         reported = reported == null ? source.concerns() : reported.and(source.concerns());
       }
     }
@@ -212,46 +228,43 @@ final class Sources {
   }
 
   private void seat(Line line, boolean alone) {
+    boolean first = spoken.add(line.client());
     Client client = clients.get(line.client());
-    if (client == null) {
-      client = newClient(line, alone);
-    }
     if (line.isNumbered()) {
       feedOfClient.put(line.client(), keyOf(line));
     }
     if (client != null) {
-      clients.put(
-          line.client(), new Client(client.seat, client.firstMs, line.timeMs(), client.tookOver));
-      LineSource seat = source(client.seat).beside(feedOfClient.getOrDefault(line.client(), ""));
-      staging.put(
-          line.isNumbered() || line.concerns() == null ? seat : seat.concerning(line.concerns()));
+      if (note(line, client)) {
+        match(line);
+      }
+    } else if (line.client() == Line.SOLE_CLIENT) {
+      List<LineSource> vacant = vacantSeats();
+      vacant.forEach(seat -> takeForGood(seat, line));
+      if (!line.isNumbered()) {
+        newClient(line, alone, !vacant.isEmpty());
+      }
+    } else if (line.isNumbered()) {
+      if (first) {
+        takeForFeed(line);
+      }
+    } else if (line.kind() != Line.Kind.LEAVE) {
+      newClient(line, alone, false);
     }
   }
 
-  /** Null for one that has numbers, and so needs no seat. */
-  private @Nullable Client newClient(Line line, boolean alone) {
-    long untilMs = Math.min(Math.max(line.timeMs(), startMs), clockMs.getAsLong());
-    List<LineSource> vacant =
-        all().stream()
-            .filter(seat -> seat.state() == State.VACANT && mayTake(line, seat))
-            .sorted(Comparator.comparing(seat -> !seat.concerns().equals(namedBy(line))))
-            .limit(line.client() == Line.SOLE_CLIENT ? Long.MAX_VALUE : 1)
-            .toList();
-    for (LineSource seat : vacant) {
-      doubtGap(seat.throughMs(), untilMs, reportedBy(seat));
-      forget(seat.key());
-    }
-    if (line.isNumbered()) {
-      return null;
-    }
-    boolean prompt =
-        log.floorMs() == 0 && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
-    if (vacant.isEmpty() && !prompt) {
-      Concerns unvouched = alone ? Concerns.ALL : unreportedAt(untilMs);
-      if (unvouched != null) {
-        doubtGap(0, untilMs, unvouched);
-      }
-    }
+  /** Returns whether the line shows more of what its client reports. */
+  private boolean note(Line line, Client client) {
+    clients.put(
+        line.client(), new Client(client.seat, client.firstMs, line.timeMs(), client.before));
+    LineSource was = source(client.seat);
+    LineSource seat = was.beside(feedOfClient.getOrDefault(line.client(), ""));
+    seat = line.isNumbered() ? seat : described(seat, line);
+    staging.put(seat);
+    return !seat.equals(was);
+  }
+
+  private void newClient(Line line, boolean alone, boolean tookOver) {
+    Concerns unvouched = alone ? Concerns.ALL : unreportedAt(vouchesFromMs(line));
     all().stream()
         .filter(seat -> !seat.isFeed() && seat.state() == State.ENDED)
         .forEach(seat -> forget(seat.key()));
@@ -259,34 +272,116 @@ final class Sources {
     while (staging.source(LineSource.seatKey(index)) != null) {
       index++;
     }
-    staging.put(LineSource.of(LineSource.seatKey(index), 0));
-    return new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), !vacant.isEmpty());
+    Client client =
+        new Client(LineSource.seatKey(index), line.timeMs(), line.timeMs(), new HashSet<>());
+    vacantSeats().forEach(seat -> client.before.add(seat.key()));
+    staging.put(LineSource.of(client.seat, 0));
+    note(line, client);
+    match(line);
+    boolean prompt =
+        log.floorMs() == 0 && Math.max(startMs, line.timeMs() - silenceMs) <= countsFromMs;
+    if (!tookOver && heldBy(client) == null && !prompt && unvouched != null) {
+      doubtGap(0, vouchesFromMs(line), unvouched);
+    }
   }
 
-  /** Whether the line may be from the program that had the seat. */
-  private boolean mayTake(Line line, LineSource seat) {
-    if (line.client() == Line.SOLE_CLIENT) {
-      return true;
-    }
-    // Between two runs a program may have been given numbers or concerns.
-    boolean earlier = fromEarlierRun.contains(seat.key());
-    if (line.isNumbered()) {
-      return !feedOfClient.containsKey(line.client())
-          && (seat.companion().equals(keyOf(line))
-              || (earlier && staging.source(keyOf(line)) == null));
-    }
-    return namedBy(line).isAll()
-        || namedBy(line).equals(seat.concerns())
-        || (earlier && seat.concerns().isAll());
+  /** A client with numbers needs no seat, but its program may have left one. */
+  private void takeForFeed(Line line) {
+    LineSource feed = described(LineSource.of(keyOf(line), 0), line);
+    List<LineSource> vacant = vacantSeats();
+    vacant.stream()
+        .filter(seat -> seat.companion().equals(feed.key()))
+        .findFirst()
+        .or(
+            () ->
+                vacant.stream()
+                    .filter(
+                        seat ->
+                            !seat.isHeld() && (seat.isUnheard() || mayHaveGotNumbers(feed, seat)))
+                    .max(Comparator.comparingLong(seat -> Succession.likeness(feed, seat))))
+        .ifPresent(seat -> takeForGood(seat, line));
+    match(line);
   }
 
+  private boolean mayHaveGotNumbers(LineSource feed, LineSource seat) {
+    return fromEarlierRun.contains(seat.key())
+        && staging.source(feed.key()) == null
+        && Succession.mayHaveGotNumbers(feed, seat);
+  }
+
+  private void takeForGood(LineSource seat, Line line) {
+    if (!seat.isHeld()) {
+      doubtGap(seat.throughMs(), vouchesFromMs(line), reportedBy(seat));
+    }
+    forget(seat.key());
+  }
+
+  /**
+   * Gives each client at most one vacant seat, the likeliest pairs and the oldest clients first.
+   */
+  private void match(Line cause) {
+    List<Pair> pairs = new ArrayList<>();
+    for (Client client : clients.values()) {
+      for (LineSource seat : vacantSeats()) {
+        if (client.before.contains(seat.key())
+            && Succession.mayHold(source(client.seat), seat, fromEarlierRun.contains(seat.key()))) {
+          pairs.add(new Pair(source(client.seat), seat));
+        }
+      }
+    }
+    pairs.sort(
+        Comparator.comparingLong((Pair pair) -> Succession.likeness(pair.client, pair.seat))
+            .reversed());
+    Map<String, String> holders = new HashMap<>();
+    for (Pair pair : pairs) {
+      if (!holders.containsValue(pair.client.key())) {
+        holders.putIfAbsent(pair.seat.key(), pair.client.key());
+      }
+    }
+    for (LineSource seat : vacantSeats()) {
+      LineSource next = seat.heldBy(holders.getOrDefault(seat.key(), ""));
+      staging.put(next);
+      if (next.isHeld() && !seat.isHeld()) {
+        doubtGap(seat.throughMs(), vouchesFromMs(cause), reportedBy(seat));
+        dropLocator(seat.key());
+      }
+    }
+  }
+
+  /** A client that ends before it has shown itself the seat's program leaves that seat vacant. */
   private @Nullable Client leave(Line line, State state) {
     feedOfClient.remove(line.client());
     Client client = clients.remove(line.client());
-    if (client != null) {
-      staging.put(source(client.seat).in(state).through(client.lastMs));
+    if (client == null) {
+      return null;
+    }
+    staging.put(source(client.seat).in(state).through(client.lastMs));
+    LineSource held = heldBy(client);
+    if (held != null && (state == State.VACANT || Succession.replaces(source(client.seat), held))) {
+      mergeIntoHolder(held);
+    } else if (held != null) {
+      staging.put(held.heldBy("").through(client.lastMs));
     }
     return client;
+  }
+
+  /** From now on the two count as one program, whose next client must do the job of both. */
+  private void mergeIntoHolder(LineSource held) {
+    LineSource holder = source(held.holder()).showing(held.shown());
+    staging.put(holder.concerns().isAll() ? holder.concerning(held.concerns()) : holder);
+    forget(held.key());
+  }
+
+  private @Nullable LineSource heldBy(Client client) {
+    return all().stream().filter(seat -> seat.holder().equals(client.seat)).findAny().orElse(null);
+  }
+
+  private List<LineSource> vacantSeats() {
+    return all().stream().filter(seat -> seat.state() == State.VACANT).toList();
+  }
+
+  private long vouchesFromMs(Line line) {
+    return Math.min(Math.max(line.timeMs(), startMs), clockMs.getAsLong());
   }
 
   private void count(Line line) {
@@ -373,6 +468,11 @@ final class Sources {
   private void forget(String key) {
     staging.remove(key);
     fromEarlierRun.remove(key);
+    clients.values().forEach(client -> client.before.remove(key));
+    dropLocator(key);
+  }
+
+  private void dropLocator(String key) {
     if (staging.locator().equals(key)) {
       staging.setLocator("");
     }
@@ -391,8 +491,9 @@ final class Sources {
     return List.copyOf(staging.sources());
   }
 
-  private static Concerns namedBy(Line line) {
-    return Objects.requireNonNullElse(line.concerns(), Concerns.ALL);
+  private static LineSource described(LineSource source, Line line) {
+    LineSource named = line.concerns() == null ? source : source.concerning(line.concerns());
+    return line.hasEvent() ? named.showing(Succession.shownBy(line.event())) : named;
   }
 
   private static boolean isAwaited(LineSource source) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import jigsaw.core.log.Marker;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,41 @@ class OffPromiseTest {
     robot.work(5);
 
     assertThat(robot.doubtsPictureAt(downMs + 4000)).isTrue();
+  }
+
+  @Test
+  void aReturnThatOvertookTheOffHasEndedIt() {
+    robot.tell(robot.alive().numbered("pilot", 0).concerning(Concerns.POSITION));
+    robot.work(3, line -> line.from(1));
+    Line off = robot.off(Event.NO_UNTIL).numbered("pilot", 1);
+    robot.world.runFor(1000);
+    robot.tell(robot.picture(0).from(1));
+    robot.tell(off);
+    robot.tell(Line.of(Line.Kind.END, 0).onArrival().numbered("pilot", 1));
+    long downMs = robot.world.wallMs();
+    robot.restart(8000, true);
+    robot.work(5, line -> line.from(1));
+
+    assertThat(robot.doubtsPictureAt(downMs + 4000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void aSignOfLifeBreaksAnOffOnlyFromAnotherPlace(int movedE7) {
+    robot.work(5);
+    robot.tell(robot.off(robot.rig.systemMs() + 20_000));
+    robot.world.runFor(10_500);
+    Event fix = Event.position(0, LineRig.LAT + movedE7, LineRig.LON);
+    for (int i = 0; i < 25; i++) {
+      robot.tell(Line.of(Line.Kind.FIX, fix).onArrival());
+      robot.world.runFor(1000);
+    }
+
+    assertThat(robot.verdicts()).isNotEmpty();
+    assertThat(robot.squad.markers.values().stream().allMatch(Marker::withinLimits))
+        .isEqualTo(movedE7 == 0);
+    assertThat(robot.stored(EventType.POSITION).getLast().timeMs())
+        .isGreaterThan(robot.world.wallMs() - 4000);
   }
 
   @Test

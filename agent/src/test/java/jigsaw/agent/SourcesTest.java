@@ -123,6 +123,26 @@ class SourcesTest {
   }
 
   @Test
+  void doubtAboutEmissionLeavesAnIdleRobotItsFix() {
+    LineRig robot = new LineRig(1, 1000, 2000);
+    robot.tell(robot.numbered(robot.alive()).concerning(Concerns.POSITION));
+    robot.tell(robot.alive().numbered("camera", 0).concerning(CAMERA));
+    robot.work(1, robot::numbered);
+    robot.world.runFor(1050 - robot.world.wallMs() % 1000);
+    for (int i = 0; i < 60; i++) {
+      long nextMs = robot.world.wallMs() + 1000;
+      robot.tell(robot.alive().numbered("camera", 0));
+      robot.world.runFor(750);
+      robot.tell(robot.numbered(robot.alive()));
+      robot.world.runFor(nextMs - robot.world.wallMs());
+    }
+
+    assertThat(robot.squad.blinds()).extracting(Concerns::of).containsOnly(Concerns.EMIT);
+    assertThat(robot.stored(EventType.POSITION).getLast().timeMs())
+        .isGreaterThan(robot.world.wallMs() - 4000);
+  }
+
+  @Test
   void aSignOfLifeWithAPlaceIsAFixThatTakesNoNumber() {
     robot.work(4, robot::numbered);
     Event moved = Event.position(0, LAT + 1000, LON);

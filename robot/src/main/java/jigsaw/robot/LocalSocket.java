@@ -7,6 +7,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -82,8 +83,9 @@ public final class LocalSocket {
     if ((mode & FILE_TYPE_BITS) != SOCKET_TYPE) {
       throw new InputException(path.toString(), 0, "it exists and is not a socket");
     }
-    try {
-      SocketChannel.open(UnixDomainSocketAddress.of(path)).close();
+    try (SocketChannel other = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
+      // An agent that listens there would take a silent hang-up for a source that has died.
+      other.write(StandardCharsets.UTF_8.encode("{\"type\":\"end\"}\n"));
       throw new InputException(path.toString(), 0, "another program listens there");
     } catch (ConnectException _) {
       Files.delete(path);

@@ -1,5 +1,7 @@
 package jigsaw.agent.spool;
 
+import java.util.List;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Concerns;
@@ -11,11 +13,24 @@ import jigsaw.core.log.Concerns;
  * @param throughMs it has reported, or is in doubt for, everything up to then
  * @param concerns what it says that it reports; everything if it has not said
  * @param companion of a seat, the key of a feed that its client has also spoken for, or empty
+ * @param shown of a seat, the words of {@link Concerns} for the events that it has reported
+ * @param holder of a vacant seat, the key of the client that vouches in its place, or empty
  */
 public record LineSource(
-    String key, State state, long number, long throughMs, Concerns concerns, String companion) {
+    String key,
+    State state,
+    long number,
+    long throughMs,
+    Concerns concerns,
+    String companion,
+    List<String> shown,
+    String holder) {
   private static final String FEED = "=";
   private static final String SEAT = "#";
+  private static final int MOST_SHOWN = 64;
+
+  /** The one seat of all clients that hung up before their first line. */
+  public static final String UNHEARD = SEAT + "?";
 
   /** The order is part of the spool's format. */
   public enum State {
@@ -35,7 +50,7 @@ public record LineSource(
   }
 
   public static LineSource of(String key, long throughMs) {
-    return new LineSource(key, State.PRESENT, 0, throughMs, Concerns.ALL, "");
+    return new LineSource(key, State.PRESENT, 0, throughMs, Concerns.ALL, "", List.of(), "");
   }
 
   public boolean isFeed() {
@@ -43,29 +58,52 @@ public record LineSource(
   }
 
   public LineSource in(State other) {
-    return new LineSource(key, other, number, throughMs, concerns, companion);
+    return new LineSource(key, other, number, throughMs, concerns, companion, shown, holder);
   }
 
   public LineSource numbered(long other) {
-    return new LineSource(key, state, other, throughMs, concerns, companion);
+    return new LineSource(key, state, other, throughMs, concerns, companion, shown, holder);
   }
 
   /** It never goes back. */
   public LineSource through(long timeMs) {
-    return new LineSource(key, state, number, Math.max(throughMs, timeMs), concerns, companion);
+    return new LineSource(
+        key, state, number, Math.max(throughMs, timeMs), concerns, companion, shown, holder);
   }
 
   public LineSource concerning(Concerns other) {
-    return new LineSource(key, state, number, throughMs, other, companion);
+    return new LineSource(key, state, number, throughMs, other, companion, shown, holder);
   }
 
   public LineSource beside(String other) {
-    return new LineSource(key, state, number, throughMs, concerns, other);
+    return new LineSource(key, state, number, throughMs, concerns, other, shown, holder);
+  }
+
+  public LineSource showing(List<String> words) {
+    if (shown.containsAll(words)) {
+      return this;
+    }
+    List<String> both =
+        Stream.concat(shown.stream(), words.stream()).distinct().limit(MOST_SHOWN).toList();
+    return new LineSource(key, state, number, throughMs, concerns, companion, both, holder);
+  }
+
+  public LineSource heldBy(String other) {
+    return new LineSource(key, state, number, throughMs, concerns, companion, shown, other);
+  }
+
+  public boolean isHeld() {
+    return !holder.isEmpty();
+  }
+
+  public boolean isUnheard() {
+    return key.equals(UNHEARD);
   }
 
   void write(ByteWriter out) {
     out.text(key).choice(state).varint(number).varint(throughMs);
     out.text(concerns.label()).text(companion);
+    out.list(shown, (word, to) -> to.text(word)).text(holder);
   }
 
   static LineSource read(ByteReader in) {
@@ -75,12 +113,21 @@ public record LineSource(
         in.varint(),
         in.varint(),
         new Concerns(in.text()),
+        in.text(),
+        in.list(ByteReader::text),
         in.text());
   }
 
   /** A feed of version 3. */
   static LineSource readOld(ByteReader in) {
     return new LineSource(
-        feedKey(in.text()), State.PRESENT, in.varint(), in.varint(), new Concerns(in.text()), "");
+        feedKey(in.text()),
+        State.PRESENT,
+        in.varint(),
+        in.varint(),
+        new Concerns(in.text()),
+        "",
+        List.of(),
+        "");
   }
 }

@@ -223,7 +223,7 @@ public final class Staging {
     }
     Event last = log.last();
     if (last.type() == EventType.OFF && queue.isEmpty()) {
-      lastOff = LastOff.begun(last.timeMs(), last.value());
+      lastOff = LastOff.begun(last.timeMs(), last);
     }
   }
 

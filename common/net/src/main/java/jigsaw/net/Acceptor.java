@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -49,6 +50,10 @@ final class Acceptor {
   private final int maxFrameBytes;
   private final Admission admission;
   private final SecureRandom random = new SecureRandom();
+
+  /** The ports that accept nobody while the acceptor is full. */
+  private final Set<Channel> paused = new HashSet<>();
+
   private int opening;
   private long arrivals;
 
@@ -191,7 +196,14 @@ final class Acceptor {
     /** While the acceptor is full, newcomers wait in the kernel's backlog. */
     private void count(int change) {
       opening += change;
-      connection.channel().parent().config().setAutoRead(opening < MAX_OPENING);
+      if (opening >= MAX_OPENING) {
+        Channel port = connection.channel().parent();
+        paused.add(port);
+        port.config().setAutoRead(false);
+      } else {
+        paused.forEach(port -> port.config().setAutoRead(true));
+        paused.clear();
+      }
     }
   }
 }

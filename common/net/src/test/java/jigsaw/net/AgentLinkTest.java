@@ -41,6 +41,7 @@ class AgentLinkTest {
   private final Loop agentLoop = host.newLoop("agent");
   private final BlockingQueue<byte[]> bindings = new LinkedBlockingQueue<>();
   private final AtomicReference<Link> dialled = new AtomicReference<>();
+  private volatile Set<Integer> otherPorts = Set.of();
   private int port;
   private long knownPlacement = 7;
 
@@ -57,7 +58,7 @@ class AgentLinkTest {
             host,
             () -> identity,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), at),
-            Set::of,
+            () -> otherPorts,
             ready,
             hello -> {
               new ByteReader(hello).version(1, "the hello");
@@ -103,6 +104,25 @@ class AgentLinkTest {
 
     ready.set(true);
     Thread.sleep(200);
+    assertThat(next(dialProperly())).isEqualTo(next(bindings));
+  }
+
+  @Test
+  void aCrowdAtOnePortLeavesNoOtherPortDeaf() throws Exception {
+    int other = Sockets.freePort();
+    otherPorts = Set.of(other);
+    Thread.sleep(1500);
+    List<Socket> crowd = new ArrayList<>();
+    for (int i = 0; i < 2048; i++) {
+      crowd.add(new Socket(InetAddress.getLoopbackAddress(), other));
+    }
+    Thread.sleep(1500);
+    assertThat(next(dialProperly())).isEqualTo(next(bindings));
+
+    for (Socket caller : crowd) {
+      caller.close();
+    }
+
     assertThat(next(dialProperly())).isEqualTo(next(bindings));
   }
 

@@ -25,22 +25,24 @@ record SquadEvents(
     return folded.apply(agent);
   }
 
+  void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
+    members.forEach(agent -> scan(agent, fromMs, toMs, batches));
+  }
+
   @Override
-  public void scan(long fromMs, long toMs, Consumer<EventBatch> batches) {
-    for (int agent : members) {
-      source.scan(
-          agent,
-          Math.max(fromMs, mission.countsFromMs(agent)),
-          late.apply(agent).stampedBeforeMs(fromMs, toMs),
-          stored -> {
-            RangeSet own = of(agent).within(stored.firstSeq(), stored.lastSeq());
-            for (int i = 0; i < own.rangeCount(); i++) {
-              List<Event> events = stored.slice(own.first(i), own.last(i)).events();
-              batches.accept(
-                  new EventBatch(agent, events.stream().map(LateRecord::unwrapped).toList()));
-            }
-          });
-    }
+  public void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches) {
+    source.scan(
+        agent,
+        Math.max(fromMs, mission.countsFromMs(agent)),
+        late.apply(agent).stampedBeforeMs(fromMs, toMs),
+        stored -> {
+          RangeSet own = of(agent).within(stored.firstSeq(), stored.lastSeq());
+          for (int i = 0; i < own.rangeCount(); i++) {
+            List<Event> events = stored.slice(own.first(i), own.last(i)).events();
+            batches.accept(
+                new EventBatch(agent, events.stream().map(LateRecord::unwrapped).toList()));
+          }
+        });
   }
 
   @Override
@@ -48,8 +50,8 @@ record SquadEvents(
     return members.stream().allMatch(agent -> source.holds(agent, of(agent)));
   }
 
-  /** No event that has expired is dated later. */
-  long expiredThroughMs() {
+  @Override
+  public long expiredThroughMs() {
     long throughMs = -1;
     for (int agent : members) {
       LogBase base = source.base(agent);

@@ -228,6 +228,17 @@ public final class SquadFold {
     return Stream.of(agents).mapToLong(a -> a.log().numbers().size() + a.windows().size()).sum();
   }
 
+  /** Does, in steps, most of the reading that {@link #respondTo} would do at once. */
+  public Reducer.Reading prepare(EventRequest eventRequest) {
+    return reducers.get(eventRequest.rule()).prepare(eventRequest, stored);
+  }
+
+  /** The same for the requests that long budgets may raise about the present. */
+  public Reducer.Reading readAhead() {
+    List<Reducer.Reading> all = reducers.stream().map(one -> one.readAhead(stored)).toList();
+    return () -> all.stream().anyMatch(Reducer.Reading::step);
+  }
+
   public EventResponse respondTo(EventRequest eventRequest) {
     EventResponse eventResponse = reducers.get(eventRequest.rule()).respondTo(eventRequest, stored);
     return eventRequest.fromMs() <= stored.expiredThroughMs()

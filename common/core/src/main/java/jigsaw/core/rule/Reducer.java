@@ -26,6 +26,16 @@ public interface Reducer {
     throw new MalformedException("rule " + eventRequest.rule() + " requests no events");
   }
 
+  /** Does most of the reading that {@link #respondTo} would do for the request. */
+  default Reading prepare(EventRequest eventRequest, FoldedEvents folded) {
+    return Reading.DONE;
+  }
+
+  /** Does most of the reading that a request about the present would need. */
+  default Reading readAhead(FoldedEvents folded) {
+    return Reading.DONE;
+  }
+
   /** Events up to this time have been passed over. Those that are still stored can be read. */
   default void skippedThrough(long timeMs) {}
 
@@ -37,14 +47,27 @@ public interface Reducer {
   /** Reads what a checkpoint of that version of the squad's fold holds. */
   default void restore(ByteReader in, int version) {}
 
+  /** Reading of stored events in short steps. It changes no answer, and may be left unfinished. */
+  interface Reading {
+    Reading DONE = () -> false;
+
+    /** Returns whether more remains. */
+    boolean step();
+  }
+
   /** The events that the squad has folded. */
   interface FoldedEvents {
+    List<Integer> members();
+
     RangeSet of(int agent);
+
+    /** No event that has expired is dated later. */
+    long expiredThroughMs();
 
     /** False while a scan would miss events that await their repair. */
     boolean isWhole();
 
-    /** At least the folded events with times in {@code [fromMs, toMs)}, each once. */
-    void scan(long fromMs, long toMs, Consumer<EventBatch> batches);
+    /** At least the agent's folded events with times in {@code [fromMs, toMs)}, each once. */
+    void scan(int agent, long fromMs, long toMs, Consumer<EventBatch> batches);
   }
 }

@@ -6,7 +6,10 @@ import static jigsaw.core.sample.Field.lon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.EventRequest;
+import jigsaw.core.rule.Reducer;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -14,6 +17,8 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A budget of days that stays broken raises an event request about all those days in every window.
@@ -55,6 +60,31 @@ class LongLookbackTest {
 
     assertThat(shard.verdict(0, 10_810).events())
         .containsExactly(new EventRange(0, 2, 2), new EventRange(1, 1, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, false", "60, false", "6, true", "60, true"})
+  void noStepReadsALongLookbackWhole(int hours, boolean ahead) {
+    int seconds = hours * 3600;
+    ScriptedShard shard = new ScriptedShard(budget(1_000_000, seconds));
+    for (int second = 0; second < seconds + 100; second++) {
+      shard.record(second % 2, Event.emit(at(second), lat(0), lon(0), 1));
+    }
+    shard.seal(seconds + 100, 0, 1);
+    shard.decide(seconds + 103);
+    SquadFold fold = shard.foldOf(0);
+    EventRequest request = new EventRequest(0, 0, 0, at(100), at(seconds + 100), List.of(0));
+
+    Reducer.Reading reading = ahead ? fold.readAhead() : fold.prepare(request);
+    long before = shard.scanned();
+    for (boolean more = true; more; before = shard.scanned()) {
+      more = reading.step();
+      assertThat(shard.scanned() - before).isLessThan(7200);
+    }
+    shard.record(1, Event.emit(at(seconds + 100), lat(0), lon(0), 1));
+
+    assertThat(fold.respondTo(request).amount()).isEqualTo(seconds);
+    assertThat(shard.scanned() - before).isLessThanOrEqualTo(ahead ? 7200 : 120);
   }
 
   private static Mission budget(long under, int seconds) {

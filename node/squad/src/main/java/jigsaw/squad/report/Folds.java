@@ -4,12 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventReader;
 import jigsaw.core.report.FoldSink;
+import jigsaw.core.rule.Reducer;
 import jigsaw.squad.Counters;
 import jigsaw.squad.ingest.Signatures;
 import jigsaw.squad.state.Coalesced;
@@ -40,6 +43,7 @@ public final class Folds {
   private static final long STAGGER_MS = 1733;
 
   private static final long OVERDUE_CHECK_MS = 250;
+  private static final long READ_AHEAD_MS = 10_000;
 
   /**
    * Live Violations wait for a takeover, so it has long slices of its own. In the {@link Scheduler}
@@ -55,6 +59,7 @@ public final class Folds {
   private final FoldLoader loader;
   private final EventReader reader = new EventReader();
   private final List<SquadReplica> running = new ArrayList<>();
+  private final Set<SquadFold> readingAhead = new HashSet<>();
 
   /**
    * The active squads that have yet to be loaded or to catch up. Each is finished before the next.
@@ -258,12 +263,26 @@ public final class Folds {
       if (hasTurned(OVERDUE_CHECK_MS, 0, nowMs)) {
         fold.reportOverdue(stripe.loop().wallMs());
       }
+      if (hasTurned(READ_AHEAD_MS, STAGGER_MS * squad.index, nowMs)
+          && squad.backlog == null
+          && readingAhead.add(fold)) {
+        readAhead(squad, fold, fold.readAhead());
+      }
       // Like any coverage, an outline takes along the continuations that are held back.
       if (hasTurned(roundMs, STAGGER_MS * squad.index, nowMs)) {
         fold.reportOutline();
       }
     }
     tickedMs = nowMs;
+  }
+
+  private int readAhead(SquadReplica squad, SquadFold fold, Reducer.Reading reading) {
+    if (fold.equals(squad.fold) && reading.step()) {
+      stripe.scheduler().defer(Priority.BULK, () -> readAhead(squad, fold, reading));
+    } else {
+      readingAhead.remove(fold);
+    }
+    return EntryBatch.STEP_EVENTS;
   }
 
   private boolean hasTurned(long periodMs, long offsetMs, long nowMs) {

@@ -3,15 +3,18 @@ package jigsaw.squad.report;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.rule.Reducer;
 import jigsaw.host.Peers;
 import jigsaw.squad.Counters;
 import jigsaw.squad.state.EntryBatch;
@@ -21,6 +24,7 @@ import jigsaw.squad.state.SquadReplica;
 import jigsaw.squad.state.StripeContext;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
+import org.jspecify.annotations.Nullable;
 
 /** Acts on what the mission tier sends to one stripe. */
 public final class ShardInbox implements Peers.Receiver {
@@ -126,7 +130,7 @@ public final class ShardInbox implements Peers.Receiver {
       Question question = new Question(node, shard, eventRequest, squad);
       if (replica != null && replica.fold != null) {
         answerSoon(question);
-        reports.standing.add(eventRequest, squad, wallMs, () -> answer(question));
+        reports.standing.add(eventRequest, squad, wallMs, () -> answerSoon(question));
       }
       if (replica != null && (replica.fold == null || replica.backlog != null)) {
         recent.add(new Asked(question, nowMs));
@@ -149,15 +153,57 @@ public final class ShardInbox implements Peers.Receiver {
    * A replay raises event requests by the hundred, and their answers may have to be read from disk.
    */
   private void answerSoon(Question question) {
-    if (stripe.loop().wallMs() - question.eventRequest.toMs() < Reports.LIVE_AGE_MS) {
-      answer(question);
+    boolean live = stripe.loop().wallMs() - question.eventRequest.toMs() < Reports.LIVE_AGE_MS;
+    if (live && !queued.contains(question)) {
+      queued.add(question);
+      advance(question, readingFor(question));
     } else if (queued.size() < MOST_QUESTIONS && queued.add(question)) {
-      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, () -> answer(question));
+      stripe
+          .scheduler()
+          .defer(Scheduler.Queue.ANSWERS, () -> advance(question, readingFor(question)));
     }
   }
 
-  private int answer(Question question) {
-    queued.remove(question);
+  private Reducer.Reading readingFor(Question question) {
+    SquadReplica squad = replicas.squad(question.squad());
+    return squad == null || squad.fold == null
+        ? Reducer.Reading.DONE
+        : new Preparation(squad, question.eventRequest());
+  }
+
+  /** It begins again if another fold takes over, as one does when the mission changes. */
+  private static final class Preparation implements Reducer.Reading {
+    private final SquadReplica squad;
+    private final EventRequest eventRequest;
+    private @Nullable SquadFold fold;
+    private Reducer.Reading reading = DONE;
+
+    Preparation(SquadReplica squad, EventRequest eventRequest) {
+      this.squad = squad;
+      this.eventRequest = eventRequest;
+    }
+
+    @Override
+    public boolean step() {
+      if (!Objects.equals(fold, squad.fold)) {
+        fold = squad.fold;
+        reading = fold == null ? DONE : fold.prepare(eventRequest);
+      }
+      return !squad.dropped && reading.step();
+    }
+  }
+
+  private int advance(Question question, Reducer.Reading reading) {
+    if (reading.step()) {
+      stripe.scheduler().defer(Scheduler.Queue.ANSWERS, () -> advance(question, reading));
+    } else {
+      queued.remove(question);
+      answer(question);
+    }
+    return EntryBatch.STEP_EVENTS;
+  }
+
+  private void answer(Question question) {
     SquadReplica squad = replicas.squad(question.squad());
     // A budget's proof is sound however little of it is told.
     if (squad != null && squad.fold != null) {
@@ -173,6 +219,5 @@ public final class ShardInbox implements Peers.Receiver {
       stripe.count(Counters.Name.TESTIMONY_BYTES_TO_MISSION_TIER, message.length);
       reports.streams().get(question.shard()).transmit(question.node(), message);
     }
-    return EntryBatch.STEP_EVENTS;
   }
 }

@@ -100,13 +100,13 @@ final class EmissionReducer implements Reducer {
           Tallies.Tally tally = cursor.add(zone, agent, emit);
           counted(agent, emit, tally);
           if (tally != raised && raised != null) {
-            report(raised);
+            report(agent, raised);
           }
           raised = tally;
         }
       }
       if (raised != null) {
-        report(raised);
+        report(agent, raised);
       }
     }
 
@@ -123,8 +123,8 @@ final class EmissionReducer implements Reducer {
     }
   }
 
-  private void report(Tallies.Tally tally) {
-    subtotals.invalidate(tally.zone, tally.second);
+  private void report(int agent, Tallies.Tally tally) {
+    subtotals.invalidate(agent, tally.second);
     latestSecond = Math.max(latestSecond, tally.second);
     sink.fact(
         new SquadTotal(rule.index(), tally.zone, squad, tally.second, tally.total, tally.large));
@@ -146,7 +146,7 @@ final class EmissionReducer implements Reducer {
       if (wanted.test(zone)) {
         Tallies.Tally tally = tallies.add(zone, agent, event);
         counted(agent, event, tally);
-        report(tally);
+        report(agent, tally);
       }
     }
     for (int zone : rule.zonesBeside(event)) {
@@ -173,6 +173,18 @@ final class EmissionReducer implements Reducer {
       return tallies.respondTo(eventRequest, squad, folded);
     }
     return subtotals.respondTo(eventRequest, squad, folded);
+  }
+
+  @Override
+  public Reading prepare(EventRequest eventRequest, FoldedEvents folded) {
+    return tallies.knowsEventsFrom(eventRequest.fromMs() / 1000)
+        ? Reading.DONE
+        : subtotals.prepare(eventRequest, folded);
+  }
+
+  @Override
+  public Reading readAhead(FoldedEvents folded) {
+    return subtotals.readAhead(latestSecond, folded);
   }
 
   @Override

@@ -1,106 +1,219 @@
 package jigsaw.core.rule.budget;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
+import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Reducer;
 
 /**
- * Answers event requests from stored events. A budget that stays broken asks about almost the same
- * lookback in every window, so its whole hours and minutes are read once and remembered.
+ * Answers event requests from stored events. Requests are about almost the same lookback in every
+ * window and for every zone, so its whole spans are read once, for all zones, and remembered.
  */
 final class Subtotals {
-  private static final List<Long> SPAN_SECONDS = List.of(3600L, 60L);
+  private static final long MINUTE = 60;
+  private static final long SHORTEST_LONG_SPAN = 600;
+  private static final long LONGEST_SPAN = 3600;
+  private static final int SPANS_IN_A_LOOKBACK = 64;
+  private static final int STEP_EVENTS = 4096;
 
-  /** Those of a zone are dropped once this many event requests in a row were about other zones. */
-  private static final int MOST_IDLE_EVENT_REQUESTS = 256;
+  /** What a read costs besides its events. */
+  private static final int READ_EVENTS = 64;
 
-  /** One zone's subtotals, by their length and then their first second. */
-  private static final class Zone {
-    final Map<Long, Map<Long, Tallies.Tally>> spans = new HashMap<>();
-    long lastAsked;
-  }
+  private static final long[] NO_ZONES = {};
+
+  /** The seconds {@code [from, to)}. */
+  private record Span(long from, long to) {}
+
+  /** By agent: zone, total, first number and last number, for each zone that it emitted in. */
+  private record Sums(Map<Integer, long[]> byAgent, long expiredThroughMs) {}
 
   private final BudgetRule rule;
-  private final Map<Integer, Zone> zones = new HashMap<>();
-  private long eventRequests;
+  private final long longSpan;
+  private final long mostSpans;
+
+  /** The least recently used first. */
+  private final SequencedMap<Span, Sums> spans = new LinkedHashMap<>();
+
+  private long eventsRead;
 
   Subtotals(BudgetRule rule) {
     this.rule = rule;
+    long lookback = rule.lookbackSeconds();
+    longSpan =
+        Math.min(
+            LONGEST_SPAN,
+            SHORTEST_LONG_SPAN * Math.ceilDiv(lookback, SPANS_IN_A_LOOKBACK * SHORTEST_LONG_SPAN));
+    // A leader asks about the oldest windows, the latest, and some others.
+    mostSpans = 3 * (lookback / longSpan + Math.min(lookback, 2 * longSpan) / MINUTE + 2);
   }
 
-  /** The zone has a new emission in that second. */
-  void invalidate(int zone, long second) {
-    Zone held = zones.isEmpty() ? null : zones.get(zone);
+  /** The agent has a new emission in that second. */
+  void invalidate(int agent, long second) {
+    if (!spans.isEmpty()) {
+      invalidate(agent, second, MINUTE);
+      invalidate(agent, second, longSpan);
+    }
+  }
+
+  private void invalidate(int agent, long second, long length) {
+    long from = second - second % length;
+    Sums held = spans.get(new Span(from, from + length));
     if (held != null) {
-      held.spans.forEach((length, spans) -> spans.remove(second - second % length));
+      held.byAgent().remove(agent);
     }
   }
 
   void clear() {
-    zones.clear();
+    spans.clear();
   }
 
   long prefetch() {
-    return zones.size();
+    return spans.size();
   }
 
   EventResponse respondTo(EventRequest eventRequest, int squad, Reducer.FoldedEvents folded) {
-    Zone zone = zones.computeIfAbsent(eventRequest.place(), _ -> new Zone());
-    zone.lastAsked = ++eventRequests;
-    zones.values().removeIf(other -> other.lastAsked < eventRequests - MOST_IDLE_EVENT_REQUESTS);
-
     Tallies.Tally total = new Tallies.Tally(0);
-    Map<Long, Map<Long, Tallies.Tally>> used = new HashMap<>();
-    long to = eventRequest.toMs() / 1000;
-    for (long from = Math.max(0, eventRequest.fromMs() / 1000); from < to; ) {
-      long length = longestSpanAt(from, to);
-      long end = length > 0 ? from + length : Math.min(to, from - from % 60 + 60);
-      Map<Long, Tallies.Tally> known = zone.spans.get(length);
-      Tallies.Tally part = known == null ? null : known.get(from);
-      if (part == null) {
-        part = read(eventRequest.place(), from, end, folded);
+    boolean whole = folded.isWhole();
+    long expiredThroughMs = folded.expiredThroughMs();
+    for (Span span : spansOf(eventRequest)) {
+      Map<Integer, long[]> known = knownOf(span, expiredThroughMs);
+      for (int agent : folded.members()) {
+        long[] sums = known.get(agent);
+        if (sums == null) {
+          sums = read(agent, span, folded);
+          if (whole) {
+            known.put(agent, sums);
+          }
+        }
+        for (int at = 0; at < sums.length; at += 4) {
+          if (sums[at] == eventRequest.place()) {
+            total.add(agent, sums[at + 1], sums[at + 2], sums[at + 3]);
+          }
+        }
       }
-      if (length > 0) {
-        used.computeIfAbsent(length, _ -> new HashMap<>()).put(from, part);
-      }
-      total.addAll(part);
-      from = end;
-    }
-    zone.spans.clear();
-    if (folded.isWhole()) {
-      zone.spans.putAll(used);
     }
     return total.eventResponse(eventRequest, squad, folded);
   }
 
-  private static long longestSpanAt(long from, long to) {
-    for (long length : SPAN_SECONDS) {
-      if (from % length == 0 && from + length <= to) {
-        return length;
-      }
-    }
-    return 0;
+  /** Reads the whole spans that the answer needs. */
+  Reducer.Reading prepare(EventRequest eventRequest, Reducer.FoldedEvents folded) {
+    return new Pass(spansOf(eventRequest).stream().filter(this::isKept).toList(), folded);
   }
 
-  private Tallies.Tally read(int zone, long from, long to, Reducer.FoldedEvents folded) {
-    Tallies.Tally tally = new Tallies.Tally(0);
+  /** Reads the long spans of the lookback that ends then, so that an answer needs only its ends. */
+  Reducer.Reading readAhead(long toSecond, Reducer.FoldedEvents folded) {
+    if (rule.lookbackSeconds() < 2 * longSpan) {
+      return Reducer.Reading.DONE;
+    }
+    long from = Math.max(toSecond - rule.lookbackSeconds(), rule.mission().startsMs() / 1000);
+    return new Pass(
+        spansOf(from, toSecond).stream().filter(span -> span.to - span.from == longSpan).toList(),
+        folded);
+  }
+
+  private List<Span> spansOf(EventRequest eventRequest) {
+    // Nothing counts before the mission's start.
+    long starts = rule.mission().startsMs() / 1000;
+    return spansOf(
+        Math.max(starts - starts % longSpan, eventRequest.fromMs() / 1000),
+        eventRequest.toMs() / 1000);
+  }
+
+  private List<Span> spansOf(long from, long to) {
+    List<Span> parts = new ArrayList<>();
+    for (long at = from; at < to; at = parts.getLast().to()) {
+      boolean isLong = at % longSpan == 0 && at + longSpan <= to;
+      parts.add(new Span(at, isLong ? at + longSpan : Math.min(to, at - at % MINUTE + MINUTE)));
+    }
+    return parts;
+  }
+
+  private boolean isKept(Span span) {
+    return span.to() - span.from() >= MINUTE;
+  }
+
+  /** The live map. Sums are dropped once some of their events may have expired. */
+  private Map<Integer, long[]> knownOf(Span span, long expiredThroughMs) {
+    Sums held = spans.remove(span);
+    if (held == null
+        || (held.expiredThroughMs() != expiredThroughMs
+            && span.from() * 1000 <= expiredThroughMs)) {
+      held = new Sums(new HashMap<>(), expiredThroughMs);
+    }
+    if (isKept(span)) {
+      spans.putLast(span, held);
+      if (spans.size() > mostSpans) {
+        spans.pollFirstEntry();
+      }
+    }
+    return held.byAgent();
+  }
+
+  private long[] read(int agent, Span span, Reducer.FoldedEvents folded) {
+    Map<Integer, long[]> byZone = new TreeMap<>();
+    eventsRead += READ_EVENTS;
     folded.scan(
-        from * 1000,
-        to * 1000,
+        agent,
+        span.from() * 1000,
+        span.to() * 1000,
         batch -> {
+          eventsRead += batch.events().size();
           for (Event event : batch.events()) {
-            if (event.timeMs() >= from * 1000
-                && event.timeMs() < to * 1000
-                && Arrays.binarySearch(rule.zonesOf(event), zone) >= 0) {
-              tally.add(batch.agent(), event);
+            if (event.timeMs() >= span.from() * 1000 && event.timeMs() < span.to() * 1000) {
+              for (int zone : rule.zonesOf(event)) {
+                long[] sum =
+                    byZone.computeIfAbsent(zone, key -> new long[] {key, 0, Long.MAX_VALUE, 0});
+                sum[1] = Amounts.plus(sum[1], event.value());
+                sum[2] = Math.min(sum[2], event.seq());
+                sum[3] = Math.max(sum[3], event.seq());
+              }
             }
           }
         });
-    return tally;
+    return byZone.isEmpty()
+        ? NO_ZONES
+        : byZone.values().stream().flatMapToLong(Arrays::stream).toArray();
+  }
+
+  /** Goes over the spans once, so it ends however often new emissions undo its work. */
+  private final class Pass implements Reducer.Reading {
+    private final List<Span> wanted;
+    private final Reducer.FoldedEvents folded;
+    private int next;
+    private int member;
+
+    Pass(List<Span> wanted, Reducer.FoldedEvents folded) {
+      this.wanted = wanted;
+      this.folded = folded;
+    }
+
+    @Override
+    public boolean step() {
+      if (wanted.isEmpty() || !folded.isWhole()) {
+        return false;
+      }
+      long expiredThroughMs = folded.expiredThroughMs();
+      long limit = eventsRead + STEP_EVENTS;
+      for (; next < wanted.size(); next++, member = 0) {
+        Map<Integer, long[]> known = knownOf(wanted.get(next), expiredThroughMs);
+        for (; member < folded.members().size(); member++) {
+          if (eventsRead >= limit) {
+            return true;
+          }
+          known.computeIfAbsent(
+              folded.members().get(member), agent -> read(agent, wanted.get(next), folded));
+        }
+      }
+      return false;
+    }
   }
 }

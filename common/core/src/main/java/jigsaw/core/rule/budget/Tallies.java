@@ -71,6 +71,12 @@ final class Tallies {
       }
     }
 
+    void add(int agent, long amount, long firstSeq, long lastSeq) {
+      total = Amounts.plus(total, amount);
+      include(agent, firstSeq);
+      include(agent, lastSeq);
+    }
+
     void addAll(Tally other) {
       total = Amounts.plus(total, other.total);
       for (int at = 0; at < other.used; at += 3) {

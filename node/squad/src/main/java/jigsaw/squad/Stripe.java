@@ -169,7 +169,7 @@ final class Stripe implements PeerChannels.Listener {
 
   private void onShardLostReports(int shard) {
     LOG.warn("shard {} has lost reports that it had committed; folding all evidence anew", shard);
-    replicas.squads().forEach(squad -> squad.snapshot = null);
+    replicas.squads().forEach(SquadReplica::dropSnapshots);
     refoldAll();
   }
 

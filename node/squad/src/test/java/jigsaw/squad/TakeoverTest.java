@@ -2,10 +2,16 @@ package jigsaw.squad;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.host.sim.Network;
@@ -93,6 +99,51 @@ class TakeoverTest {
     link.sendUrgent(cluster.emission(0, 1, 100));
 
     cluster.await(() -> shard.hasViolation(0), 60);
+  }
+
+  @Test
+  void aChangeFromThePresentWindowFoldsOnlyTheLatestEventsAgain() {
+    for (int first = 1; first < 5000; first += 1000) {
+      cluster.store(0, TestCluster.positions(0, first, first + 999));
+    }
+    world.runFor(120_000);
+    Mission mission = cluster.rulebook.mission();
+    long fromMs = mission.startOf(mission.windowOf(world.wallMs()));
+    cluster.store(0, cluster.emission(0, 5001, 60));
+    world.runFor(SHIPPED_MS);
+    long refolded = cluster.counter(0, Counters.Name.EVENTS_REFOLDED);
+
+    List<AgentSpec> agents = new ArrayList<>(mission.agents());
+    AgentSpec was = agents.getLast();
+    agents.set(
+        agents.size() - 1,
+        new AgentSpec(
+            was.name(),
+            was.squad(),
+            was.region(),
+            was.start(),
+            25,
+            List.of(),
+            0,
+            AgentSpec.UNLIMITED,
+            AgentSpec.NO_AREA,
+            was.key()));
+    Mission stated =
+        new Mission(
+            mission.name(),
+            1,
+            mission.startsMs(),
+            Mission.NO_END,
+            mission.windowMs(),
+            30,
+            agents,
+            List.of(),
+            mission.rules());
+    Rulebook changed = new Rulebook(Amendment.apply(mission, stated, fromMs).mission());
+    cluster.tier(0).apply(changed, cluster.placement.withMemberships(Map.of()));
+    world.runFor(1000);
+
+    assertThat(cluster.counter(0, Counters.Name.EVENTS_REFOLDED) - refolded).isBetween(1L, 10L);
   }
 
   @Test

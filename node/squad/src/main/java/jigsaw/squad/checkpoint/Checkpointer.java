@@ -40,6 +40,11 @@ public final class Checkpointer {
   /** A takeover folds again what has come in this time, while live Violations wait. */
   private static final long INTERVAL_MS = 2500;
 
+  /** A change applies from a window's start, so snapshots are set aside this long before one. */
+  private static final long ASIDE_LEAD_MS = 1000;
+
+  private static final long SHORTEST_ASIDE_MS = 10_000;
+
   /** A restart can afford to read more. */
   private static final int ROUNDS_PER_FILE = 2;
 
@@ -57,6 +62,7 @@ public final class Checkpointer {
   private final Map<SquadReplica, Encoded> encoded = new LinkedHashMap<>();
   private final ByteWriter out = new ByteWriter(16 << 10);
   private long dueMs;
+  private long asideTurn;
   private long rounds;
   private boolean encoding;
   private boolean writing;
@@ -97,6 +103,13 @@ public final class Checkpointer {
   }
 
   public void tick() {
+    long windowMs = stripe.mission().windowMs();
+    long periodMs = windowMs * Math.ceilDiv(SHORTEST_ASIDE_MS, windowMs);
+    long turn = (stripe.loop().wallMs() + ASIDE_LEAD_MS) / periodMs;
+    if (turn != asideTurn) {
+      asideTurn = turn;
+      replicas.squads().forEach(SquadReplica::setSnapshotAside);
+    }
     if (!encoding && stripe.nowMs() >= dueMs) {
       encoding = true;
       left.addAll(folds.running());

@@ -24,10 +24,13 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
 
   /** Queues the snapshot's open reports too, and so ahead of any coverage from the fold. */
   SquadFold load(SquadReplica squad) {
-    FoldSnapshot snapshot = squad.snapshot;
-    SquadFold fold = snapshot == null ? null : restored(squad, snapshot.fold(), snapshot.open());
+    SquadFold fold = null;
+    while (fold == null && squad.snapshot != null) {
+      FoldSnapshot snapshot = squad.snapshot;
+      fold = restored(squad, snapshot.fold(), snapshot.open());
+      squad.snapshot = fold == null ? squad.earlierSnapshots.poll() : snapshot;
+    }
     if (fold == null) {
-      squad.snapshot = null;
       fold = newFold(squad);
       basesOf(squad).forEach(fold::skipTo);
     }
@@ -60,7 +63,10 @@ record FoldLoader(StripeContext stripe, StoredLogs logs, Reports reports, Signat
       }
       return fold;
     } catch (MalformedException e) {
-      LOG.warn("folding squad {} anew: {}", squad.index, e.getMessage());
+      LOG.warn(
+          "folding squad {} anew, from an earlier state if it has one: {}",
+          squad.index,
+          e.getMessage());
       return null;
     }
   }

@@ -1,7 +1,9 @@
 package jigsaw.squad.state;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
 import jigsaw.core.fold.SquadFold;
@@ -56,6 +58,9 @@ public final class SquadReplica {
 
   /** The latest from any replica. Without one, a fold begins with the bases. */
   public @Nullable FoldSnapshot snapshot;
+
+  /** Newest first, for when the latest has gone past a change of the mission. Not saved. */
+  public final Deque<FoldSnapshot> earlierSnapshots = new ArrayDeque<>();
 
   /** Whether this replica has caught up with all its peers since it started or lost anything. */
   public boolean reconciled;
@@ -118,6 +123,21 @@ public final class SquadReplica {
     boolean later = snapshot == null || other.size() >= snapshot.size();
     snapshot = later ? other : snapshot;
     return later;
+  }
+
+  /** Keeps the latest snapshot until this has been called three more times. */
+  public void setSnapshotAside() {
+    if (snapshot != null) {
+      earlierSnapshots.addFirst(snapshot);
+    }
+    if (earlierSnapshots.size() > 3) {
+      earlierSnapshots.removeLast();
+    }
+  }
+
+  public void dropSnapshots() {
+    snapshot = null;
+    earlierSnapshots.clear();
   }
 
   public void reportAllCoverage() {

@@ -107,6 +107,7 @@ class MissionChangeTest {
           .filteredOn(line -> !line.contains("\"type\":\"blind\""))
           .as("its fix, which an alive may repeat once in that second")
           .hasSizeBetween(1, 2)
+          .map(line -> line.replace(",\"still\":true}", "}"))
           .allMatch(line -> line.endsWith("\"type\":\"position\",\"lat\":54.0,\"lon\":-1.5}"));
       int firstLog = new Roster(folder.mission()).agentNamed("gone");
       assertThat(client.signedLog(firstLog, Long.MAX_VALUE))

@@ -42,6 +42,7 @@ final class GatedGroup implements Group {
     String label = labelOf(name);
     loop = host.newLoop(label);
     RandomGenerator random = host.newRandom();
+    Loop watcher = host.newLoop(label + "-alive");
     parts =
         new RaftMember.Parts(
             name,
@@ -51,8 +52,8 @@ final class GatedGroup implements Group {
             host.newWorker(label + "-snapshots"),
             random,
             new Channel(peers, label, loop, random),
-            new KeepAlive(
-                peers, label + "-alive", host.newLoop(label + "-alive"), settings.heartbeatMs()),
+            new KeepAlive(peers, label + "-alive", watcher, settings.heartbeatMs()),
+            new Echoes(peers, label + "-echo", watcher),
             new HistoryStore(host.disk(label), loop, host.newWorker(label + "-syncs")));
     status = idle(name, founders, List.of(), "is reading its disk");
   }

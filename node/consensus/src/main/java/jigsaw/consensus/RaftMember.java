@@ -52,6 +52,7 @@ final class RaftMember {
       RandomGenerator random,
       Channel channel,
       KeepAlive keepAlive,
+      Echoes echoes,
       HistoryStore store) {}
 
   private final RaftTasks tasks;
@@ -113,6 +114,7 @@ final class RaftMember {
     transport.connect(node, syncs);
     parts.keepAlive.start(
         busy -> parts.loop.execute(() -> onAlive(new Endpoint(busy))), parts.store::isRewriting);
+    parts.echoes.start();
     reads.start();
     readiness.start();
     resignations.start();
@@ -180,6 +182,11 @@ final class RaftMember {
     clock.advance();
     parts.keepAlive.ticked(Endpoint.nodesOf(node.state().remoteMembers()), parts.store.isSyncing());
     reads.tick();
+    if (parts.echoes.isOutpacedBy(Endpoint.nodesOf(node.state().remoteVotingMembers()))
+        && node.state().role() == RaftRole.LEADER) {
+      // Its heartbeats keep coming, however late, so the others would never call an election.
+      tasks.runNow(() -> node.toFollower(node.state().term()));
+    }
     if (applier.bytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS && isFarFromSnapshots()) {
       tasks.runNow(() -> whenDone(node.takeSnapshot(), tasks, index -> {}, () -> {}));
     }
@@ -246,6 +253,7 @@ final class RaftMember {
     tasks.afterEach(() -> {});
     tasks.stop();
     parts.keepAlive.stop();
+    parts.echoes.stop();
     snapshots.stop();
     applier.stop();
     reads.failAll();

@@ -33,6 +33,7 @@ public final class Network {
 
   private static final class Route {
     boolean cut;
+    long addedMicros;
     long lastArrivalMicros;
     final Map<String, Long> busyUntilMicros = new HashMap<>();
   }
@@ -63,6 +64,11 @@ public final class Network {
   /** Each topic from any machine to this one carries so much, in order. 0 lifts the limit. */
   public void throttle(int to, long bytesPerSecond) {
     rates.put(to, bytesPerSecond);
+  }
+
+  /** What one machine sends to the other takes so much longer, in order. */
+  public void delay(int from, int to, long addedMs) {
+    route(from, to).addedMicros = addedMs * 1000;
   }
 
   /** Silently loses what one machine sends to the other, and holds up links that way. */
@@ -142,7 +148,11 @@ public final class Network {
   }
 
   private void sendInOrder(Route route, Weather now, Runnable arrive) {
-    long dueMicros = world.nowMicros() + now.delayMicros + random.nextInt(now.jitterMicros + 1);
+    long dueMicros =
+        world.nowMicros()
+            + now.delayMicros
+            + route.addedMicros
+            + random.nextInt(now.jitterMicros + 1);
     route.lastArrivalMicros = Math.max(dueMicros, route.lastArrivalMicros);
     world.at(route.lastArrivalMicros, arrive);
   }

@@ -14,7 +14,8 @@ member remembers (`HistoryReader`). The asker joins the runs that pages cut (`Ru
 more ranges than their windows need. An exception fails its query alone. A roll-up, which has no pages, is refused once it
 would name about a million ranges.
 
-**Test.** `PageBuilderTest`, `LongSpanTest.aBreachThatSettlesBitByBitDoesNotRepeatAllItsEventsEachTime`. In the tester's run
+**Test.** `PageBuilderTest`, `QueryServerTest`,
+`LongSpanTest.aBreachThatSettlesBitByBitDoesNotRepeatAllItsEventsEachTime`. In the tester's run
 the ledger now has 52 MB, where it had 542, and both commands answer.
 
 **Cost.** A run with more than about 65,000 ranges comes as several records. A backlog's Violation may come as more records

@@ -1,0 +1,94 @@
+package jigsaw.mission.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.consensus.Group;
+import jigsaw.consensus.GroupSettings;
+import jigsaw.consensus.StateMachine;
+import jigsaw.core.decide.Decider;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Evidence;
+import jigsaw.core.verdict.Verdict;
+import jigsaw.host.Loop;
+import jigsaw.host.sim.SimHost;
+import jigsaw.host.sim.World;
+import jigsaw.mission.PostedFleet;
+import jigsaw.mission.ledger.Ledger;
+import jigsaw.mission.ledger.LedgerRepair;
+import jigsaw.wire.Placement;
+import org.junit.jupiter.api.Test;
+
+class QueryServerTest {
+  private record View(Selector selector, Decider decider, Ledger ledger, long timeMs, long revision)
+      implements ShardView {}
+
+  private static final class Stateless implements StateMachine {
+    @Override
+    public void apply(long index, byte[] entry) {}
+
+    @Override
+    public Image snapshot() {
+      return () -> new byte[1];
+    }
+
+    @Override
+    public void restore(byte[] snapshot, Runnable complete) {
+      complete.run();
+    }
+  }
+
+  private final World world = new World(1);
+  private final SimHost host = world.addMachine().host();
+  private final Loop loop = host.newLoop("asker");
+  private final Mission mission = new PostedFleet(World.START_MS, 10).mission();
+  private final List<Integer> shards = Collections.nCopies(PostedFleet.POSTS, 0);
+  private final Placement placement =
+      new Placement(
+          1, List.of(), 1, List.of(), List.of(List.of(0)), List.of(), List.of(shards, shards));
+  private final Selector selector = new Selector(mission, placement);
+  private final ShardCalls calls = new ShardCalls(loop, host.peers(), () -> placement, 1);
+
+  @Test
+  void aQueryWhoseAnswerFitsNoMessageFailsAlone() {
+    Ledger ledger = new Ledger(host.disk("ledger"));
+    Verdict.Subject first = new Verdict.Subject(0, 0, World.START_MS, World.START_MS + 1000);
+    List<EventRange> events = Collections.nCopies(600_000, new EventRange(0, 1L << 50, 1L << 60));
+    ledger.append(List.of(Verdict.violation(first, Evidence.COMPLETE, events, List.of())), 0);
+    serve(ledger);
+
+    assertThat(pageFrom(first.fromMs()).unavailable()).isNotEmpty();
+    assertThat(pageFrom(first.toMs()).unavailable()).isEmpty();
+  }
+
+  private void serve(Ledger ledger) {
+    Decider decider = new Decider(new Rulebook(mission), (_, _) -> true);
+    decider.decide(mission.endsMs());
+    Group group = Group.open(host, host.peers(), "shard", List.of(0), new GroupSettings(50, 20));
+    Loop worker = host.newWorker("pages");
+    QueryServer _ =
+        new QueryServer(
+            0,
+            host.peers(),
+            group,
+            worker,
+            new View(selector, decider, ledger, mission.endsMs(), 1),
+            new LedgerRepair(ledger, host.peers(), 0, worker, List::of, () -> 1),
+            (_, _) -> null,
+            new FeedRouter(loop, host.peers(), () -> placement, () -> 0, 1));
+    group.start(new Stateless());
+    assertThat(world.runUntil(group::serving, 10_000)).isTrue();
+  }
+
+  private VerdictScan.Page pageFrom(long fromMs) {
+    Selection selection = new Selection(0, "", fromMs, Mission.NO_END);
+    CompletableFuture<VerdictScan.Page> page =
+        new PagedScan(loop, calls, () -> selector, selection, ShardQuery.Detail.FULL).next();
+    assertThat(world.runUntil(page::isDone, 10_000)).isTrue();
+    return page.join();
+  }
+}

@@ -307,6 +307,9 @@ final class Feeds {
   }
 
   private void record(Event event) {
+    if (isStill(event)) {
+      recorder.stayedUntil(event.timeMs());
+    }
     requireReporters(event.timeMs());
     if (isStill(event)) {
       recorder.repeatFix(event.timeMs());

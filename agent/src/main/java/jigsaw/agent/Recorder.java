@@ -165,6 +165,13 @@ final class Recorder {
     }
   }
 
+  /** The robot has not moved up to then, so doubt that is logged before then can carry its fix. */
+  void stayedUntil(long timeMs) {
+    if (refused == null && hasRoomInLog()) {
+      placedMs = Math.max(placedMs, Math.min(timeMs, retiredMs));
+    }
+  }
+
   /** The earliest time at which new doubt can begin. */
   long completeMs() {
     return Math.max(log.completeMs(), log.floorMs());

@@ -138,6 +138,7 @@ class SourcesTest {
     }
 
     assertThat(robot.squad.blinds()).extracting(Concerns::of).containsOnly(Concerns.EMIT);
+    assertThat(robot.squad.blinds()).allMatch(Event::hasFix);
     assertThat(robot.stored(EventType.POSITION).getLast().timeMs())
         .isGreaterThan(robot.world.wallMs() - 4000);
   }

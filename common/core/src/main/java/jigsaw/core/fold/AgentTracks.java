@@ -78,6 +78,16 @@ final class AgentTracks {
     path.sealed(last, Math.min(untilMs, leavesMs));
   }
 
+  /** See {@link Track#returned}. */
+  void returned(@Nullable Event off, Promise promise) {
+    Event held = off == null ? null : off.carriedTo(countsFromMs);
+    if (held != null) {
+      for (Track track : tracks) {
+        track.returned(held, promise.endingBy(leavesMs));
+      }
+    }
+  }
+
   /** Reports the facts that could wait for the agent's coverage, or for a checkpoint. */
   void flush() {
     for (Track track : tracks) {

@@ -46,7 +46,7 @@ final class TrustedMarkers {
   Coverage limit(Coverage coverage) {
     return isTrusted(coverage.agent(), coverage.markedEndMs())
         ? coverage
-        : coverage.beforeTheft(mission);
+        : coverage.beforeTheft(mission).heldOnlyUntil(mission.trustedUntilMs(coverage.agent()));
   }
 
   /** What the marker that ends then proves, with the off that it has sealed, if any. */

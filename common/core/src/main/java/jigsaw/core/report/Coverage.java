@@ -129,6 +129,25 @@ public record Coverage(
         pastChangeNumber);
   }
 
+  /** The same, if an off holds the agent in its place only until that time. */
+  public Coverage heldOnlyUntil(long timeMs) {
+    return anchor == null || anchor.timeMs() <= timeMs
+        ? this
+        : new Coverage(
+            agent,
+            markedEndMs,
+            offUntilMs,
+            sealedSeq,
+            new Fix(timeMs, anchor.latE7(), anchor.lonE7()),
+            received,
+            heldEndMs,
+            heldSeq,
+            strayedSeq,
+            fault,
+            changeNumber,
+            pastChangeNumber);
+  }
+
   /** All that is not sealed, as one entry. */
   public Missing missingAs(Missing.Cause cause) {
     return new Missing(agent, sealedSeq + 1, Missing.OPEN, sealedThroughMs(), cause);

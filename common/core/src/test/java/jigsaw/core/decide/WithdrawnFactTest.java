@@ -44,6 +44,39 @@ class WithdrawnFactTest {
     assertThat(shard.verdict(CELLS, 50).answer()).isEqualTo(Answer.CLEAR);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReturnBeyondAGapLeavesTheStayInDoubtUntilTheGapCloses(boolean staysInside) {
+    ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));
+    shard.record(0, Event.off(at(1), lat(0), lon(0), at(3600)));
+    shard.record(1, Event.position(at(0), lat(0), lon(50)));
+    shard.run(10, 10, 0, 1);
+    shard.recordOnly(0, Event.position(at(15), lat(0), lon(staysInside ? 0 : 50)));
+    shard.record(0, Event.position(at(45), lat(0), lon(50)));
+    shard.seal(50, 0);
+    shard.decide(53);
+    shard.record(1, Event.position(at(31), lat(0), lon(0)));
+    shard.run(50, 50, 1);
+    assertThat(shard.verdict(CELLS, 30).answer()).isEqualTo(Answer.UNKNOWN);
+
+    shard.deliver(0, 2);
+    shard.run(60, 60, 0, 1);
+    assertThat(shard.verdict(CELLS, 30).answer())
+        .isEqualTo(staysInside ? Answer.VIOLATION : Answer.CLEAR);
+  }
+
+  @Test
+  void aRevokedKeysOffExcusesNobodyAfterTheTheft() {
+    ScriptedShard shard = new ScriptedShard(agent("a", 100), agent("b", 0));
+    shard.record(0, Event.off(at(1), lat(0), lon(100), at(3600)));
+    shard.run(10, 10, 0, 1);
+    shard.follow(new KeyTheft(0, at(25)).amend(shard.mission()));
+    shard.run(20, 600, 1);
+
+    assertThat(shard.verdict(CELLS, 10).isAllClear()).isTrue();
+    assertThat(shard.verdict(CELLS, 590).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
   @Test
   void aReplicaThatFoldsAnewDoesNotBringThatStayBack() {
     ScriptedShard shard = new ScriptedShard(agent("a", 0), agent("b", 0));

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.fold.SquadFold;
 import jigsaw.core.log.EventBatch;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Folds logs that come in order, as the squads do. The caller checks signatures. */
 final class ProofFold implements EventSource {
   private final Rulebook rulebook;
+  private final Predicate<Marker> unrevoked;
   private final RangeSet requested;
   private final Consumer<Report> reports;
   private final ReportOutbox outbox = new ReportOutbox();
@@ -29,7 +31,12 @@ final class ProofFold implements EventSource {
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
 
   /** {@code requested} has the milliseconds whose events an event request may ask for. */
-  ProofFold(Rulebook rulebook, RangeSet requested, Consumer<Report> reports) {
+  ProofFold(
+      Rulebook rulebook,
+      Predicate<Marker> unrevoked,
+      RangeSet requested,
+      Consumer<Report> reports) {
+    this.unrevoked = unrevoked;
     this.rulebook = rulebook;
     this.requested = requested;
     this.reports = reports;
@@ -75,7 +82,8 @@ final class ProofFold implements EventSource {
   }
 
   SquadFold ofSquad(int squad) {
-    return folds.computeIfAbsent(squad, _ -> new SquadFold(rulebook, squad, this, outbox));
+    return folds.computeIfAbsent(
+        squad, _ -> new SquadFold(rulebook, squad, this, outbox, unrevoked));
   }
 
   private SquadFold ofAgent(int agent) {

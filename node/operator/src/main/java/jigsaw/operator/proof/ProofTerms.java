@@ -61,4 +61,9 @@ public record ProofTerms(Mission mission, KeyRing ring, @Nullable Witnesses witn
     return marker ->
         ring.signed(mission, marker, key -> keys.computeIfAbsent(key, VerifyingKey::ifUsable));
   }
+
+  /** Whether a key that has not been revoked signed it. */
+  boolean isSignedByUnrevoked(Marker marker) {
+    return ring.signedByUnrevoked(mission, marker, VerifyingKey::ifUsable);
+  }
 }

@@ -66,7 +66,7 @@ final class ProvableLog {
   }
 
   private ProofFold newFold() {
-    return new ProofFold(rulebook, new RangeSet(), _ -> {});
+    return new ProofFold(rulebook, _ -> true, new RangeSet(), _ -> {});
   }
 
   private void take(EventBatch batch) {

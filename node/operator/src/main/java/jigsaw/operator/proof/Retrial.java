@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.decide.Decider;
 import jigsaw.core.log.EventBatch;
@@ -25,6 +26,7 @@ import jigsaw.operator.proof.Verifier.RejectedException;
 
 /** Judges some of a bundle's claims again, with the engine that the cluster runs. */
 final class Retrial {
+  private final Rulebook rulebook;
   private final Mission mission;
   private final List<Verdict> claims;
   private final Decider decider;
@@ -32,7 +34,8 @@ final class Retrial {
   private final Set<Integer> agents = new TreeSet<>();
 
   /** The claims are of one place, in order of time. */
-  Retrial(Rulebook rulebook, List<Verdict> claims) {
+  Retrial(Rulebook rulebook, Predicate<Marker> unrevoked, List<Verdict> claims) {
+    this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.claims = claims;
     RangeSet requested = new RangeSet();
@@ -45,7 +48,7 @@ final class Retrial {
       }
     }
     decider = new Decider(rulebook, new Claims(claims)::isAbout);
-    fold = new ProofFold(rulebook, requested, report -> decider.accept(0, report));
+    fold = new ProofFold(rulebook, unrevoked, requested, report -> decider.accept(0, report));
   }
 
   void add(EventBatch batch) {
@@ -114,6 +117,7 @@ final class Retrial {
           && record.place() == claim.place()
           && unconfirmed.intersects(record.fromMs(), record.toMs() - 1)) {
         requireAnswer(claim, record);
+        requireMarkedStays(record, Math.min(claim.toMs(), record.toMs()));
         unconfirmed.remove(record.fromMs(), record.toMs() - 1);
         events.addAll(record.events());
         reached = record;
@@ -124,6 +128,24 @@ final class Retrial {
           "its logs give no verdict for the window from " + Times.format(unconfirmed.first(0)));
     }
     return reached.over(claim.fromMs(), claim.toMs(), EventRange.joined(events));
+  }
+
+  /** Anybody can cut a log after an off, and so hide the early return that ended its stay. */
+  private void requireMarkedStays(Verdict reached, long toMs) {
+    if (reached.answer() != Answer.VIOLATION
+        || reached.rule() == Verdict.LIMITS
+        || !rulebook.rules().get(reached.rule()).countsPresence()) {
+      return;
+    }
+    for (EventRange range : reached.events()) {
+      Coverage log = fold.coverage(range.agent());
+      if (range.last() >= log.sealedSeq() && log.markedEndMs() < Math.min(toMs, log.offUntilMs())) {
+        throw new RejectedException(
+            "the log of "
+                + fold.nameOf(range.agent())
+                + " stops at an off, and only its next marker can show that it stayed");
+      }
+    }
   }
 
   private void requireAnswer(Verdict claim, Verdict reached) {

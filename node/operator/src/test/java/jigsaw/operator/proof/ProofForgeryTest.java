@@ -11,8 +11,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
+import jigsaw.core.log.Marker;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
@@ -61,6 +63,31 @@ class ProofForgeryTest {
       }
     }
     assertThat(altered).as("harmless changes that still verify").isGreaterThan(50);
+  }
+
+  @Test
+  void aLogThatStopsAtAnOffProvesNoStayAfterIt() {
+    long offMs = MISSION.startOf(FIRST) + 1500;
+    Event off = Event.off(offMs, SignedFlight.INSIDE, SignedFlight.LON, offMs + 600_000);
+    EventBatch parked = new EventBatch(0, List.of(off.stamped(1, offMs)));
+    DigestChain chain = new DigestChain(MISSION.windowMs());
+    parked.events().forEach(chain::add);
+    List<String> log = new ArrayList<>(List.of(LogLines.of(parked), markerOf(FIRST, chain)));
+
+    assertThat(verify(violationIn(FIRST), List.of(log))).hasSize(1);
+    assertThat(verify(violationIn(FIRST + 1), List.of(log))).isEmpty();
+    log.add(markerOf(FIRST + 1, chain));
+    assertThat(verify(violationIn(FIRST + 1), List.of(log))).hasSize(1);
+  }
+
+  private static String markerOf(int window, DigestChain chain) {
+    Marker account = new Marker(0, window, 1, chain.close(), true, new byte[0]);
+    return LogLines.of(SignedFlight.signed(account, SignedFlight.key(0)));
+  }
+
+  private static List<Verdict> violationIn(int window) {
+    return List.of(
+        Verdict.violation(SignedFlight.about(window), Evidence.COMPLETE, List.of(), List.of()));
   }
 
   private static void alter(

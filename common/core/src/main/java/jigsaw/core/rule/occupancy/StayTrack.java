@@ -115,6 +115,25 @@ final class StayTrack implements Track {
     }
   }
 
+  /** The stay names the missing event, since only a later event ends what an off has promised. */
+  @Override
+  public void returned(Event off, Promise promise) {
+    long seenToMs = off.timeMs() + 1;
+    long toMs = Math.max(seenToMs, promise.untilMs());
+    report(
+        locator.holding(off),
+        new Stay(
+            off.timeMs(),
+            seenToMs,
+            toMs,
+            toMs,
+            off.seq(),
+            off.seq() + 1,
+            false,
+            promise.vouchedIn()),
+        false);
+  }
+
   /** {@code continues} says that the agent was already reported as still inside. */
   private void report(int[] cells, Stay stay, boolean continues) {
     for (int cell : cells) {

@@ -111,7 +111,7 @@ public final class MavlinkFeed {
     if (followed == null || vehicleAddress == null || askedMs > nowMs - ASK_EVERY_MS) {
       return;
     }
-    for (int camera : followed.camerasNotKnown()) {
+    for (int camera : followed.camerasToAsk()) {
       askedMs = nowMs;
       try {
         channel.send(ByteBuffer.wrap(requests.to(system, camera)), vehicleAddress);

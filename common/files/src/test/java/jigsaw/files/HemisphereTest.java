@@ -47,6 +47,13 @@ class HemisphereTest {
     assertThat(fix(Map.of(), "course", "1;2;W", "1;2;S", "1;2;NNE")).isEqualTo(at(1, 2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"E/O, O, O", "quadrant, NW, NW", "card, W, V", "x, Oeste, ?", "lon_x, L, L"})
+  void aColumnIsAQuestionWhateverElseItHolds(String heading, String first, String second) {
+    assertThatThrownBy(() -> fix(Map.of(), heading, "1;2;" + first, "1;2;" + second))
+        .hasMessageContaining("--column ew=" + heading);
+  }
+
   private static Event at(int lat, int lon) {
     return Event.position(1_814_443_200_000L, lat * 10_000_000, lon * 10_000_000);
   }

@@ -206,6 +206,8 @@ class MisreadInputTest {
       quoteCharacter = '`',
       value = {
         "time,lat,lon/1814443200,47,0001,8,0002|5 cells",
+        "time,lat,lon,note/1814443200,1,2,\"5 in/1814443201,3,4/1814443202,5,6,5\"|quotation mark",
+        "time,note,lat,lon,a,b/1814443200,\",1,2/1814443201,\",5,6|quotation mark",
         "time,lat,lon,lat,lon/1814443200,1,2,3,4|'lat' twice",
         "time,note,lat,lon/1814443200,\",1,2/1814443201,,3,4/1814443202,\",5,6|quotation mark"
       })

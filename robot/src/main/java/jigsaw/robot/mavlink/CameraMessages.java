@@ -7,8 +7,10 @@ import io.dronefleet.mavlink.ardupilotmega.CameraStatusTypes;
 import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeatFlags;
+import io.dronefleet.mavlink.common.CameraCapFlags;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraInformation;
 import io.dronefleet.mavlink.common.CameraTrigger;
 import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.common.CommandInt;
@@ -22,6 +24,7 @@ import io.dronefleet.mavlink.util.EnumValue;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import jigsaw.robot.mavlink.CameraReport.Abilities;
 import jigsaw.robot.mavlink.CameraReport.Counter;
 import jigsaw.robot.mavlink.CameraReport.Interval;
 import jigsaw.robot.mavlink.CameraReport.MayRecord;
@@ -31,6 +34,7 @@ import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
 import jigsaw.robot.mavlink.CameraReport.Status;
 import jigsaw.robot.mavlink.CameraReport.Streaming;
+import jigsaw.robot.mavlink.CameraReport.StreamsTold;
 import jigsaw.robot.mavlink.CameraReport.Total;
 
 /** Reads the many ways in which autopilots and cameras tell of imagery. */
@@ -39,7 +43,6 @@ final class CameraMessages {
   private static final long UNIX_USEC = 1_000_000_000_000_000L;
 
   private static final int INTERVAL_IDLE = 2;
-  private static final String ORDERED_STREAM = "streaming";
 
   private CameraMessages() {}
 
@@ -86,19 +89,30 @@ final class CameraMessages {
       case VideoStreamInformation stream -> stream(from, stream.streamId(), stream.flags());
       case GoproHeartbeat camera ->
           List.of(
-              new Status(camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING), 0));
+              new Status(camera.flags().flagsEnabled(GoproHeartbeatFlags.GOPRO_FLAG_RECORDING), 0),
+              new StreamsTold());
+      case CameraInformation camera ->
+          List.of(
+              new Abilities(
+                  camera.flags().flagsEnabled(CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_VIDEO),
+                  camera.flags().flagsEnabled(CameraCapFlags.CAMERA_CAP_FLAGS_HAS_VIDEO_STREAM)));
       case CommandLong order ->
           command(order.command(), order.targetComponent(), order.param5() == 1);
       case CommandInt order -> command(order.command(), order.targetComponent(), order.x() == 1);
       // The only sign of a ground station's order.
       case CommandAck ack when ack.result().entry() == MavResult.MAV_RESULT_ACCEPTED ->
-          accepted(ack.command());
+          accepted(from, ack.command());
       // An autopilot that only trips a shutter does not know the question.
       case CommandAck ack
           when from == Frame.AUTOPILOT
               && ack.command().entry() == MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS
               && ack.result().entry() == MavResult.MAV_RESULT_UNSUPPORTED ->
           List.of(new Status(false, 0));
+      case CommandAck ack
+          when from == Frame.AUTOPILOT
+              && ack.command().entry() == MavCmd.MAV_CMD_REQUEST_CAMERA_INFORMATION
+              && ack.result().entry() == MavResult.MAV_RESULT_UNSUPPORTED ->
+          List.of(new Abilities(false, false));
       case null, default -> List.of();
     };
   }
@@ -126,16 +140,24 @@ final class CameraMessages {
       int from, int id, EnumValue<VideoStreamStatusFlags> flags) {
     boolean running = flags.flagsEnabled(VideoStreamStatusFlags.VIDEO_STREAM_STATUS_FLAGS_RUNNING);
     Streaming stream = new Streaming("stream " + from + " " + id, running);
-    return running ? List.of(stream) : List.of(stream, new Streaming(ORDERED_STREAM, false));
+    return running
+        ? List.of(stream, new StreamsTold())
+        : List.of(stream, new StreamsTold(), ordered(from, false), ordered(0, false));
+  }
+
+  /** A stream that this component was told to start, or all were if it is 0. */
+  private static Streaming ordered(int component, boolean on) {
+    return new Streaming("ordered " + component, on);
   }
 
   private static List<CameraReport> command(EnumValue<MavCmd> command, int target, boolean shoots) {
     return switch (command.entry()) {
       case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter());
       case MAV_CMD_DO_DIGICAM_CONTROL -> shoots ? List.of(new Shutter()) : List.of();
-      case MAV_CMD_VIDEO_START_CAPTURE, MAV_CMD_VIDEO_STOP_CAPTURE, MAV_CMD_DO_CONTROL_VIDEO ->
-          List.of(new Ordered(target));
-      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Streaming(ORDERED_STREAM, true));
+      case MAV_CMD_VIDEO_START_CAPTURE, MAV_CMD_DO_CONTROL_VIDEO ->
+          List.of(new Ordered(target, true));
+      case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Ordered(target, false));
+      case MAV_CMD_VIDEO_START_STREAMING -> List.of(ordered(target, true));
       case null, default -> List.of();
     };
   }
@@ -143,14 +165,14 @@ final class CameraMessages {
   /**
    * An answer does not repeat the order's terms. One to DO_DIGICAM_CONTROL may just have zoomed.
    */
-  private static List<CameraReport> accepted(EnumValue<MavCmd> command) {
+  private static List<CameraReport> accepted(int from, EnumValue<MavCmd> command) {
     return switch (command.entry()) {
       case MAV_CMD_IMAGE_START_CAPTURE -> List.of(new Shutter());
       case MAV_CMD_VIDEO_START_CAPTURE -> List.of(new Obeyed(true));
       case MAV_CMD_VIDEO_STOP_CAPTURE -> List.of(new Obeyed(false));
       case MAV_CMD_DO_CONTROL_VIDEO -> List.of(new MayRecord());
-      case MAV_CMD_VIDEO_START_STREAMING -> List.of(new Streaming(ORDERED_STREAM, true));
-      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(new Streaming(ORDERED_STREAM, false));
+      case MAV_CMD_VIDEO_START_STREAMING -> List.of(ordered(from, true));
+      case MAV_CMD_VIDEO_STOP_STREAMING -> List.of(ordered(from, false), ordered(0, false));
       case null, default -> List.of();
     };
   }

@@ -42,10 +42,16 @@ sealed interface CameraReport {
    *
    * @param component 0 for all
    */
-  record Ordered(int component) implements CameraReport {}
+  record Ordered(int component, boolean mayStart) implements CameraReport {}
 
   /** A stream, which may only serve a pilot, is on or off until the same source says otherwise. */
   record Streaming(String source, boolean on) implements CameraReport {}
+
+  /** The sender has told the state of its streams. */
+  record StreamsTold() implements CameraReport {}
+
+  /** What the sender's camera can do at all. */
+  record Abilities(boolean records, boolean streams) implements CameraReport {}
 
   /** How many pictures a component has taken. */
   record Total(int pictures) implements CameraReport {}

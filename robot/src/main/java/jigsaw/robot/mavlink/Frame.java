@@ -9,6 +9,7 @@ import io.dronefleet.mavlink.ardupilotmega.DigicamControl;
 import io.dronefleet.mavlink.ardupilotmega.GoproHeartbeat;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraInformation;
 import io.dronefleet.mavlink.common.CameraTrigger;
 import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.common.CommandInt;
@@ -58,6 +59,7 @@ public record Frame(int system, int component, int sequence, @Nullable Object me
           CameraImageCaptured.class,
           CameraFeedback.class,
           CameraCaptureStatus.class,
+          CameraInformation.class,
           CameraTrigger.class,
           CameraStatus.class,
           DigicamControl.class,

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
+import jigsaw.robot.mavlink.CameraReport.Abilities;
 import jigsaw.robot.mavlink.CameraReport.Interval;
 import jigsaw.robot.mavlink.CameraReport.MayRecord;
 import jigsaw.robot.mavlink.CameraReport.Obeyed;
@@ -15,6 +16,7 @@ import jigsaw.robot.mavlink.CameraReport.Picture;
 import jigsaw.robot.mavlink.CameraReport.Shutter;
 import jigsaw.robot.mavlink.CameraReport.Status;
 import jigsaw.robot.mavlink.CameraReport.Streaming;
+import jigsaw.robot.mavlink.CameraReport.StreamsTold;
 import jigsaw.robot.mavlink.CameraReport.Total;
 
 /** Turns what a vehicle's cameras report into collections, where and when they were made. */
@@ -72,9 +74,14 @@ final class Imagery {
     unixOffsetMs = offsetMs;
   }
 
-  /** The cameras that may be recording unheard. */
-  List<Integer> notKnown() {
-    return recordings.notKnown();
+  /** The cameras that may be filming unheard. */
+  List<Integer> toAsk() {
+    return recordings.toAsk();
+  }
+
+  /** An earlier run may have heard what this one has not. */
+  void resume() {
+    recordings.resume();
   }
 
   /** Takes each frame, before all else. */
@@ -142,7 +149,9 @@ final class Imagery {
         case Obeyed obeyed ->
             video(() -> recordings.obeyed(dated, obeyed.recording()), 0, nowMs, out);
         case MayRecord _ -> recordings.mayRecord(dated);
-        case Ordered ordered -> recordings.ordered(ordered.component());
+        case Ordered ordered -> recordings.ordered(ordered.component(), ordered.mayStart());
+        case StreamsTold _ -> recordings.streamsTold(dated);
+        case Abilities can -> recordings.abilities(dated, can);
         case Streaming stream when stream.on() -> streams.add(stream.source());
         case Streaming stream -> streams.remove(stream.source());
         case Total total ->

@@ -31,10 +31,20 @@ public final class LiveVehicle {
    * @param kind what a capture collects
    * @param carried the kinds that the roster gives it. With none, no lost packet hides a capture
    * @param components those that report captures, or none if nobody has named them
+   * @param resumed whether the agent has run before
    */
-  public record Cameras(String kind, Set<String> carried, Set<Integer> components) {
+  public record Cameras(
+      String kind, Set<String> carried, Set<Integer> components, boolean resumed) {
     /** The robot's clock may be wrong, so a kind that a change takes away counts a while longer. */
     private static final long LINGER_MS = 60_000;
+
+    public Cameras(String kind, Set<String> carried, Set<Integer> components) {
+      this(kind, carried, components, false);
+    }
+
+    public Cameras resumed(boolean ranBefore) {
+      return new Cameras(kind, carried, components, ranBefore);
+    }
 
     /** With the kinds of each of the agent's rows that is in force now, or will be. */
     public static Cameras of(
@@ -65,6 +75,9 @@ public final class LiveVehicle {
   public LiveVehicle(Cameras cameras, long nowMs) {
     this.cameras = cameras;
     vehicle = new Vehicle(cameras.kind(), nowMs, cameras.components());
+    if (cameras.resumed()) {
+      vehicle.resume();
+    }
   }
 
   public void hear(Frame frame, long nowMs) {
@@ -101,8 +114,8 @@ public final class LiveVehicle {
   }
 
   /** The components whose status would end a doubt. */
-  public List<Integer> camerasNotKnown() {
-    return vehicle.camerasNotKnown();
+  public List<Integer> camerasToAsk() {
+    return vehicle.camerasToAsk();
   }
 
   /** All that is still held when the feed ends. */

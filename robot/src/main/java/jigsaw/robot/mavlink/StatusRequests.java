@@ -7,30 +7,41 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Writes the packets that ask a camera whether it records. They are all that the agent sends. */
+/** Writes the packets that ask a camera whether it films. They are all that the agent sends. */
 public final class StatusRequests {
   /** The last of the ids for computers on board, which is the least likely to be taken. */
   private static final int OWN_COMPONENT = 194;
 
   private static final int CAMERA_CAPTURE_STATUS = 262;
+  private static final int CAMERA_INFORMATION = 259;
+  private static final int VIDEO_STREAM_STATUS = 270;
+  private static final int ALL_STREAMS = 0;
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final MavlinkConnection link =
       MavlinkConnection.create(InputStream.nullInputStream(), bytes);
 
-  /** Both forms of the question, since older cameras know only the first. */
+  /** Both forms of each question, since older cameras know only the first. */
   public byte[] to(int system, int camera) throws IOException {
     bytes.reset();
-    CommandLong.Builder request =
-        CommandLong.builder().targetSystem(system).targetComponent(camera);
-    link.send2(
-        system,
-        OWN_COMPONENT,
-        request.command(MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS).param1(1).build());
-    link.send2(
-        system,
-        OWN_COMPONENT,
-        request.command(MavCmd.MAV_CMD_REQUEST_MESSAGE).param1(CAMERA_CAPTURE_STATUS).build());
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_CAMERA_INFORMATION, 1);
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, CAMERA_INFORMATION);
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_VIDEO_STREAM_STATUS, ALL_STREAMS);
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, VIDEO_STREAM_STATUS);
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_CAMERA_CAPTURE_STATUS, 1);
+    ask(system, camera, MavCmd.MAV_CMD_REQUEST_MESSAGE, CAMERA_CAPTURE_STATUS);
     return bytes.toByteArray();
+  }
+
+  private void ask(int system, int camera, MavCmd command, int subject) throws IOException {
+    link.send2(
+        system,
+        OWN_COMPONENT,
+        CommandLong.builder()
+            .targetSystem(system)
+            .targetComponent(camera)
+            .command(command)
+            .param1(subject)
+            .build());
   }
 }

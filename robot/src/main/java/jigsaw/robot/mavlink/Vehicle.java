@@ -57,8 +57,13 @@ final class Vehicle {
     return events;
   }
 
-  List<Integer> camerasNotKnown() {
-    return imagery.notKnown();
+  List<Integer> camerasToAsk() {
+    return imagery.toAsk();
+  }
+
+  /** An earlier run may have heard what this one has not. */
+  void resume() {
+    imagery.resume();
   }
 
   /** The earliest time of an event that awaits the next position, or Long.MAX_VALUE. */

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedback;
 import io.dronefleet.mavlink.ardupilotmega.CameraFeedbackFlags;
+import io.dronefleet.mavlink.common.CameraCapFlags;
 import io.dronefleet.mavlink.common.CameraCaptureStatus;
 import io.dronefleet.mavlink.common.CameraImageCaptured;
+import io.dronefleet.mavlink.common.CameraInformation;
 import io.dronefleet.mavlink.common.CommandAck;
 import io.dronefleet.mavlink.common.CommandLong;
 import io.dronefleet.mavlink.common.MavCmd;
 import io.dronefleet.mavlink.common.MavResult;
+import io.dronefleet.mavlink.common.VideoStreamStatus;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -24,6 +27,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each camera is recording, idle or not known, both in a log and as it is heard. */
@@ -35,6 +39,9 @@ class RecordingStateTest {
   private static final Object IDLE = CameraCaptureStatus.builder().build();
   private static final Object STARTED = ack(MavCmd.MAV_CMD_VIDEO_START_CAPTURE);
   private static final Object STOPPED = ack(MavCmd.MAV_CMD_VIDEO_STOP_CAPTURE);
+
+  private static final Object ONLY_PICTURES = able(CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_IMAGE);
+  private static final Object NO_STREAM = able(CameraCapFlags.CAMERA_CAP_FLAGS_CAPTURE_VIDEO);
 
   private enum Seen {
     FILMED,
@@ -61,6 +68,7 @@ class RecordingStateTest {
   @Test
   void aLostPacketMayHaveToldOfARecording() throws IOException {
     idleFlight().send(6450, CAMERA, STARTED).send(25_050, CAMERA, IDLE);
+    flight.send(50, CAMERA, NO_STREAM);
     assertThat(seenAt(6450, 4000, 20_000, 30_000))
         .containsExactly(Seen.NOTHING, Seen.IN_DOUBT, Seen.NOTHING);
   }
@@ -143,6 +151,56 @@ class RecordingStateTest {
                 .build());
     assertThat(seenAt(-1, 30_040)).containsExactly(Seen.IN_DOUBT);
     assertThat(events).noneMatch(event -> event.type() == EventType.COLLECT);
+  }
+
+  @Test
+  void aLostPacketMayHaveToldOfAStream() throws IOException {
+    idleFlight().send(6450, CAMERA, ack(MavCmd.MAV_CMD_VIDEO_START_STREAMING));
+    flight.send(12_050, CAMERA, IDLE).send(25_050, CAMERA, VideoStreamStatus.builder().build());
+    assertThat(seenAt(6450, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  @Test
+  void oneCameraEndsNoOthersStream() throws IOException {
+    idleFlight().heartbeats(SECOND_CAMERA, END_MS).send(50, SECOND_CAMERA, IDLE);
+    flight.send(3050, CAMERA, ack(MavCmd.MAV_CMD_VIDEO_START_STREAMING));
+    flight.send(6050, SECOND_CAMERA, VideoStreamStatus.builder().build());
+    flight.send(25_050, CAMERA, ack(MavCmd.MAV_CMD_VIDEO_STOP_STREAMING));
+    assertThat(seenAt(-1, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  @Test
+  void anAutopilotsIdleDoesNotTellWhatItStartedUnheard() throws IOException {
+    named = Set.of(AUTOPILOT, CAMERA);
+    idleFlight().send(50, AUTOPILOT, IDLE).send(60, AUTOPILOT, NO_STREAM);
+    flight.send(6450, AUTOPILOT, STARTED).send(12_050, AUTOPILOT, IDLE);
+    flight.send(25_050, AUTOPILOT, STOPPED);
+    assertThat(seenAt(6450, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AUTOPILOT, CAMERA})
+  void afterARestartIdleIsEnoughOnlyFromACameraThatCanHideNothing(int camera) throws IOException {
+    idleFlight().send(5050, AUTOPILOT, camera == AUTOPILOT ? IDLE : ONLY_PICTURES);
+    flight.send(25_050, camera, ONLY_PICTURES);
+    events =
+        Flight.live(
+            flight.over(List::of),
+            new LiveVehicle.Cameras("imagery", Set.of("imagery"), Set.of(camera)).resumed(true));
+    assertThat(List.of(recordOf(START_MS + 20_000), recordOf(START_MS + 30_000)))
+        .containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AUTOPILOT, CAMERA})
+  void aCameraThatIsAboutToRollMayStillSayIdle(int accepter) throws IOException {
+    idleFlight().send(5050, accepter, STARTED).send(5350, CAMERA, IDLE);
+    flight.send(25_050, CAMERA, IDLE).send(25_060, AUTOPILOT, STOPPED);
+    assertThat(seenAt(-1, 20_000, 30_000)).containsExactly(Seen.IN_DOUBT, Seen.NOTHING);
+  }
+
+  private static Object able(CameraCapFlags flag) {
+    return CameraInformation.builder().flags(flag).build();
   }
 
   private Flight idleFlight() {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import tools.jackson.core.JacksonException;
@@ -23,6 +24,7 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
   public static final CsvMapper MAPPER = new CsvMapper();
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 50;
+  private static final Pattern NUMBER = Pattern.compile("[^\\p{L}]*\\d[^\\p{L}]*[NSEW]?\\s*");
 
   /** The stripped cells of the row that starts at this line. */
   public record Row(long line, List<String> cells) {
@@ -116,14 +118,20 @@ public record CsvTable(char separator, List<String> above, Row header, Iterable<
       return new Row(line, List.of());
     }
 
-    /** All between two stray quotation marks is one cell, with a row's separators in each line. */
+    /**
+     * All between two stray quotation marks is one cell, with the separators or the numbers of
+     * rows, which may be short.
+     */
     private void refuseSwallowedRows(String cell) {
       if (headerCells == 0 || cell.indexOf('\n') < 0) {
         return;
       }
       long rows = cell.lines().skip(1).filter(text -> !text.isBlank()).count();
+      long separators = cell.chars().filter(c -> c == separator).count();
+      long numbers =
+          Stream.of(cell.split("[\n" + separator + "]")).filter(NUMBER.asMatchPredicate()).count();
       if (rows > 0
-          && cell.chars().filter(c -> c == separator).count() >= rows * (headerCells - 1)) {
+          && (separators >= rows * (headerCells - 1) || (separators > 0 && numbers >= 2))) {
         throw new InputException(
             file.toString(),
             line,

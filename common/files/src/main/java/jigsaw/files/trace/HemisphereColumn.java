@@ -2,28 +2,47 @@ package jigsaw.files.trace;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import jigsaw.files.text.CsvTable;
 import org.jspecify.annotations.Nullable;
 
 /** A column that gives the sign of a latitude or a longitude, as GPS loggers and EXIF do. */
 record HemisphereColumn(int index, String heading, Axis axis) {
+  /** Headings of directions, whose letters are no hemisphere. */
+  private static final String COMPASS = ".*(course|heading|bearing|compass|wind|yaw).*";
+
   /** The patterns match headings and values without case and punctuation. */
   enum Axis {
-    NS("lat(itude)?", "ns|northsouth", "n|north|n[ew]", "s|south|s[ew]"),
-    EW("(lon|lng|long|longitude)", "ew|we|eastwest", "e|east|[ns]e", "w|west|[ns]w");
+    NS(
+        "lat(itude)?",
+        "ns|northsouth",
+        "n|north|n[ew]",
+        "s|south|s[ew]",
+        "so|s[uü]d|sur|sul|z|zuid|ю|юш|南|南纬|南緯"),
+    EW(
+        "(lon|lng|long|longitude)",
+        "ew|we|eastwest",
+        "e|east|[ns]e",
+        "w|west|[ns]w",
+        "o|oeste|ouest|ovest|з|зд|西|西经|西経");
 
     private final String headings;
     private final String positive;
     private final String negative;
 
-    Axis(String coordinate, String own, String positive, String negative) {
+    /** What may be the negative side in another language. */
+    private final String foreign;
+
+    private final String ofCoordinate;
+
+    Axis(String coordinate, String own, String positive, String negative, String foreign) {
       this.headings =
           "hemisphere|(.*gps)?(%1$s)?(%2$s)(ind|indicator)?|(.*gps)?%1$s(ref|dir|direction|hem|hemi|hemisphere)"
               .formatted(coordinate, own);
       this.positive = positive;
       this.negative = negative;
+      this.foreign = foreign;
+      this.ofCoordinate = "(gps)?" + coordinate + ".*";
     }
 
     /** Its name under {@code --column}. */
@@ -83,17 +102,17 @@ record HemisphereColumn(int index, String heading, Axis axis) {
         .anyMatch(word -> axis.knows(word) || !(word.isEmpty() || other.knows(word)));
   }
 
+  /** One cell that could turn a sign is enough, whatever the others hold. */
   private void askIfItMayBe(CsvTable table) {
-    Set<String> words =
-        table.stream()
-            .map(row -> plain(row.cell(index)))
-            .filter(word -> !word.isEmpty())
-            .distinct()
-            .limit(3)
-            .collect(Collectors.toSet());
-    if (words.size() < 3
-        && words.stream().allMatch(word -> axis.knows(word) && word.length() != 2)
-        && words.stream().anyMatch(word -> word.matches(axis.negative))) {
+    String name = plain(heading);
+    Pattern suspect =
+        Pattern.compile(
+            axis.negative
+                + "|"
+                + axis.foreign
+                + (name.matches(axis.ofCoordinate) ? "|[\\p{L}&&[^ne]]" : ""));
+    if (!name.matches(COMPASS)
+        && table.stream().anyMatch(row -> suspect.matcher(plain(row.cell(index))).matches())) {
       throw new IllegalArgumentException(
           "does the column '%1$s' give the hemisphere? Add --column %2$s=%1$s if so, or else --column %2$s=none"
               .formatted(heading, axis.role()));

@@ -123,6 +123,8 @@ final class AgentRunCommand implements Callable<Integer> {
       description = "Plays the log this many times faster, and so moves the vehicle faster too.")
   private double speed = 1;
 
+  private boolean resumed;
+
   @Override
   public Integer call() throws Exception {
     if (!(speed > 0)) {
@@ -137,6 +139,7 @@ final class AgentRunCommand implements Callable<Integer> {
                 .path()
                 .resolve("robots")
                 .resolve(URLEncoder.encode(enrolment.name(), StandardCharsets.UTF_8));
+    resumed = hasFiles(home);
     CompletableFuture<Boolean> healthy = new CompletableFuture<>();
     try (RobotAgent agent = open(enrolment, home, healthy)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(agent)));
@@ -206,11 +209,17 @@ final class AgentRunCommand implements Callable<Integer> {
     int index = new Roster(first).agentNamed(name);
     return () ->
         LiveVehicle.Cameras.of(
-            Objects.requireNonNullElse(kind, "imagery"),
-            agent.mission(),
-            index,
-            System.currentTimeMillis(),
-            cameras);
+                Objects.requireNonNullElse(kind, "imagery"),
+                agent.mission(),
+                index,
+                System.currentTimeMillis(),
+                cameras)
+            .resumed(resumed);
+  }
+
+  private static boolean hasFiles(Path folder) {
+    String[] names = folder.toFile().list();
+    return names != null && names.length > 0;
   }
 
   /** The robot must not wait for the cluster, so that is asked only if the folder cannot do. */
